@@ -1,0 +1,227 @@
+package nearjoin.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import nearjoin.access.CredentialFile;
+import nearjoin.api.Api;
+import nearjoin.api.ApiServer;
+import nearjoin.config.ClusterAccess;
+import nearjoin.config.Founding;
+import nearjoin.config.NodeConfig;
+import nearjoin.disk.Disk;
+import nearjoin.json.Json;
+import nearjoin.local.LocalCluster;
+import nearjoin.node.Node;
+import nearjoin.node.NodeParts;
+import nearjoin.node.TestCluster;
+import nearjoin.protocol.Tuning;
+import nearjoin.results.Blocks;
+import nearjoin.wire.MemoryNetwork;
+import nearjoin.wire.Peers;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Starts today's nodes on the files that {@code scripts/release-fixture} had each release store.
+ */
+@Timeout(120)
+class ReleasedFilesTest {
+  private static final String AS_IT_WAS = "office-0000";
+  private static final String WITHOUT_STORE = "office-0001";
+  private static final String FROM_BACKUP = "office-0002";
+  private static final String WITHOUT_MIRROR = "office-0003";
+
+  @TempDir Path folder;
+  private final MemoryNetwork network = new MemoryNetwork(1);
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<String, ApiServer> servers = new HashMap<>();
+  private final HttpClient client = HttpClient.newHttpClient();
+
+  static List<Path> releases() throws IOException {
+    try (Stream<Path> archives = Files.list(Path.of("src/test/resources/releases"))) {
+      return archives.sorted().toList();
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    servers.values().forEach(ApiServer::close);
+    servers.keySet().forEach(network::down);
+    nodes.parallelStream().forEach(Node::close);
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void whatAReleaseStoredOpensWholeAndRunsGoOn(Path archive) throws Exception {
+    Process tar =
+        new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString()).start();
+    assertThat(tar.waitFor()).as(new String(tar.getErrorStream().readAllBytes(), UTF_8)).isZero();
+    // Otherwise one good copy would hide that the other does not open.
+    lose(NodeParts.storeFolder(config(WITHOUT_STORE).data()));
+    lose(config(WITHOUT_MIRROR).mirror());
+    lose(NodeParts.storeFolder(config(FROM_BACKUP).data()));
+    lose(config(FROM_BACKUP).mirror());
+    Cli.run("restore", FROM_BACKUP, folder.resolve(FROM_BACKUP + ".backup"), "--cluster", folder)
+        .succeeded();
+
+    for (String office : List.of(AS_IT_WAS, WITHOUT_STORE, FROM_BACKUP, WITHOUT_MIRROR)) {
+      start(config(office));
+    }
+    TestCluster.await("all nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+
+    itAnswersAsTheReleaseDid();
+    for (String office : servers.keySet()) {
+      assertThat(config(office).data()).isDirectoryNotContaining("glob:**.damaged-*");
+    }
+    Blocks blocks = nodes.getFirst().openResult(OptionalLong.empty()).result().blocks();
+    assertThat(blocks.blockOf(AS_IT_WAS, 1)).as("pair-1's block").isEqualTo(Blocks.NONE);
+    assertThat(blocks.blockOf(AS_IT_WAS, 2)).as("copy-1's block").isNotEqualTo(Blocks.NONE);
+    aNightBuildsOnIt();
+  }
+
+  private void itAnswersAsTheReleaseDid() throws Exception {
+    List<String> questions = Files.readAllLines(folder.resolve("questions"));
+    assertThat(questions).isNotEmpty();
+    for (int line = 1; line <= questions.size(); line++) {
+      String question = questions.get(line - 1);
+      String then = read("answers/" + line);
+      String[] officeAndPath = question.split(" ", 2);
+      String now = get(officeAndPath[0], officeAndPath[1]);
+      if (then.lines().count() > 1) {
+        assertThat(now.lines()).as(question).containsExactlyInAnyOrderElementsOf(lines(then));
+      } else {
+        assertHolds(question, Json.MAPPER.readTree(now), Json.MAPPER.readTree(then));
+      }
+    }
+  }
+
+  private void aNightBuildsOnIt() throws Exception {
+    List<String> expected = new ArrayList<>(lines(get(AS_IT_WAS, "/v1/pairs")));
+    // One record of a listed pair goes, and one of the block. Another gets a partner.
+    for (String id : List.of("pair-4", "copy-4")) {
+      send(WITHOUT_MIRROR, "clerk", "DELETE", "/v1/offices/office-0003/records/" + id, "");
+      assertThat(expected.removeIf(pair -> pair.contains("office-0003," + id))).isTrue();
+    }
+    String twin = get(AS_IT_WAS, "/v1/offices/office-0000/records/alone").replace("alone", "twin");
+    send(WITHOUT_MIRROR, "clerk", "PUT", "/v1/offices/office-0003/records/twin", twin);
+    expected.add("office-0000,alone,office-0003,twin,1,1,1.0000");
+    // The release's last day came after its last run.
+    for (int a = 0; a < 4; a++) {
+      for (int b = a + 1; b < 4; b++) {
+        expected.add("office-000%d,new-6,office-000%d,new-6,1,1,1.0000".formatted(a, b));
+      }
+    }
+
+    String url = "http://127.0.0.1:" + servers.get(AS_IT_WAS).port();
+    Cli.run("run", "--url", url, "--credential-file", folder.resolve("admin.token")).succeeded();
+
+    assertThat(get(AS_IT_WAS, "/v1/pairs?run=6").lines())
+        .containsExactlyInAnyOrderElementsOf(expected);
+    String pair = "office_a=office-0000&office_b=office-0001&id_a=pair-%1$d&id_b=pair-%1$d";
+    assertThat(get(AS_IT_WAS, "/v1/comparison?" + pair.formatted(1))).contains("Before the snap");
+    assertThat(get(AS_IT_WAS, "/v1/comparison?" + pair.formatted(3))).contains("After the snap");
+  }
+
+  /** An answer may have gained fields since. */
+  private static void assertHolds(String where, JsonNode now, JsonNode then) {
+    if (then.isObject()) {
+      then.forEachEntry((name, value) -> assertHolds(where + "." + name, now.path(name), value));
+    } else if (then.isArray()) {
+      assertThat(now.size()).as(where).isEqualTo(then.size());
+      for (int i = 0; i < then.size(); i++) {
+        assertHolds(where + "." + i, now.path(i), then.get(i));
+      }
+    } else {
+      assertThat((Object) now).as(where).isEqualTo(then);
+    }
+  }
+
+  /** In memory, as the logged ports may be another's by now, and before the next nightly run. */
+  private void start(NodeConfig config) throws IOException {
+    Instant writtenAt = Instant.parse(read("written-at"));
+    Tuning usual = Tuning.DEFAULT;
+    Node node =
+        new Node(
+            new NodeParts(
+                Founding.read(config.founding()),
+                config.data(),
+                config.mirror(),
+                network.join(config.office()),
+                network.traffic(config.office()),
+                new Peers(),
+                Disk.REAL,
+                TestCluster.TIMING,
+                InstantSource.offset(
+                    InstantSource.system(), Duration.between(Instant.now(), writtenAt)),
+                Node.join(
+                    new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()))));
+    nodes.add(node);
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    CredentialFile credentials = new CredentialFile(config.credentials());
+    servers.put(config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node)));
+  }
+
+  private NodeConfig config(String office) throws IOException {
+    assertThat(ClusterAccess.read(folder).offices()).containsKey(office);
+    return NodeConfig.read(LocalCluster.open(folder).configFile(office));
+  }
+
+  private void lose(Path disk) throws IOException {
+    Files.move(disk, Files.createTempDirectory(folder, "lost").resolve("disk"));
+  }
+
+  private String get(String office, String path) throws Exception {
+    return send(office, "admin", "GET", path, "");
+  }
+
+  /** Asks again while the voters have no leader, as any client would. */
+  private String send(String office, String caller, String method, String path, String body)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + servers.get(office).port() + path))
+            .header("Authorization", "Bearer " + read(caller + ".token"))
+            .method(method, BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
+    while (response.statusCode() == 503) {
+      Thread.sleep(10);
+      response = client.send(request, BodyHandlers.ofString());
+    }
+    assertThat(response.statusCode()).as(path + ": " + response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  private String read(String name) throws IOException {
+    return Files.readString(folder.resolve(name)).strip();
+  }
+
+  private static List<String> lines(String text) {
+    return text.lines().toList();
+  }
+}
