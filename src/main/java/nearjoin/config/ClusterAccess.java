@@ -28,6 +28,7 @@ public record ClusterAccess(
   public ClusterAccess {
     offices =
         Collections.unmodifiableSortedMap(new TreeMap<>(ConfigFile.require("offices", offices)));
+    offices.forEach((office, api) -> ConfigFile.require("offices." + office, api));
     voters = List.copyOf(Objects.requireNonNullElse(voters, List.of()));
     ConfigFile.require("token_file", tokenFile);
     if (offices.isEmpty() || !offices.keySet().containsAll(voters)) {
