@@ -1,8 +1,6 @@
 package nearjoin.client;
 
 import java.time.Duration;
-import java.util.Set;
-import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +9,6 @@ import org.jspecify.annotations.Nullable;
  * failed.
  */
 final class Retries {
-  private static final Set<ErrorCode> PASSING =
-      Set.of(ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.NOT_LEADER);
   private static final Duration QUIET_WAIT = Duration.ofSeconds(3);
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 1000;
@@ -36,7 +32,7 @@ final class Retries {
 
   /** Returns when it is time for the next attempt, or throws. */
   void after(NearjoinException failure) throws InterruptedException {
-    if (!PASSING.contains(failure.code())) {
+    if (!failure.code().mayPass()) {
       throw failure;
     }
     long now = System.nanoTime();

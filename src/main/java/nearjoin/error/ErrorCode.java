@@ -23,5 +23,10 @@ public enum ErrorCode {
   DAMAGED,
   UNSUPPORTED_VERSION,
   DISK_FAILED,
-  INTERNAL
+  INTERNAL;
+
+  /** Whether the same request may succeed later, or at another node. */
+  public boolean mayPass() {
+    return this == UNREACHABLE || this == NOT_READY || this == NOT_LEADER;
+  }
 }

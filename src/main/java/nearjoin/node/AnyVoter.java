@@ -32,7 +32,7 @@ final class AnyVoter {
         lastHelpful = voter;
         return answer;
       } catch (NearjoinException e) {
-        if (!Retry.mayPass(e)) {
+        if (!e.code().mayPass()) {
           throw e;
         }
         reasons.add(e.getMessage());

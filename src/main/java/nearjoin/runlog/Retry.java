@@ -1,24 +1,17 @@
 package nearjoin.runlog;
 
 import java.time.Duration;
-import java.util.Set;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 
 /** Repeats a request for as long as an election may be the reason that it fails. */
 public final class Retry {
-  private static final Set<ErrorCode> PASSING =
-      Set.of(ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.NOT_LEADER);
 
   private Retry() {}
 
   /** One try. It must be safe to repeat. */
   public interface Request<T> {
     T make() throws InterruptedException;
-  }
-
-  public static boolean mayPass(NearjoinException failure) {
-    return PASSING.contains(failure.code());
   }
 
   /** Throws {@code NOT_READY}, with the last reason, after {@link Timing#leaderWait}. */
@@ -29,7 +22,7 @@ public final class Retry {
       try {
         return request.make();
       } catch (NearjoinException e) {
-        if (!mayPass(e)) {
+        if (!e.code().mayPass()) {
           throw e;
         } else if (System.nanoTime() - end > 0) {
           throw new NearjoinException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()), e);

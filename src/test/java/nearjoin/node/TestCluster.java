@@ -22,7 +22,6 @@ import nearjoin.disk.Disk;
 import nearjoin.error.NearjoinException;
 import nearjoin.order.Layout;
 import nearjoin.protocol.Tuning;
-import nearjoin.runlog.Retry;
 import nearjoin.runlog.RunReport;
 import nearjoin.runlog.Timing;
 import nearjoin.store.Change;
@@ -195,7 +194,7 @@ public final class TestCluster implements AutoCloseable {
       try {
         return request.call();
       } catch (NearjoinException e) {
-        if (!Retry.mayPass(e) || System.nanoTime() - end > 0) {
+        if (!e.code().mayPass() || System.nanoTime() - end > 0) {
           throw e;
         }
       }
