@@ -12,18 +12,14 @@ import nearjoin.store.Position;
  */
 public record OfficePlan(String name, Position cutoff, boolean isFresh, long baseSequence) {
   public void write(ByteWriter out) {
-    out.text(name).flag(isFresh).number(baseSequence);
-    out.number(cutoff.incarnation()).number(cutoff.sequence());
-    out.fixed(cutoff.runningHash(), Long.BYTES).number(cutoff.records()).number(cutoff.dataBytes());
+    cutoff.write(out.text(name).flag(isFresh).number(baseSequence));
   }
 
   public static OfficePlan read(ByteReader in) {
     String name = in.text();
     boolean isFresh = in.flag();
     long baseSequence = in.number();
-    Position cutoff =
-        new Position(in.smallNumber(), in.number(), in.fixed(Long.BYTES), in.number(), in.number());
-    return new OfficePlan(name, cutoff, isFresh, baseSequence);
+    return new OfficePlan(name, Position.read(in), isFresh, baseSequence);
   }
 
   /** The width in which this office sends a sequence number. */

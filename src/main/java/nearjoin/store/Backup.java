@@ -62,7 +62,7 @@ public record Backup(String office, long generation, Position position, long log
   static Backup read(InputStream stream) throws IOException {
     int length = new DataInputStream(stream).readUnsignedShort();
     ByteReader in = new ByteReader(stream.readNBytes(length));
-    return new Backup(in.text(), in.number(), Positions.read(in), in.number());
+    return new Backup(in.text(), in.number(), Position.read(in), in.number());
   }
 
   private static Backup describe(Log log) {
@@ -75,7 +75,7 @@ public record Backup(String office, long generation, Position position, long log
 
   private void write(OutputStream out) throws IOException {
     ByteWriter description = new ByteWriter().text(office).number(generation);
-    Positions.write(description, position).number(logBytes);
+    position.write(description).number(logBytes);
     new DataOutputStream(out).writeShort(description.size());
     out.write(description.toBytes());
   }

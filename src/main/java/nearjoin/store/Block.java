@@ -34,7 +34,7 @@ record Block(Position end, boolean horizon, List<Entry> entries, int textBytes, 
   record Entry(long sequence, long replaced, boolean deletion, int idHash) {}
 
   byte[] encode() {
-    ByteWriter out = Positions.write(new ByteWriter(), end).flag(horizon);
+    ByteWriter out = end.write(new ByteWriter()).flag(horizon);
     out.list(
         entries,
         entry ->
@@ -47,7 +47,7 @@ record Block(Position end, boolean horizon, List<Entry> entries, int textBytes, 
 
   static Block decode(Frame frame) {
     ByteReader in = frame.reader();
-    Position end = Positions.read(in);
+    Position end = Position.read(in);
     boolean horizon = in.flag();
     List<Entry> entries = in.list(() -> readEntry(in, end));
     return new Block(end, horizon, entries, in.below(Frame.MAX_BYTES), in.raw(in.remaining()));

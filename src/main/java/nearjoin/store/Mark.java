@@ -29,7 +29,7 @@ record Mark(Path file, Position position) {
         if (frame != null) {
           ByteReader in = frame.reader();
           FORMAT.check(in.raw(FileFormat.HEADER_BYTES), path);
-          marks.add(new Mark(path, Positions.read(in)));
+          marks.add(new Mark(path, Position.read(in)));
         }
       } catch (IOException e) {
         throw DiskErrors.cannotRead(path, e);
@@ -39,7 +39,7 @@ record Mark(Path file, Position position) {
   }
 
   static void note(StoreFolders folders, Position synced) {
-    byte[] body = Positions.write(new ByteWriter().raw(FORMAT.header()), synced).toBytes();
+    byte[] body = synced.write(new ByteWriter().raw(FORMAT.header())).toBytes();
     Frame frame = Frame.of(0, Frame.MARK, body);
     folders.edit(folders.marks(), channel -> frame.write(channel, 0));
   }

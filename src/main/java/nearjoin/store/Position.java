@@ -1,5 +1,8 @@
 package nearjoin.store;
 
+import nearjoin.codec.ByteReader;
+import nearjoin.codec.ByteWriter;
+
 /**
  * A point in an office's history.
  *
@@ -10,4 +13,15 @@ package nearjoin.store;
  * @param dataBytes the UTF-8 size of the live records' values
  */
 public record Position(
-    int incarnation, long sequence, long runningHash, long records, long dataBytes) {}
+    int incarnation, long sequence, long runningHash, long records, long dataBytes) {
+  /** This form is in stored logs and backups, as well as in messages. */
+  public ByteWriter write(ByteWriter out) {
+    out.number(incarnation).number(sequence).fixed(runningHash, Long.BYTES);
+    return out.number(records).number(dataBytes);
+  }
+
+  public static Position read(ByteReader in) {
+    return new Position(
+        in.smallNumber(), in.number(), in.fixed(Long.BYTES), in.number(), in.number());
+  }
+}

@@ -2,10 +2,8 @@ package nearjoin.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
 
-/** How a {@link Position} moves on, and how it is stored. */
+/** How a {@link Position} moves on. */
 final class Positions {
   static final Position START = new Position(0, 0, 0, 0, 0);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -39,16 +37,5 @@ final class Positions {
     return one.incarnation() == other.incarnation()
         ? one.sequence() < other.sequence()
         : one.incarnation() < other.incarnation();
-  }
-
-  static ByteWriter write(ByteWriter out, Position position) {
-    out.number(position.incarnation()).number(position.sequence());
-    out.fixed(position.runningHash(), Long.BYTES);
-    return out.number(position.records()).number(position.dataBytes());
-  }
-
-  static Position read(ByteReader in) {
-    return new Position(
-        in.smallNumber(), in.number(), in.fixed(Long.BYTES), in.number(), in.number());
   }
 }
