@@ -3,15 +3,12 @@ package nearjoin.review;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.node.Control;
 import nearjoin.node.PinnedResult;
+import nearjoin.protocol.Together;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.Score;
@@ -43,8 +40,8 @@ public record Comparison(
     int[] pair = review.recordsOfPair(name);
     RecordTable records = pinned.result().records();
     int named = records.office(pair[0]).equals(name.officeA()) ? 0 : 1;
-    List<Fetched> both =
-        fetchBoth(pinned, control, records.ref(pair[named]), records.ref(pair[1 - named]));
+    List<RecordRef> refs = List.of(records.ref(pair[named]), records.ref(pair[1 - named]));
+    List<Fetched> both = Together.map(refs.size(), at -> fetch(pinned, control, refs.get(at)));
     Tokeniser tokeniser = new Tokeniser(pinned.report().settings());
     Score score = pinned.result().score(pair[0], pair[1]).orElseThrow();
     return new Comparison(
@@ -56,16 +53,6 @@ public record Comparison(
             side(both.getFirst(), both.getLast(), tokeniser),
             side(both.getLast(), both.getFirst(), tokeniser)),
         review.verdicts().on(pair));
-  }
-
-  private static List<Fetched> fetchBoth(
-      PinnedResult pinned, Control control, RecordRef a, RecordRef b) throws InterruptedException {
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<Fetched> second = threads.submit(() -> fetch(pinned, control, b));
-      return List.of(fetch(pinned, control, a), second.get());
-    } catch (ExecutionException e) {
-      throw new IllegalStateException(e.getCause());
-    }
   }
 
   private static Fetched fetch(PinnedResult pinned, Control control, RecordRef ref)
