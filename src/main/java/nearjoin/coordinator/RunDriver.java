@@ -134,10 +134,7 @@ final class RunDriver implements Runnable {
   private RunInput input(RunReport run, Optional<Base> base) {
     byte[] carry = seat.log().read(state -> state.runs().carry());
     RunInput.Base built =
-        base.map(
-                it ->
-                    new RunInput.Base(
-                        it.report().settings(), it.report().cutoffs(), it.result().blocks(), carry))
+        base.map(it -> new RunInput.Base(it.report().cutoffs(), it.result().blocks(), carry))
             .orElse(null);
     return new RunInput(run.run(), run.settings(), run.cutoffs(), owners(run), built);
   }

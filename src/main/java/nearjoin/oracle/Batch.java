@@ -17,10 +17,6 @@ public record Batch(String office, Reader reader) {
     void forEach(Consumer<ValidRecord> consumer);
   }
 
-  public static Batch of(String office, List<ValidRecord> records) {
-    return new Batch(office, records::forEach);
-  }
-
   /** The records that are live at the end of the day, generated as they are read. */
   public static List<Batch> of(Workload workload, int day) {
     List<Batch> batches = new ArrayList<>();

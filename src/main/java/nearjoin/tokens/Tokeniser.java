@@ -1,7 +1,5 @@
 package nearjoin.tokens;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
@@ -24,11 +22,6 @@ public final class Tokeniser {
   Tokeniser(MatchSettings settings, Hasher64 hasher) {
     countedFields.addAll(settings.fields());
     collector = new TokenCollector(hasher, settings.gramLength());
-  }
-
-  /** The fixed hash of a token's UTF-8. */
-  public static long hash(String token) {
-    return HASHER.hashBytesToLong(token.getBytes(UTF_8));
   }
 
   /**

@@ -73,7 +73,7 @@ final class JoinRig implements AutoCloseable {
     restart(office, new Tampering(network.join(office), route, change));
   }
 
-  private void restart(String office, Transport transport) {
+  void restart(String office, Transport transport) {
     PrefixJoin fresh = new PrefixJoin(transport, stores.get(office), work(office), tuning);
     PrefixJoin old = joins.put(office, fresh);
     if (old != null) {
@@ -114,7 +114,7 @@ final class JoinRig implements AutoCloseable {
     notes = outcome.notes();
     keptFiles.putAll(log.files);
 
-    base = new RunInput.Base(settings, cutoffs, result.blocks(), outcome.carry());
+    base = new RunInput.Base(cutoffs, result.blocks(), outcome.carry());
     return result;
   }
 

@@ -93,8 +93,9 @@ class ExactnessTest {
 
   private static Batch twins(String office) {
     byte[] fields = "{\"text\":\"same words\"}".getBytes(UTF_8);
-    return Batch.of(
+    return new Batch(
         office,
-        IntStream.range(0, 150).mapToObj(i -> new ValidRecord("é,\"" + i, fields)).toList());
+        IntStream.range(0, 150).mapToObj(i -> new ValidRecord("é,\"" + i, fields)).toList()
+            ::forEach);
   }
 }

@@ -54,9 +54,9 @@ class OracleTest {
   void decidesPairsAtAndJustUnderTheThreshold(int shared, int left, int right, int pairs) {
     List<Batch> batches =
         List.of(
-            Batch.of("a", List.of(record("007", IntStream.range(0, left + shared)))),
-            Batch.of("empty", List.of()),
-            Batch.of("z", List.of(record("007", IntStream.range(left, left + shared + right)))));
+            batch("a", List.of(record("007", IntStream.range(0, left + shared)))),
+            batch("empty", List.of()),
+            batch("z", List.of(record("007", IntStream.range(left, left + shared + right)))));
 
     assertThat(assertExact(batches, MatchSettings.DEFAULT)).hasSize(pairs);
   }
@@ -106,7 +106,7 @@ class OracleTest {
     List<Batch> batches = new ArrayList<>();
     for (int office = 0; office < 10; office++) {
       batches.add(
-          Batch.of(
+          batch(
               "office-" + office,
               IntStream.iterate(office, i -> i < baskets.size(), i -> i + 10)
                   .mapToObj(i -> record("" + i, baskets.get(i)))
@@ -176,7 +176,7 @@ class OracleTest {
                 "" + id,
                 IntStream.concat(kept, random.ints(random.nextInt(2 + size / 12), 0, 4 * size))));
       }
-      batches.add(Batch.of("office-" + random.nextInt(4), batch));
+      batches.add(batch("office-" + random.nextInt(4), batch));
     }
     return batches;
   }
@@ -187,5 +187,9 @@ class OracleTest {
 
   private static ValidRecord record(String id, String text) {
     return new ValidRecord(id, ("{\"text\":\"" + text + "\"}").getBytes(UTF_8));
+  }
+
+  private static Batch batch(String office, List<ValidRecord> records) {
+    return new Batch(office, records::forEach);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.lang.reflect.Proxy;
 import java.text.Normalizer;
@@ -71,7 +72,10 @@ class TokeniserTest {
 
       assertThat(set.tokens()).as("tokens of %s", values).isEqualTo(expected);
       assertThat(IntStream.range(0, set.size()).mapToObj(set::hash))
-          .isEqualTo(expected.stream().map(Tokeniser::hash).toList());
+          .isEqualTo(
+              expected.stream()
+                  .map(token -> Hashing.xxh3_64().hashBytesToLong(token.getBytes(UTF_8)))
+                  .toList());
       assertThat(
               values.stream()
                   .flatMap(value -> tokeniser.words(value).stream())
