@@ -7,57 +7,77 @@ import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import nearjoin.error.NearjoinException;
 
-/** Feeds a decoder mangled copies of valid bytes, under a cap on memory and time. */
+/**
+ * Feeds a decoder mangled copies of valid bytes, under a cap on memory and time. Takes {@code
+ * -Dfuzz.times}, which multiplies the trials, and {@code -Dfuzz.seed}.
+ *
+ * @param trials for each way of {@link Mangling}
+ */
 public record Fuzz(int trials, long mostBytesAllocated) {
-  public static final Fuzz DEFAULT = new Fuzz(Integer.getInteger("fuzz.trials", 5000), 8 << 20);
+  public static final Fuzz DEFAULT = new Fuzz(5000, 8 << 20);
 
   /** For decoders that read a file, which each trial must write first. */
-  public static final Fuzz ON_DISK = new Fuzz(DEFAULT.trials / 10, DEFAULT.mostBytesAllocated);
+  public static final Fuzz ON_DISK = DEFAULT.withTrials(500);
 
-  private static final Duration LONGEST = Duration.ofMinutes(2);
+  private static final int TIMES = Integer.getInteger("fuzz.times", 1);
+  private static final long SEED = Long.getLong("fuzz.seed", 1);
+  private static final Duration LONGEST = Duration.ofMinutes(2).multipliedBy(TIMES);
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** It may return, or refuse with a {@link NearjoinException} or an {@link IOException}. */
   public interface Decoder {
-    void decode(byte[] bytes) throws IOException;
+    void decode(byte[] bytes) throws IOException, InterruptedException;
+  }
+
+  public Fuzz withTrials(int other) {
+    return new Fuzz(other, mostBytesAllocated);
   }
 
   public void check(byte[] valid, Decoder decoder) {
-    assertTimeoutPreemptively(LONGEST, () -> run(valid, decoder));
+    check(valid, decoder, List.of(Mangling.OVERWRITE, Mangling.SPLICE));
   }
 
-  private void run(byte[] valid, Decoder decoder) throws IOException {
+  /** Also with JSON that parses, but has the wrong shape. */
+  public void checkJson(byte[] valid, Decoder decoder) {
+    check(valid, decoder, List.of(Mangling.OVERWRITE, Mangling.RESHAPE_JSON));
+  }
+
+  private void check(byte[] valid, Decoder decoder, List<Mangling> ways) {
+    assertTimeoutPreemptively(LONGEST, () -> run(valid, decoder, ways));
+  }
+
+  private void run(byte[] valid, Decoder decoder, List<Mangling> ways)
+      throws IOException, InterruptedException {
     decoder.decode(valid);
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    Random random = new Random(1);
+    Random random = new Random(SEED);
     int refused = 0;
-    for (int trial = 0; trial < trials; trial++) {
-      byte[] mangled = mangled(valid, random);
-      long before = threads.getCurrentThreadAllocatedBytes();
-      try {
-        decoder.decode(mangled);
-      } catch (NearjoinException | IOException _) {
-        refused++;
+    for (Mangling way : ways) {
+      for (int trial = 0; trial < trials * TIMES; trial++) {
+        byte[] mangled = way.apply(valid, random);
+        try {
+          refused += refuses(decoder, mangled) ? 1 : 0;
+        } catch (RuntimeException | Error e) {
+          throw new AssertionError("On the input " + HexFormat.of().formatHex(mangled), e);
+        }
       }
-      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(mostBytesAllocated);
     }
     assertThat(refused).isPositive();
   }
 
-  private static byte[] mangled(byte[] valid, Random random) {
-    int length = random.nextInt(4) == 0 ? 1 + random.nextInt(valid.length + 8) : valid.length;
-    byte[] bytes = Arrays.copyOf(valid, length);
-    for (int changes = random.nextInt(4); changes > 0; changes--) {
-      int at = random.nextInt(length);
-      if (random.nextBoolean()) {
-        bytes[at] = (byte) random.nextInt();
-      } else {
-        Arrays.fill(bytes, at, Math.min(length, at + random.nextInt(10)), (byte) -1);
-      }
+  private boolean refuses(Decoder decoder, byte[] bytes) throws InterruptedException {
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+    boolean refused = false;
+    try {
+      decoder.decode(bytes);
+    } catch (NearjoinException | IOException _) {
+      refused = true;
     }
-    return bytes;
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).isLessThan(mostBytesAllocated);
+    return refused;
   }
 }

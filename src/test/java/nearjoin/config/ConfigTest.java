@@ -23,14 +23,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigTest {
-  private static final String NODE =
+  static final String NODE =
       """
       {"version": 1, "office": "north", "data": "data", "mirror": "mirror",
        "founding": "founding.json", "credentials": "credentials.json",
        "listen": "0.0.0.0:7400", "http": "127.0.0.1:7443", "rate_cap": "2.5Mbit",
        "authority": "ca/nodes-ca.pem", "identity": {"certificate": "node.pem", "key": "node.key"}}
       """;
-  private static final String FOUNDING =
+  static final String FOUNDING =
       """
       {"version": 1, "threshold": 0.85, "members": [{"office": "north", "address": "north:7400",
        "api": "https://north:7443", "voter": true, "owner_fit": true}]}

@@ -46,9 +46,9 @@ class DocumentsTest {
     state.apply(found);
     state.apply(new Entry.RequestRun("key", 1, 2));
     state.apply(new Entry.Begin(new Attempt(1, "a", 3)));
-    Fuzz fuzz = new Fuzz(1000, Fuzz.DEFAULT.mostBytesAllocated());
-    fuzz.check(json(found), json -> Documents.decode(document(json), Entry.class));
-    fuzz.check(json(state), json -> Documents.decodeSnapshot(document(json)));
+    Fuzz fuzz = Fuzz.DEFAULT.withTrials(1000);
+    fuzz.checkJson(json(found), json -> Documents.decode(document(json), Entry.class));
+    fuzz.checkJson(json(state), json -> Documents.decodeSnapshot(document(json)));
   }
 
   @Test

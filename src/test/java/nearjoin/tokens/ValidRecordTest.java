@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Random;
+import nearjoin.codec.Fuzz;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,18 @@ class ValidRecordTest {
       assertThat(tokeniser.tokenise(record.fields()).size()).isPositive();
     }
     assertThat(accepted).isGreaterThan(100);
+  }
+
+  @Test
+  void mangledRecordsAreRefusedOrTokenisedWithinBounds() {
+    Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
+    Fuzz.DEFAULT.checkJson(
+        SAMPLE.getBytes(UTF_8),
+        json -> {
+          ValidRecord record = ValidRecord.parse(json);
+          assertThat(ValidRecord.parse(record.toJson()).id()).isEqualTo(record.id());
+          assertThat(tokeniser.tokenise(record.fields()).tokens()).doesNotHaveDuplicates();
+        });
   }
 
   private static void assertOverLimit(String json) {
