@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import nearjoin.protocol.Candidates;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
 import nearjoin.verify.Inquirer;
@@ -30,9 +29,9 @@ record BlockGathering(Inquirer inquirer, Merger merger) {
     }
   }
 
-  List<BlockChange> gather(Candidates candidates) throws InterruptedException {
+  List<BlockChange> gather(List<long[]> merged) throws InterruptedException {
     List<Group> groups =
-        candidates.groups().stream()
+        merged.stream()
             .map(g -> new Group(Merger.baseBlocks(g), merger.basePivot(g), merger.newcomers(g)))
             .filter(group -> group.baseBlocks().size() > 1 || group.newcomers().length > 0)
             .toList();

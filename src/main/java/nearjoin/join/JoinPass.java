@@ -5,13 +5,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import nearjoin.codec.ByteReader;
 import nearjoin.order.TokenOrder;
-import nearjoin.owner.ShardReport;
 import nearjoin.owner.ShardTask;
-import nearjoin.protocol.Candidates;
 import nearjoin.protocol.Envelope;
 import nearjoin.protocol.JoinParts;
 import nearjoin.protocol.JoinRoutes;
@@ -19,9 +18,9 @@ import nearjoin.protocol.OfficePlan;
 import nearjoin.protocol.Offices;
 import nearjoin.protocol.Statement;
 import nearjoin.protocol.Together;
-import nearjoin.results.ListedPairs;
 import nearjoin.results.ResultDelta;
 import nearjoin.verify.Inquirer;
+import nearjoin.verify.Rulings;
 
 /** One pass of a run, on the leader. */
 final class JoinPass implements AutoCloseable {
@@ -32,7 +31,6 @@ final class JoinPass implements AutoCloseable {
   private final Offices offices;
   private final ProgressReporter progress;
   private final Dispatcher dispatcher;
-  private final Ledger ledger = new Ledger();
 
   JoinPass(JoinParts node, RunInput input, RunControl control, PassPlan plan) {
     this.node = node;
@@ -44,32 +42,45 @@ final class JoinPass implements AutoCloseable {
     this.dispatcher = new Dispatcher(node, control, plan.generation(), input.owners(), progress);
   }
 
-  Join.Outcome run() throws IOException, InterruptedException {
+  /** Empty if an owner lost its candidates. The same pass then does only that shard again. */
+  Optional<Join.Outcome> run() throws IOException, InterruptedException {
     progress.enter("order");
     TokenOrder order = agreeOnOrder();
 
     progress.enter("filters");
     List<FinishedShard> shards = filter(order);
-    List<Candidates> proposals = shards.stream().map(s -> s.report().candidates()).toList();
     Merger merger = new Merger(plan);
-    Candidates candidates = node.cores().compute(() -> merger.merge(proposals));
+    List<long[]> groups = node.cores().compute(() -> merger.merge(shards));
 
+    // The leader's link is idle while the judges work, so it gathers the blocks meanwhile.
     progress.enter("verify");
     Inquirer inquirer = new Inquirer(offices, input.settings(), plan.offices());
-    List<String> judges = shards.stream().map(FinishedShard::owner).toList();
-    ListedPairs pairs =
-        new Verification(inquirer, dispatcher, node.cores(), ledger).decide(candidates, judges);
-
-    progress.enter("blocks");
-    List<ResultDelta.BlockChange> blocks = new BlockGathering(inquirer, merger).gather(candidates);
+    Verification verification = new Verification(inquirer, dispatcher, node.cores());
+    var decided =
+        Together.both(
+            () -> verification.judge(shards, groups.stream().map(Merger::names).toList()),
+            () -> new BlockGathering(inquirer, merger).gather(groups));
+    List<Rulings> rulings = decided.first().orElse(null);
+    if (rulings == null) {
+      return Optional.empty();
+    }
 
     progress.enter("ledger");
-    Map<String, long[]> died = balance(order, shards);
+    var answers = Together.both(() -> verification.identify(rulings), () -> statements(order));
+    Ledger ledger = new Ledger(plan.offices(), answers.second(), shards, rulings);
+    ledger.requireBalanced();
+
     ResultDelta delta =
-        new ResultDelta(plan.night() == null, plan.droppedOffices(), died, pairs, blocks);
+        new ResultDelta(
+            plan.night() == null,
+            plan.droppedOffices(),
+            died(answers.second()),
+            answers.first(),
+            decided.second());
     PassSummary summary = new PassSummary(plan, order, shards);
-    return new Join.Outcome(
-        delta, summary.carry(input.settings()).encode(), summary.notes(candidates, ledger));
+    return Optional.of(
+        new Join.Outcome(
+            delta, summary.carry(input.settings()).encode(), summary.notes(rulings, ledger)));
   }
 
   /** Has these offices index their records, which any request of the pass makes them do. */
@@ -123,29 +134,18 @@ final class JoinPass implements AutoCloseable {
         : new Carry.Shard(input.owners().get(shard % input.owners().size()), 0);
   }
 
-  /** Returns the versions that died since the base run, which come with the statements. */
-  private Map<String, long[]> balance(TokenOrder order, List<FinishedShard> shards)
-      throws InterruptedException {
+  private List<Statement> statements(TokenOrder order) throws InterruptedException {
     String self = node.transport().self();
-    List<Statement> statements =
-        Together.map(
-            plan.offices().size(),
-            office ->
-                statement(order, new Envelope.Briefing(plan.offices().get(office), self, false)));
+    return Together.map(
+        plan.offices().size(),
+        office -> statement(order, new Envelope.Briefing(plan.offices().get(office), self, false)));
+  }
+
+  private Map<String, long[]> died(List<Statement> statements) {
     Map<String, long[]> died = new HashMap<>();
-    for (int shard = 0; shard < order.shards(); shard++) {
-      ShardReport report = shards.get(shard).report();
-      ledger.enter("candidates of shard " + shard, report.proposed(), report.candidates().tally());
-      for (int office = 0; office < statements.size(); office++) {
-        String name = plan.offices().get(office).name();
-        died.put(name, statements.get(office).died());
-        ledger.enter(
-            "postings from " + name + " to shard " + shard,
-            statements.get(office).postings().get(shard),
-            report.postings().get(office));
-      }
+    for (int office = 0; office < statements.size(); office++) {
+      died.put(plan.offices().get(office).name(), statements.get(office).died());
     }
-    ledger.requireBalanced();
     return died;
   }
 

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.order.TokenOrder;
-import nearjoin.protocol.Candidates;
 import nearjoin.protocol.OfficePlan;
 import nearjoin.tokens.MatchSettings;
+import nearjoin.verify.Rulings;
 
 /** What a finished pass leaves besides its pairs: a {@link Carry}, and notes for the report. */
 record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards) {
@@ -22,13 +22,14 @@ record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards) 
         age());
   }
 
-  Map<String, String> notes(Candidates candidates, Ledger ledger) {
+  Map<String, String> notes(List<Rulings> rulings, Ledger ledger) {
     Map<String, String> notes = new TreeMap<>();
     notes.put("mode", plan.night() == null ? "from nothing: " + plan.reason() : "changes only");
     notes.put("token_order", "%016x".formatted(order.digest()));
     notes.put("shards", String.valueOf(order.shards()));
     notes.put("posting_pairs", String.valueOf(postingPairs()));
-    notes.put("pairs_verified", String.valueOf(candidates.pairs().length));
+    notes.put(
+        "pairs_verified", String.valueOf(rulings.stream().mapToLong(Rulings::verified).sum()));
     notes.put("ledger_lines", String.valueOf(ledger.lines()));
     if (plan.night() != null) {
       long rebuilt = shards.stream().filter(shard -> shard.report().wasRebuilt()).count();

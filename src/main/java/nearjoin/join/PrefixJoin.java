@@ -5,6 +5,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import nearjoin.codec.ByteReader;
 import nearjoin.error.ErrorCode;
@@ -48,7 +49,10 @@ public final class PrefixJoin implements Join, AutoCloseable {
       }
       try (JoinPass pass = new JoinPass(node, input, control, plan)) {
         try {
-          return pass.run();
+          Optional<Outcome> outcome = pass.run();
+          if (outcome.isPresent()) {
+            return outcome.get();
+          }
         } catch (NearjoinException e) {
           if (e.code() == ErrorCode.STATE_LOST) {
             // Where no office is to blame, the order is lost, and with it the use of every index.

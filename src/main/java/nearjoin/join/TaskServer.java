@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import nearjoin.codec.ByteReader;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
@@ -23,6 +25,7 @@ import nearjoin.order.TokenOrder;
 import nearjoin.owner.CountTask;
 import nearjoin.owner.ShardJoin;
 import nearjoin.owner.ShardTask;
+import nearjoin.protocol.Candidates;
 import nearjoin.protocol.JoinParts;
 import nearjoin.protocol.JoinRoutes;
 import nearjoin.protocol.OfficePlan;
@@ -30,8 +33,14 @@ import nearjoin.protocol.Offices;
 import nearjoin.protocol.Together;
 import nearjoin.store.Position;
 import nearjoin.verify.JudgeTask;
+import nearjoin.verify.Rulings;
+import nearjoin.verify.Share;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the tasks that a leader gives this node, and keeps their output for any later leader. */
+/**
+ * Runs the tasks that a leader gives this node, and keeps their output for any later leader, and a
+ * shard's candidates for the judges.
+ */
 final class TaskServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(TaskServer.class.getName());
   private static final int PAGE_BYTES = 4 << 20;
@@ -39,8 +48,8 @@ final class TaskServer implements AutoCloseable {
   private static final int TASKS_AT_ONCE =
       Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_TASK, 1, 16);
 
-  private interface Work {
-    byte[] run() throws IOException, InterruptedException;
+  private interface Work<T> {
+    T run() throws IOException, InterruptedException;
   }
 
   private final class Task {
@@ -48,8 +57,11 @@ final class TaskServer implements AutoCloseable {
     final Future<byte[]> output;
     volatile long polledAtNanos = System.nanoTime();
 
+    /** Lives just as long as the output, so whoever finds it gone can have the task run again. */
+    volatile ShardJoin.@Nullable Outcome shard;
+
     Task(String leader, TaskRequest request) {
-      output = threads.submit(() -> run(leader, request, offices));
+      output = threads.submit(() -> run(leader, request, this));
     }
   }
 
@@ -61,6 +73,7 @@ final class TaskServer implements AutoCloseable {
   TaskServer(JoinParts node) {
     this.node = node;
     node.transport().serve(JoinRoutes.TASK, this::answer);
+    node.transport().serve(JoinRoutes.CANDIDATES, (_, request) -> candidates(request));
     threads.execute(this::dropAbandonedTasks);
   }
 
@@ -102,25 +115,44 @@ final class TaskServer implements AutoCloseable {
     }
   }
 
-  private byte[] run(String leader, TaskRequest request, Offices offices)
+  private byte[] candidates(byte[] request) throws InterruptedException {
+    Share share = Share.read(new ByteReader(request));
+    Optional<Candidates> found =
+        tasks.values().stream()
+            .flatMap(task -> Stream.ofNullable(task.shard))
+            .filter(shard -> shard.report().state() == share.state())
+            .map(ShardJoin.Outcome::candidates)
+            .findAny();
+    return node.cores().compute(() -> share.answer(found));
+  }
+
+  private byte[] run(String leader, TaskRequest request, Task task)
       throws IOException, InterruptedException {
+    Offices offices = task.offices;
     ByteReader in = new ByteReader(request.instruction());
     return switch (request.id().kind()) {
       case COUNT -> withRoom(1, () -> CountTask.read(in).run(offices, node.cores()));
-      case JUDGE -> withRoom(1, () -> JudgeTask.read(in).run(offices, node.cores()).encode());
+      case JUDGE ->
+          withRoom(1, () -> Rulings.encode(JudgeTask.read(in).run(offices, node.cores())));
       case SHARD -> {
-        ShardTask task = ShardTask.read(in);
-        TokenOrder order = node.orders().get(task.orderDigest(), leader, leader);
-        List<Position> cutoffs = task.offices().stream().map(OfficePlan::cutoff).toList();
-        yield withRoom(
-            Layout.weight(cutoffs, order.settings().threshold(), order.shards()),
-            () -> new ShardJoin(node, task, order).run(offices, request.id().attempt()).encode());
+        ShardJoin.Outcome shard = join(ShardTask.read(in), leader, request.id().attempt(), offices);
+        task.shard = shard;
+        yield shard.report().encode();
       }
     };
   }
 
+  private ShardJoin.Outcome join(ShardTask task, String leader, int attempt, Offices offices)
+      throws IOException, InterruptedException {
+    TokenOrder order = node.orders().get(task.orderDigest(), leader, leader);
+    List<Position> cutoffs = task.offices().stream().map(OfficePlan::cutoff).toList();
+    return withRoom(
+        Layout.weight(cutoffs, order.settings().threshold(), order.shards()),
+        () -> new ShardJoin(node, task, order).run(offices, attempt));
+  }
+
   /** A large shard counts as several tasks, so that those under way fit the heap together. */
-  private byte[] withRoom(long weight, Work work) throws IOException, InterruptedException {
+  private <T> T withRoom(long weight, Work<T> work) throws IOException, InterruptedException {
     int permits = Math.clamp(weight, 1, TASKS_AT_ONCE);
     room.acquire(permits);
     try {

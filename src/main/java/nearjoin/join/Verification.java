@@ -1,127 +1,90 @@
 package nearjoin.join;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import nearjoin.codec.ByteReader;
-import nearjoin.filters.Components;
 import nearjoin.protocol.Candidates;
 import nearjoin.protocol.Cores;
 import nearjoin.protocol.Names;
-import nearjoin.protocol.Tally;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordTable;
 import nearjoin.verify.Inquirer;
 import nearjoin.verify.JudgeTask;
+import nearjoin.verify.Matches;
 import nearjoin.verify.Rulings;
 
-/** Shares the candidate pairs out among judges, and names the records of those that match. */
-record Verification(Inquirer inquirer, Dispatcher dispatcher, Cores cores, Ledger ledger) {
-  private static final int MOST_PAIRS_PER_BATCH = 200_000;
+/**
+ * Has judges decide the candidate pairs, and names the records of those that match. Judges fetch
+ * their pairs from the owners, so only the matches cross the leader's link.
+ */
+record Verification(Inquirer inquirer, Dispatcher dispatcher, Cores cores) {
+  /** A match is proposed under most tokens that both prefixes hold: by five shards or so. */
+  private static final int PROPOSALS_PER_PAIR = 5;
+
+  private static final int MOST_PROPOSALS_PER_JUDGE = 500_000;
 
   /** Each further judge costs a few small messages with every office. */
   private static final int LEAST_PAIRS_PER_OFFICE = 40;
 
-  private record Judged(Candidates batch, Rulings rulings) {
-    IntStream matches() {
-      return IntStream.range(0, batch.pairs().length).filter(pair -> rulings.overlaps()[pair] > 0);
-    }
-
-    LongStream matchedNames() {
-      BitSet ends = new BitSet();
-      matches()
-          .forEach(
-              pair -> {
-                ends.set(batch.first(pair));
-                ends.set(batch.second(pair));
-              });
-      return ends.stream().mapToLong(end -> batch.names()[end]);
-    }
-  }
-
-  ListedPairs decide(Candidates candidates, List<String> judges) throws InterruptedException {
-    List<Candidates> batches = cores.compute(() -> batches(candidates, judges.size()));
+  /** Empty if an owner has lost its candidates. */
+  Optional<List<Rulings>> judge(List<FinishedShard> shards, List<long[]> groups)
+      throws InterruptedException {
+    List<JudgeTask.Source> sources =
+        shards.stream().map(it -> new JudgeTask.Source(it.owner(), it.report().state())).toList();
+    int parts = parts(shards);
     List<Dispatcher.Output> outputs =
         dispatcher.runAll(
             TaskKind.JUDGE,
-            IntStream.range(0, batches.size())
-                .mapToObj(i -> judges.get(i % judges.size()))
-                .toList(),
-            batch ->
-                new JudgeTask(inquirer.settings(), inquirer.plans(), batches.get(batch)).encode());
-    Tally judged = new Tally();
-    List<Judged> decided = new ArrayList<>();
-    for (int batch = 0; batch < batches.size(); batch++) {
-      Rulings rulings = Rulings.read(new ByteReader(outputs.get(batch).bytes()));
-      judged.add(rulings.judged());
-      decided.add(new Judged(batches.get(batch), rulings));
-    }
-    Tally proposed = new Candidates(candidates.names(), candidates.pairs(), List.of()).tally();
-    ledger.enter("pairs to the judges", proposed, judged);
-    return identify(decided);
+            IntStream.range(0, parts).mapToObj(i -> shards.get(i % shards.size()).owner()).toList(),
+            part ->
+                new JudgeTask(inquirer.settings(), inquirer.plans(), sources, groups, part, parts)
+                    .encode());
+    List<Rulings> rulings =
+        outputs.stream().flatMap(it -> Rulings.read(new ByteReader(it.bytes())).stream()).toList();
+    return rulings.size() == parts ? Optional.of(rulings) : Optional.empty();
   }
 
-  /** Connected pairs stay together, so that a record is asked about once. */
-  private List<Candidates> batches(Candidates candidates, int judges) {
-    int pairs = candidates.pairs().length;
-    Components clusters = new Components();
-    for (int pair = 0; pair < pairs; pair++) {
-      clusters.join(candidates.first(pair), candidates.second(pair));
-    }
-    long[] byCluster = new long[pairs];
-    Arrays.setAll(byCluster, pair -> clusters.root(candidates.first(pair)) << Integer.SIZE | pair);
-    Arrays.sort(byCluster);
-    int worthAsking = Math.ceilDiv(pairs, LEAST_PAIRS_PER_OFFICE * inquirer.plans().size());
-    int count = Math.max(Math.min(judges, worthAsking), Math.ceilDiv(pairs, MOST_PAIRS_PER_BATCH));
-    List<Candidates.Builder> batches =
-        IntStream.range(0, count).mapToObj(_ -> new Candidates.Builder()).toList();
-    long[] names = candidates.names();
-    for (int i = 0; i < pairs; i++) {
-      int pair = (int) byCluster[i];
-      batches
-          .get((int) ((long) i * count / pairs))
-          .addPair(names[candidates.first(pair)], names[candidates.second(pair)]);
-    }
-    return batches.parallelStream().map(Candidates.Builder::build).toList();
-  }
-
-  private ListedPairs identify(List<Judged> decided) throws InterruptedException {
-    RecordTable records = inquirer.ids(cores.compute(() -> matchedNames(decided)));
+  ListedPairs identify(List<Rulings> rulings) throws InterruptedException {
+    List<Matches> matches = rulings.stream().map(Rulings::matches).toList();
+    RecordTable records = inquirer.ids(cores.compute(() -> names(matches)));
     return cores.compute(
         () -> {
           ListedPairs.Builder pairs = new ListedPairs.Builder(records);
-          decided.forEach(judged -> list(judged, records, pairs));
+          matches.forEach(some -> list(some, records, pairs));
           return pairs.build();
         });
   }
 
-  private static long[] matchedNames(List<Judged> decided) {
-    return Candidates.sortedDistinct(
-        decided.stream().flatMapToLong(Judged::matchedNames).toArray());
+  private int parts(List<FinishedShard> shards) {
+    long proposals = shards.stream().mapToLong(shard -> shard.report().proposedPairs()).sum();
+    long pairs = Math.ceilDiv(proposals, Math.min(shards.size(), PROPOSALS_PER_PAIR));
+    long worthAsking = Math.ceilDiv(pairs, LEAST_PAIRS_PER_OFFICE * inquirer.plans().size());
+    long needed = Math.ceilDiv(proposals, MOST_PROPOSALS_PER_JUDGE);
+    return Math.toIntExact(Math.max(Math.min(shards.size(), worthAsking), needed));
   }
 
-  private void list(Judged judged, RecordTable records, ListedPairs.Builder pairs) {
-    Candidates batch = judged.batch();
+  private static long[] names(List<Matches> matches) {
+    return Candidates.sortedDistinct(
+        matches.stream().flatMapToLong(some -> Arrays.stream(some.pairs().names())).toArray());
+  }
+
+  private void list(Matches matches, RecordTable records, ListedPairs.Builder listed) {
+    Candidates pairs = matches.pairs();
     int[] indexes =
-        Arrays.stream(batch.names())
+        Arrays.stream(pairs.names())
             .mapToInt(
                 name ->
                     records.find(
                         inquirer.plans().get(Names.office(name)).name(), Names.sequence(name)))
             .toArray();
-    int[] overlaps = judged.rulings().overlaps();
-    int[] unions = judged.rulings().unions();
-    judged
-        .matches()
-        .forEach(
-            pair ->
-                pairs.add(
-                    indexes[batch.first(pair)],
-                    indexes[batch.second(pair)],
-                    overlaps[pair],
-                    unions[pair]));
+    for (int pair = 0; pair < pairs.pairs().length; pair++) {
+      listed.add(
+          indexes[pairs.first(pair)],
+          indexes[pairs.second(pair)],
+          matches.overlaps()[pair],
+          matches.unions()[pair]);
+    }
   }
 }

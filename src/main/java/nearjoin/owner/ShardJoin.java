@@ -31,6 +31,8 @@ public final class ShardJoin {
 
   private final Draft draft;
 
+  public record Outcome(ShardReport report, Candidates candidates) {}
+
   public ShardJoin(JoinParts node, ShardTask task, TokenOrder order) throws IOException {
     this.node = node;
     this.task = task;
@@ -40,7 +42,7 @@ public final class ShardJoin {
     this.draft = new Draft(scratch.resolve("draft"), task.offices().size());
   }
 
-  public ShardReport run(Offices offices, int attempt) throws IOException, InterruptedException {
+  public Outcome run(Offices offices, int attempt) throws IOException, InterruptedException {
     Cores cores = node.cores();
     Path baseFile =
         node.workspace().path(task.generation().base(), name("shard", task.baseState()));
@@ -64,13 +66,16 @@ public final class ShardJoin {
       Candidates candidates = cores.compute(proposals::candidates);
       cores.run(() -> saveState(rows, push));
       cores.run(() -> table.save(scratch.resolveSibling(name("wide", edition))));
-      return new ShardReport(
-          edition,
-          base.isMissing(),
-          census.postingPairs(),
-          census.postings(),
-          candidates.tally(),
-          candidates);
+      ShardReport report =
+          new ShardReport(
+              edition,
+              base.isMissing(),
+              census.postingPairs(),
+              census.postings(),
+              candidates.tally(),
+              candidates.pairs().length,
+              candidates.groups());
+      return new Outcome(report, candidates);
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.LEDGER_MISMATCH) {
         // The saved state may be the cause, and the next attempt may come here again.

@@ -3,17 +3,17 @@ package nearjoin.owner;
 import java.util.List;
 import nearjoin.codec.ByteReader;
 import nearjoin.codec.ByteWriter;
-import nearjoin.protocol.Candidates;
 import nearjoin.protocol.Tally;
 
 /**
- * An owner's declaration that its shard is finished.
+ * An owner's declaration that its shard is finished. Its candidate pairs stay behind, for the
+ * judges to fetch.
  *
- * @param state names the state that it saved for the next run
+ * @param state names the state that it saved for the next run, and this attempt's candidates
  * @param wasRebuilt it had no state from the base run
  * @param postingPairs how many pairs of its postings, old or new, have one key and two offices
  * @param postings the keys of all the postings that it accounted for, office by office
- * @param proposed its own tally of the candidates
+ * @param proposed its own tally of the candidates, pairs and groups alike
  */
 public record ShardReport(
     long state,
@@ -21,15 +21,15 @@ public record ShardReport(
     long postingPairs,
     List<Tally> postings,
     Tally proposed,
-    Candidates candidates) {
+    int proposedPairs,
+    List<long[]> groups) {
 
   public byte[] encode() {
     ByteWriter out =
         new ByteWriter().fixed(state, Long.BYTES).flag(wasRebuilt).number(postingPairs);
     out.list(postings, tally -> tally.write(out));
     proposed.write(out);
-    candidates.write(out);
-    return out.toBytes();
+    return out.number(proposedPairs).list(groups, out::ascending).toBytes();
   }
 
   public static ShardReport read(ByteReader in) {
@@ -39,6 +39,7 @@ public record ShardReport(
         in.number(),
         in.list(() -> Tally.read(in)),
         Tally.read(in),
-        Candidates.read(in));
+        in.smallNumber(),
+        in.list(in::ascending));
   }
 }

@@ -1,6 +1,7 @@
 package nearjoin.protocol;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,10 @@ import nearjoin.filters.Components;
  * @param pairs ascending, each as {@code first * names.length + second}
  */
 public record Candidates(long[] names, long[] pairs, List<long[]> groups) {
+  public static Candidates ofGroups(List<long[]> groups) {
+    return new Candidates(new long[0], new long[0], groups);
+  }
+
   /** The index in {@link #names} of one end of a pair. */
   public int first(int pair) {
     return (int) (pairs[pair] / names.length);
@@ -24,11 +29,17 @@ public record Candidates(long[] names, long[] pairs, List<long[]> groups) {
     return (int) (pairs[pair] % names.length);
   }
 
+  /** Gives the names of each pair, the lower first. */
+  public void forEachPair(LongLongProcedure consumer) {
+    for (int pair = 0; pair < pairs.length; pair++) {
+      consumer.apply(names[first(pair)], names[second(pair)]);
+    }
+  }
+
+  /** The tallies of any division of these candidates add up to this one. */
   public Tally tally() {
     Tally tally = new Tally();
-    for (int pair = 0; pair < pairs.length; pair++) {
-      tally.add(names[first(pair)] * 31 + names[second(pair)]);
-    }
+    forEachPair((a, b) -> tally.add(a * 31 + b));
     groups.forEach(group -> Arrays.stream(group).forEach(name -> tally.add(name * 37 + group[0])));
     return tally;
   }

@@ -19,6 +19,7 @@ public final class JoinRoutes {
   public static final Route IDS = new Route(76, "ids");
   public static final Route STATEMENT = new Route(77, "ledger");
   public static final Route WIDE = new Route(78, "sketches");
+  public static final Route CANDIDATES = new Route(79, "candidates");
 
   private JoinRoutes() {}
 }

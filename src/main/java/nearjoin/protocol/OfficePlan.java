@@ -22,6 +22,10 @@ public record OfficePlan(String name, Position cutoff, boolean isFresh, long bas
     return new OfficePlan(name, Position.read(in), isFresh, baseSequence);
   }
 
+  public boolean isNew(long sequence) {
+    return sequence > baseSequence;
+  }
+
   /** The width in which this office sends a sequence number. */
   public int sequenceBits() {
     return Long.SIZE - Long.numberOfLeadingZeros(cutoff.sequence());

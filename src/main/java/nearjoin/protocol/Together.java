@@ -27,7 +27,22 @@ public final class Together {
     void run(int index) throws InterruptedException;
   }
 
+  /** A step of its own kind. */
+  public interface Single<T> {
+    T run() throws InterruptedException;
+  }
+
+  public record Both<A, B>(A first, B second) {}
+
   private Together() {}
+
+  public static <A, B> Both<A, B> both(Single<A> first, Single<B> second)
+      throws InterruptedException {
+    List<A> one = new ArrayList<>();
+    List<B> other = new ArrayList<>();
+    map(2, index -> index == 0 ? one.add(first.run()) : other.add(second.run()));
+    return new Both<>(one.getFirst(), other.getFirst());
+  }
 
   public static void forEach(int count, Action action) throws InterruptedException {
     map(

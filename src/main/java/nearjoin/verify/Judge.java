@@ -43,7 +43,7 @@ final class Judge {
     this.unions = new int[overlaps.length];
   }
 
-  Rulings decide(Cores cores) throws InterruptedException {
+  Matches decide(Cores cores) throws InterruptedException {
     long[] names = candidates.names();
     sums = inquirer.ask(new Sums(), names, PlainInquiry.questions(names.length));
     compareRemainders(cores.compute(this::locateDifferences));
@@ -52,7 +52,7 @@ final class Judge {
       int to = Math.min(pairs.length, from + PAIRS_SHIPPED_AT_ONCE);
       compareTokens(Arrays.copyOfRange(pairs, from, to));
     }
-    return new Rulings(candidates.tally(), overlaps, unions);
+    return cores.compute(() -> Matches.among(candidates, overlaps, unions));
   }
 
   /** Leaves out the pairs that their sizes or their locator refute. */

@@ -1,30 +1,85 @@
 package nearjoin.verify;
 
 import java.util.List;
+import java.util.Optional;
 import nearjoin.codec.ByteReader;
 import nearjoin.codec.ByteWriter;
 import nearjoin.order.SettingsCode;
 import nearjoin.protocol.Candidates;
 import nearjoin.protocol.Cores;
+import nearjoin.protocol.Names;
 import nearjoin.protocol.OfficePlan;
 import nearjoin.protocol.Offices;
+import nearjoin.protocol.Together;
 import nearjoin.tokens.MatchSettings;
 
-/** The leader's instruction to decide a batch of candidate pairs. */
-public record JudgeTask(MatchSettings settings, List<OfficePlan> plans, Candidates candidates) {
-  public Rulings run(Offices offices, Cores cores) throws InterruptedException {
-    return new Judge(new Inquirer(offices, settings, plans), candidates).decide(cores);
+/**
+ * The leader's instruction to fetch one {@link Share} of every shard's pairs, and decide them.
+ *
+ * @param groups each will lie in one block, so the pairs within it need no verdict
+ */
+public record JudgeTask(
+    MatchSettings settings,
+    List<OfficePlan> plans,
+    List<Source> shards,
+    List<long[]> groups,
+    int part,
+    int parts) {
+
+  /** Where a shard's candidates are. */
+  public record Source(String owner, long state) {}
+
+  /** Empty if an owner has lost its candidates. */
+  public Optional<Rulings> run(Offices offices, Cores cores) throws InterruptedException {
+    List<Optional<Candidates>> fetched =
+        Together.map(shards.size(), shard -> fetch(offices, shards.get(shard)));
+    if (fetched.stream().anyMatch(Optional::isEmpty)) {
+      return Optional.empty();
+    }
+    List<Candidates> shares = fetched.stream().flatMap(Optional::stream).toList();
+    Candidates open = cores.compute(() -> openPairs(shares));
+    Matches matches = new Judge(new Inquirer(offices, settings, plans), open).decide(cores);
+    return Optional.of(
+        new Rulings(shares.stream().map(Candidates::tally).toList(), open.pairs().length, matches));
   }
 
   public byte[] encode() {
     ByteWriter out = SettingsCode.write(new ByteWriter(), settings);
     out.list(plans, plan -> plan.write(out));
-    candidates.write(out);
-    return out.toBytes();
+    out.list(shards, shard -> out.text(shard.owner()).fixed(shard.state(), Long.BYTES));
+    return out.list(groups, out::ascending).number(part).number(parts).toBytes();
   }
 
   public static JudgeTask read(ByteReader in) {
     return new JudgeTask(
-        SettingsCode.read(in), in.list(() -> OfficePlan.read(in)), Candidates.read(in));
+        SettingsCode.read(in),
+        in.list(() -> OfficePlan.read(in)),
+        in.list(() -> new Source(in.text(), in.fixed(Long.BYTES))),
+        in.list(in::ascending),
+        in.smallNumber(),
+        in.smallNumber());
+  }
+
+  private Optional<Candidates> fetch(Offices offices, Source shard) throws InterruptedException {
+    return new Share(shard.state(), part, parts).fetch(offices, shard.owner());
+  }
+
+  private Candidates openPairs(List<Candidates> shares) {
+    Candidates.Builder open = new Candidates.Builder();
+    groups.forEach(open::addGroup);
+    for (Candidates share : shares) {
+      share.forEachPair(
+          (a, b) -> {
+            // A rebuilt shard proposes old pairs again, but those carry over from the base run.
+            if (isNew(a) || isNew(b)) {
+              open.addPair(a, b);
+            }
+          });
+    }
+    return open.build();
+  }
+
+  private boolean isNew(long name) {
+    return plans.get(Names.office(name)).isNew(Names.sequence(name));
   }
 }

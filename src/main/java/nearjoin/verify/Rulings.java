@@ -1,33 +1,32 @@
 package nearjoin.verify;
 
+import java.util.List;
+import java.util.Optional;
 import nearjoin.codec.ByteReader;
 import nearjoin.codec.ByteWriter;
 import nearjoin.protocol.Tally;
 
 /**
- * The exact overlap and union of each pair of a batch, both 0 where it does not match.
+ * A judge's declaration that its part is decided.
  *
- * @param judged the judge's own tally of the pairs that it decided
+ * @param received its own tally of what it fetched, shard by shard
+ * @param verified how many distinct pairs needed a verdict
  */
-public record Rulings(Tally judged, int[] overlaps, int[] unions) {
-  public byte[] encode() {
-    ByteWriter out = new ByteWriter();
-    judged.write(out);
-    out.number(overlaps.length);
-    for (int pair = 0; pair < overlaps.length; pair++) {
-      out.number(overlaps[pair]).number(unions[pair] - overlaps[pair]);
-    }
+public record Rulings(List<Tally> received, int verified, Matches matches) {
+  public static byte[] encode(Optional<Rulings> rulings) {
+    ByteWriter out = new ByteWriter().flag(rulings.isPresent());
+    rulings.ifPresent(
+        given -> {
+          out.list(given.received, tally -> tally.write(out)).number(given.verified);
+          given.matches.write(out);
+        });
     return out.toBytes();
   }
 
-  public static Rulings read(ByteReader in) {
-    Tally judged = Tally.read(in);
-    int[] overlaps = new int[in.count()];
-    int[] unions = new int[overlaps.length];
-    for (int pair = 0; pair < overlaps.length; pair++) {
-      overlaps[pair] = in.smallNumber();
-      unions[pair] = overlaps[pair] + in.smallNumber();
-    }
-    return new Rulings(judged, overlaps, unions);
+  public static Optional<Rulings> read(ByteReader in) {
+    return in.flag()
+        ? Optional.of(
+            new Rulings(in.list(() -> Tally.read(in)), in.smallNumber(), Matches.read(in)))
+        : Optional.empty();
   }
 }

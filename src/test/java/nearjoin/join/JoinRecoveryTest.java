@@ -11,6 +11,9 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +72,36 @@ class JoinRecoveryTest {
           }
           return join.run(input, control);
         });
+  }
+
+  @Test
+  void anOwnerThatRestartsBeforeTheJudgesFetchItsPairsRepeatsItsShardAlone()
+      throws InterruptedException {
+    AtomicBoolean restarted = new AtomicBoolean();
+    Set<String> repeating = ConcurrentHashMap.newKeySet();
+    rig.network.intercept(
+        (from, to, route) -> {
+          if (route.equals(JoinRoutes.CENSUS) && restarted.get()) {
+            repeating.add(from);
+          }
+          if (route.equals(JoinRoutes.CANDIDATES) && to.equals("b")) {
+            synchronized (restarted) {
+              if (!restarted.getAndSet(true)) {
+                rig.restart("b");
+              }
+            }
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    runExactly(Join::run);
+    assertThat(Integer.parseInt(rig.notes.get("shards"))).isGreaterThan(2);
+    assertThat(repeating).containsExactly("b");
+
+    sets.randomDay(40, 600);
+    runExactly(Join::run);
+    assertThat(rig.notes)
+        .containsEntry("mode", "changes only")
+        .containsEntry("shards_rebuilt", "0");
   }
 
   @Test

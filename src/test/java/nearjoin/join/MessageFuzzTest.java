@@ -2,6 +2,7 @@ package nearjoin.join;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,7 +32,9 @@ import nearjoin.protocol.Tally;
 import nearjoin.store.Position;
 import nearjoin.tokens.MatchSettings;
 import nearjoin.verify.JudgeTask;
+import nearjoin.verify.Matches;
 import nearjoin.verify.Rulings;
+import nearjoin.verify.Share;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -92,13 +95,32 @@ class MessageFuzzTest {
             ShardTask::read),
         Message.of(
             "report",
-            new ShardReport(1, true, 4, List.of(tally), tally, candidates).encode(),
-            in -> ShardReport.read(in).candidates().tally()),
+            new ShardReport(1, true, 4, List.of(tally), tally, 2, candidates.groups()).encode(),
+            ShardReport::read),
         Message.of(
-            "judge", new JudgeTask(SETTINGS, List.of(PLAN), candidates).encode(), JudgeTask::read),
+            "judge",
+            new JudgeTask(
+                    SETTINGS,
+                    List.of(PLAN),
+                    List.of(new JudgeTask.Source("a", 1)),
+                    candidates.groups(),
+                    1,
+                    3)
+                .encode(),
+            JudgeTask::read),
+        Message.of(
+            "share",
+            new Share(1, 1, 3).encode(),
+            in -> Share.read(in).answer(Optional.of(candidates))),
+        Message.of("candidates", written(candidates::write), in -> Candidates.read(in).tally()),
         Message.of(
             "verdicts",
-            new Rulings(tally, new int[] {4, 0}, new int[] {5, 0}).encode(),
+            Rulings.encode(
+                Optional.of(
+                    new Rulings(
+                        List.of(tally),
+                        3,
+                        new Matches(candidates, new int[] {4, 8}, new int[] {5, 9})))),
             Rulings::read),
         Message.of(
             "statement",

@@ -39,7 +39,7 @@ class CheckerBitesTest {
   @Test
   void withoutTheLedgerLostCandidatesPassForACompleteRun() throws Exception {
     Cut lostCandidates =
-        new Cut("nearjoin.join.Verification", "nearjoin.protocol.Candidates$Builder.addPair");
+        new Cut("nearjoin.verify.Share", "nearjoin.protocol.Candidates$Builder.addPair");
     Cut ledger = Cut.everywhere("nearjoin.join.Ledger.requireBalanced");
 
     assertThat(new Mutant(lostCandidates).run(OneNight.class)).contains("ledger disagrees", KEPT);
