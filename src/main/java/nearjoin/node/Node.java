@@ -17,6 +17,7 @@ import nearjoin.join.Join;
 import nearjoin.join.PrefixJoin;
 import nearjoin.node.NodeCalls.Health;
 import nearjoin.protocol.Tuning;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.Timing;
 import nearjoin.store.RecordStore;
 import nearjoin.wire.Peers;
@@ -93,6 +94,7 @@ public final class Node implements AutoCloseable {
                   peers,
                   Disk.REAL,
                   timing,
+                  LogSizes.DEFAULT,
                   InstantSource.system(),
                   join(Tuning.DEFAULT)));
       node.own(transport);

@@ -6,6 +6,7 @@ import java.util.List;
 import nearjoin.config.Founding;
 import nearjoin.disk.Disk;
 import nearjoin.join.Join;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.Member;
 import nearjoin.runlog.Timing;
 import nearjoin.store.Snapshots;
@@ -29,6 +30,7 @@ public record NodeParts(
     Peers peers,
     Disk disk,
     Timing timing,
+    LogSizes logSizes,
     InstantSource clock,
     JoinFactory joinFactory) {
 

@@ -105,7 +105,8 @@ final class VoterPost implements AutoCloseable {
             amongVoters,
             Roster.founding(parts.founders()).voters(),
             roster,
-            parts.timing());
+            parts.timing(),
+            parts.logSizes());
     Seat seat = new Seat(amongVoters, log, meter, parts.timing(), parts.clock());
     voter = new Voter(parts, seat, join);
     new VoterDesk(seat).serve(forMembers, forAnyone);

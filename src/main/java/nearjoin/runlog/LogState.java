@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /** What the entries so far add up to. Not thread-safe: see {@link RunLog#read}. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -24,6 +25,9 @@ public final class LogState {
 
   /** Kept for retired offices too, so that none can return under its name with other records. */
   private final Map<String, Position> positions = new TreeMap<>();
+
+  /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
+  private byte @Nullable [] votersEntry;
 
   public boolean founded() {
     return roster.version() >= 0;
@@ -57,6 +61,14 @@ public final class LogState {
   /** The furthest point through which the office's history is known to have passed. */
   public Optional<Position> position(String office) {
     return Optional.ofNullable(positions.get(office));
+  }
+
+  public Optional<byte[]> votersEntry() {
+    return Optional.ofNullable(votersEntry);
+  }
+
+  public void noteVotersEntry(byte[] entry) {
+    votersEntry = entry;
   }
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */

@@ -38,6 +38,7 @@ import nearjoin.node.NodeParts;
 import nearjoin.node.TestCluster;
 import nearjoin.protocol.Tuning;
 import nearjoin.results.Blocks;
+import nearjoin.runlog.LogSizes;
 import nearjoin.wire.MemoryNetwork;
 import nearjoin.wire.Peers;
 import org.junit.jupiter.api.AfterEach;
@@ -177,6 +178,7 @@ class ReleasedFilesTest {
                 new Peers(),
                 Disk.REAL,
                 TestCluster.TIMING,
+                LogSizes.DEFAULT,
                 InstantSource.offset(
                     InstantSource.system(), Duration.between(Instant.now(), writtenAt)),
                 Node.join(

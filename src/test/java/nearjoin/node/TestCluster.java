@@ -22,6 +22,7 @@ import nearjoin.disk.Disk;
 import nearjoin.error.NearjoinException;
 import nearjoin.order.Layout;
 import nearjoin.protocol.Tuning;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.RunReport;
 import nearjoin.runlog.Timing;
 import nearjoin.store.Change;
@@ -97,6 +98,7 @@ public final class TestCluster implements AutoCloseable {
             new Peers(),
             disks.getOrDefault(office, Disk.REAL),
             TIMING,
+            LogSizes.DEFAULT,
             () -> Instant.now().plus(clockShift),
             joinFactory));
     nodes.put(office, new Node(parts(office)));

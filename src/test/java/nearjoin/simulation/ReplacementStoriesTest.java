@@ -7,16 +7,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.faults.Folders;
+import nearjoin.wire.ForwardingTransport;
 import nearjoin.wire.Route;
 import nearjoin.wire.Transport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +58,63 @@ class ReplacementStoriesTest {
       restarted.join();
       rig.clients.finish();
       assertThat(rig.violations()).isEmpty();
+    }
+  }
+
+  /** No other voter can make up for anything, and both must agree on every step. */
+  @Test
+  void allPowerFailsAtEachStepWhileTheOnlyVoterHandsItsSeatOn() throws Exception {
+    try (Rig rig = new Rig(1, 1)) {
+      Set<List<Integer>> steps = ConcurrentHashMap.newKeySet();
+      Queue<CompletableFuture<Void>> restarts = new ConcurrentLinkedQueue<>();
+      Consumer<RaftConfigurationProto> cutOnce =
+          voters -> {
+            if (steps.add(List.of(voters.getOldPeersCount(), voters.getPeersCount()))) {
+              OFFICES.forEach(rig.cluster::crash);
+              restarts.add(CompletableFuture.runAsync(() -> restartAll(rig)));
+            }
+          };
+      rig.cluster.tamper(inner -> new AfterNewVoters(inner, cutOnce));
+      rig.cluster.startAll();
+      rig.night(100, 10).requireComplete();
+
+      rig.clients.insist(
+          "replace the only voter",
+          () -> {
+            rig.cluster.service().replaceVoter(LEAVING, JOINING);
+            return JOINING;
+          });
+      restarts.forEach(CompletableFuture::join);
+      assertThat(steps).contains(List.of(1, 2), List.of(0, 2), List.of(2, 1));
+      rig.clients.finish();
+      assertThat(rig.violations()).isEmpty();
+    }
+  }
+
+  private static synchronized void restartAll(Rig rig) {
+    OFFICES.forEach(rig.cluster::awaitExit);
+    OFFICES.forEach(rig.cluster::start);
+  }
+
+  /** Tells of each list of several voters that has been delivered, before the leader hears so. */
+  private record AfterNewVoters(Transport inner, Consumer<RaftConfigurationProto> listener)
+      implements ForwardingTransport {
+    @Override
+    public byte[] call(String peer, Route route, byte[] request, Duration patience)
+        throws InterruptedException {
+      byte[] answer = inner.call(peer, route, request, patience);
+      try {
+        if (route.id() == Steps.APPEND_ROUTE) {
+          AppendEntriesRequestProto.parseFrom(request).getEntriesList().stream()
+              .map(LogEntryProto::getConfigurationEntry)
+              .filter(voters -> voters.getOldPeersCount() + voters.getPeersCount() > 1)
+              .reduce((_, last) -> last)
+              .ifPresent(listener);
+        }
+        return answer;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

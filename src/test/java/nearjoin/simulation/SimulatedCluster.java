@@ -15,6 +15,7 @@ import nearjoin.faults.Cluster;
 import nearjoin.history.Service;
 import nearjoin.order.Layout;
 import nearjoin.protocol.Tuning;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.RunReport;
 import nearjoin.tokens.MatchSettings;
 import nearjoin.wire.Address;
@@ -35,6 +36,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private final Map<String, SimulatedNode> nodes = new ConcurrentSkipListMap<>();
   private final DirectService service;
   private volatile Tuning tuning = new Tuning(TICK, 5, Layout.FULL_HASH_BITS);
+  private volatile LogSizes logSizes = LogSizes.DEFAULT;
   private volatile Steps steps = (_, _, _) -> {};
   private volatile UnaryOperator<Transport> tampering = UnaryOperator.identity();
 
@@ -64,6 +66,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   /** Call it before any node starts. */
   void tune(int recordsPerShard, int hashBits) {
     tuning = new Tuning(TICK, recordsPerShard, hashBits);
+  }
+
+  /** Call it before any node starts. */
+  void sizeLogs(LogSizes sizes) {
+    logSizes = sizes;
   }
 
   List<RunReport> reports() {
@@ -106,7 +113,14 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
         new WatchedTransport(tampering.apply(network.join(office)), this::reached);
     SimulatedNode node =
         new SimulatedNode(
-            founding, dataFolder(office), mirrorFolder(office), network, transport, disk, tuning);
+            founding,
+            dataFolder(office),
+            mirrorFolder(office),
+            network,
+            transport,
+            disk,
+            tuning,
+            logSizes);
     nodes.put(office, node);
     node.boot();
   }

@@ -13,6 +13,7 @@ import nearjoin.faults.Folders;
 import nearjoin.node.Node;
 import nearjoin.node.NodeParts;
 import nearjoin.protocol.Tuning;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.Timing;
 import nearjoin.wire.MemoryNetwork;
 import nearjoin.wire.Peers;
@@ -39,7 +40,8 @@ final class SimulatedNode {
       MemoryNetwork network,
       Transport transport,
       FaultyDisk disk,
-      Tuning tuning) {
+      Tuning tuning,
+      LogSizes logSizes) {
     this.network = network;
     this.disk = disk;
     parts =
@@ -52,6 +54,7 @@ final class SimulatedNode {
             new Peers(),
             disk,
             TIMING,
+            logSizes,
             InstantSource.system(),
             Node.join(tuning));
   }

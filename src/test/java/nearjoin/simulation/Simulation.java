@@ -7,6 +7,7 @@ import nearjoin.faults.Nemesis;
 import nearjoin.faults.Scenario;
 import nearjoin.history.Clients;
 import nearjoin.order.Layout;
+import nearjoin.runlog.LogSizes;
 import nearjoin.wire.MemoryNetwork.Faults;
 
 /** One seed's cluster and scenario. */
@@ -19,6 +20,11 @@ final class Simulation {
   private static final Faults BAD_LINKS = new Faults(0.005, 0.005, 0.02, 3);
 
   private static final int COLLIDING_HASH_BITS = 12;
+
+  /** A snapshot comes within any fault, so voters catch up by one. It takes no draw from a seed. */
+  private static final LogSizes TINY_LOGS = new LogSizes(16, 1 << 10);
+
+  private static final int SNAPSHOTS_EVERY = Integer.getInteger("snapshots.every", 3);
 
   private Simulation() {}
 
@@ -39,6 +45,9 @@ final class Simulation {
       cluster.tune(
           random.nextInt(5, 30),
           random.nextInt(5) == 0 ? COLLIDING_HASH_BITS : Layout.FULL_HASH_BITS);
+      if (seed % SNAPSHOTS_EVERY == 0) {
+        cluster.sizeLogs(TINY_LOGS);
+      }
       cluster.watch(striker);
       cluster.startAll();
       new Scenario(cluster, nemesis, size, TIMING, seed).play(striker);

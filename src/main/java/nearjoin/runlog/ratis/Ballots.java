@@ -2,7 +2,6 @@ package nearjoin.runlog.ratis;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -11,19 +10,14 @@ import org.apache.ratis.server.protocol.RaftServerProtocol;
 
 /** Answers a candidate: first by the {@link Admission}'s floor, and then by Raft's own rules. */
 record Ballots(Admission admission) {
-  RequestVoteReplyProto cast(
-      RaftServerProtocol server,
-      Supplier<Standing> own,
-      VoteFile votes,
-      RequestVoteRequestProto request)
-      throws IOException {
-    if (refusal(request).isEmpty() && isFromNewcomer(request, own.get())) {
-      return castByFloor(request, own, votes);
+  RequestVoteReplyProto cast(Receivers voter, RequestVoteRequestProto request) throws IOException {
+    if (refusal(request).isEmpty() && needsFloor(request, voter.own().get())) {
+      return castByFloor(request, voter);
     }
     try {
-      return castIfKnown(server, request);
+      return castIfKnown(voter.server(), request);
     } catch (ServerNotReadyException outsideItsOwnGroup) {
-      return castByFloor(request, own, votes);
+      return castByFloor(request, voter);
     }
   }
 
@@ -42,6 +36,10 @@ record Ballots(Admission admission) {
     return server.requestVote(request).toBuilder().clearLastEntry().build();
   }
 
+  private static boolean needsFloor(RequestVoteRequestProto request, Standing own) {
+    return own.sidelined() || isFromNewcomer(request, own);
+  }
+
   /** Whether the candidate became a voter in a part of the log that this one lacks. */
   private static boolean isFromNewcomer(RequestVoteRequestProto request, Standing own) {
     return !own.voters().contains(request.getServerRequest().getRequestorId().toStringUtf8())
@@ -50,21 +48,22 @@ record Ballots(Admission admission) {
 
   /**
    * Ratis, unlike Raft, refuses a candidate that its own log does not name, and casts no vote at
-   * all after a start on a log that leaves this voter out. An election may need either vote, so the
-   * floor casts it instead.
+   * all after a start on a log that leaves this voter out. Nor does it know {@link
+   * OwnSeat#leastForVote}. An election may need any of these votes, so the floor casts it instead.
    */
-  private RequestVoteReplyProto castByFloor(
-      RequestVoteRequestProto request, Supplier<Standing> own, VoteFile votes) {
+  private RequestVoteReplyProto castByFloor(RequestVoteRequestProto request, Receivers voter) {
     long term = request.getCandidateTerm();
     if (request.getPreVote()) {
-      return ballot(request, isUpToDate(request, own.get()), term);
+      return ballot(request, isUpToDate(request, voter.seat()), term);
     }
     boolean unspent = admission.raiseTo(term);
     // Only now can Ratis neither stand in this term nor get further in an earlier one.
-    Standing settled = own.get();
-    boolean granted = unspent && settled.term() < term && isUpToDate(request, settled);
+    boolean upToDate = isUpToDate(request, voter.seat());
+    // Last, since it throws if the log has begun to close, and so may have looked shorter.
+    Standing settled = voter.own().get();
+    boolean granted = unspent && settled.term() < term && upToDate;
     if (granted) {
-      votes.spend(term);
+      voter.votes().spend(term);
     }
     return ballot(request, granted, Math.max(term, settled.term()));
   }
@@ -91,8 +90,8 @@ record Ballots(Admission admission) {
         .build();
   }
 
-  private static boolean isUpToDate(RequestVoteRequestProto request, Standing own) {
-    return lastEntry(request).compareTo(own.last()) >= 0;
+  private static boolean isUpToDate(RequestVoteRequestProto request, OwnSeat seat) {
+    return lastEntry(request).compareTo(seat.leastForVote()) >= 0;
   }
 
   private static LogPosition lastEntry(RequestVoteRequestProto request) {

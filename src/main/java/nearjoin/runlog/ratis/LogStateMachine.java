@@ -13,20 +13,20 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.disk.Disk;
 import nearjoin.disk.DiskErrors;
-import nearjoin.disk.FileFormat;
-import nearjoin.disk.SealedFile;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.runlog.Documents;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.LogState;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -37,17 +37,35 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Applies committed entries to a {@link LogState}, and keeps snapshots of it. */
+/**
+ * Applies committed entries to a {@link LogState}, keeps snapshots of it, and syncs what Ratis does
+ * not.
+ */
 final class LogStateMachine extends BaseStateMachine {
-  private static final FileFormat SNAPSHOT = new FileFormat("run-log-snapshot", 1);
-
+  private final Disk disk;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private LogState state = new LogState();
-  private volatile @Nullable Path arrivals;
+  private volatile @Nullable RaftStorageDirectory folders;
+  private volatile boolean logFailed;
   private volatile long lastEntryIndex = -1;
 
   /** Where an entry was logged, and why it changed nothing if the state refused it. */
   record Receipt(LogPosition place, @Nullable ErrorCode refusal, String reason) {}
+
+  /**
+   * @param disk must lie over the real one, to which Ratis writes by itself
+   */
+  LogStateMachine(Disk disk) {
+    this.disk = disk;
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
+  }
 
   synchronized <T> T read(Function<LogState, T> reader) {
     return reader.apply(state);
@@ -98,13 +116,39 @@ final class LogStateMachine extends BaseStateMachine {
   }
 
   @Override
+  public synchronized void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto voters) {
+    LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
+    state.noteVotersEntry(entry.setConfigurationEntry(voters).build().toByteArray());
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailed = true;
+  }
+
+  /**
+   * Ratis's writer calls this before each sync of its file, and counts no entry as stored until
+   * both have ended. So the names of new log files, and the newest term, are as durable as the
+   * entry.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      disk.syncFolder(folders().getCurrentDir().toPath());
+      return CompletableFuture.allOf();
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, group, raftStorage);
     storage.init(raftStorage);
-    arrivals = raftStorage.getStorageDir().getTmpDir().toPath();
+    folders = raftStorage.getStorageDir();
     reinitialize();
-    LogStart.requireAtMost(lastEntryIndex + 1, raftStorage);
   }
 
   /** Ratis pauses the machine to install a leader's snapshot, then reinitializes it. */
@@ -121,7 +165,7 @@ final class LogStateMachine extends BaseStateMachine {
     getLifeCycle().transition(LifeCycle.State.STARTING);
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
-      state = Documents.decodeSnapshot(sealed(snapshot.getFile().getPath().toFile()).read());
+      state = new SnapshotFile(disk, snapshot.getFile().getPath()).read();
       lastEntryIndex = snapshot.getIndex();
       setLastAppliedTermIndex(snapshot.getTermIndex());
       notifyAll();
@@ -135,7 +179,7 @@ final class LogStateMachine extends BaseStateMachine {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     try {
-      sealed(file).write(read(Documents::encode));
+      new SnapshotFile(disk, file.toPath()).write(read(Documents::encode));
     } catch (NearjoinException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -154,10 +198,10 @@ final class LogStateMachine extends BaseStateMachine {
    * place, deletes the older snapshots and purges the log, so a power cut could leave none intact.
    */
   private void syncArrivedSnapshot() {
-    Path folder = Objects.requireNonNull(arrivals);
+    Path folder = folders().getTmpDir().toPath();
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.toList()) {
-        try (FileChannel channel = FileChannel.open(file)) {
+        try (FileChannel channel = disk.open(file)) {
           channel.force(true);
         }
       }
@@ -166,8 +210,7 @@ final class LogStateMachine extends BaseStateMachine {
     }
   }
 
-  /** On the real disk always, like the log beside it, which Ratis writes by itself. */
-  private static SealedFile sealed(File file) {
-    return new SealedFile(Disk.REAL, file.toPath(), SNAPSHOT);
+  private RaftStorageDirectory folders() {
+    return Objects.requireNonNull(folders);
   }
 }

@@ -1,7 +1,6 @@
 package nearjoin.runlog.ratis;
 
 import java.io.IOException;
-import java.util.function.Supplier;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.wire.Route;
@@ -31,18 +30,18 @@ final class RaftInbox {
     this.lull = lull;
   }
 
-  void deliverTo(
-      RaftServerProtocol server, Follower follower, VoteFile votes, Supplier<Standing> own) {
-    serve(RaftRoutes.VOTE, bytes -> ballots.cast(server, own, votes, hearCandidate(bytes)));
+  void deliverTo(Receivers receivers) {
+    RaftServerProtocol server = receivers.server();
+    serve(RaftRoutes.VOTE, bytes -> ballots.cast(receivers, hearCandidate(bytes)));
     serve(RaftRoutes.VOTE_IF_KNOWN, bytes -> ballots.castIfKnown(server, hearCandidate(bytes)));
-    Lull.Way toSelf = request -> append(follower, request);
+    Lull.Way toSelf = request -> append(receivers, request);
     serve(
         RaftRoutes.APPEND, bytes -> lull.take(AppendEntriesRequestProto.parseFrom(bytes), toSelf));
     serve(
         RaftRoutes.LULL, bytes -> lull.repeat(AppendEntriesRequestProto.parseFrom(bytes), toSelf));
     serve(
         RaftRoutes.SNAPSHOT,
-        bytes -> install(follower, InstallSnapshotRequestProto.parseFrom(bytes)));
+        bytes -> install(receivers, InstallSnapshotRequestProto.parseFrom(bytes)));
     serve(
         RaftRoutes.TAKE_OVER,
         bytes -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes)));
@@ -62,20 +61,30 @@ final class RaftInbox {
 
   /** A leader below the floor is told the floor's term, as Raft would tell it, and steps down. */
   private synchronized AppendEntriesReplyProto append(
-      Follower follower, AppendEntriesRequestProto request) throws IOException {
+      Receivers receivers, AppendEntriesRequestProto request) throws IOException {
     long term = floorTerm();
-    return request.getLeaderTerm() >= term ? follower.append(request) : outdated(term);
+    try {
+      return request.getLeaderTerm() >= term
+          ? receivers.follower().append(request)
+          : outdated(term);
+    } finally {
+      receivers.seat().standOnlyIfListed();
+    }
   }
 
-  private InstallSnapshotReplyProto install(Follower follower, InstallSnapshotRequestProto request)
-      throws IOException {
+  private InstallSnapshotReplyProto install(
+      Receivers receivers, InstallSnapshotRequestProto request) throws IOException {
     long term = floorTerm();
-    return request.getLeaderTerm() >= term
-        ? follower.install(request)
-        : InstallSnapshotReplyProto.newBuilder()
-            .setResult(InstallSnapshotResult.NOT_LEADER)
-            .setTerm(term)
-            .build();
+    try {
+      return request.getLeaderTerm() >= term
+          ? receivers.snapshots().install(request)
+          : InstallSnapshotReplyProto.newBuilder()
+              .setResult(InstallSnapshotResult.NOT_LEADER)
+              .setTerm(term)
+              .build();
+    } finally {
+      receivers.seat().standOnlyIfListed();
+    }
   }
 
   private long floorTerm() {

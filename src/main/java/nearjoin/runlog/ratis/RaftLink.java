@@ -6,7 +6,6 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import nearjoin.error.NearjoinException;
 import nearjoin.runlog.Timing;
 import nearjoin.wire.Route;
@@ -26,7 +25,6 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -41,7 +39,7 @@ final class RaftLink implements RaftServerRpc {
   private final Timing timing;
   private final RaftInbox inbox;
   private volatile BooleanSupplier joining = () -> false;
-  private volatile BooleanSupplier rewriting = () -> false;
+  private volatile BooleanSupplier unsureOfVoters = () -> false;
 
   RaftLink(Transport transport, Admission admission, Lull lull, Timing timing) {
     this.transport = transport;
@@ -52,18 +50,17 @@ final class RaftLink implements RaftServerRpc {
     this.inbox = new RaftInbox(transport, admission, lull);
   }
 
-  void deliverTo(
-      RaftServerProtocol server, Follower follower, VoteFile votes, Supplier<Standing> own) {
-    rewriting = follower::isRewriting;
+  void deliverTo(Receivers receivers) {
+    unsureOfVoters = receivers::isUnsureOfVoters;
     // Of the sidelined, only one that is being added ever asks for votes.
-    joining = () -> own.get().sidelined();
-    inbox.deliverTo(server, follower, votes, own);
+    joining = () -> receivers.own().get().sidelined();
+    inbox.deliverTo(receivers);
   }
 
   /** Standing for election is a vote for oneself, so it meets the same test. */
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (rewriting.getAsBoolean()) {
+    if (unsureOfVoters.getAsBoolean()) {
       throw new IOException(transport.self() + " is not sure who the voters are.");
     }
     Optional<RequestVoteReplyProto> refusal = ballots.refusal(request);

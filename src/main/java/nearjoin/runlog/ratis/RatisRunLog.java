@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import nearjoin.disk.Disk;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.runlog.Call;
@@ -20,6 +21,7 @@ import nearjoin.runlog.Chore;
 import nearjoin.runlog.Documents;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.Fanout;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
 import nearjoin.runlog.Retry;
 import nearjoin.runlog.Roster;
@@ -43,7 +45,7 @@ public final class RatisRunLog implements RunLog {
   private final Timing timing;
   private final Supplier<Roster> roster;
   private final Admission admission = new Admission();
-  private final LogStateMachine machine = new LogStateMachine();
+  private final LogStateMachine machine = new LogStateMachine(Disk.REAL);
   private final Lull lull;
   private final RatisServer server;
   private final Chore catchUp;
@@ -58,7 +60,8 @@ public final class RatisRunLog implements RunLog {
       Transport transport,
       List<String> founders,
       Supplier<Roster> roster,
-      Timing timing) {
+      Timing timing,
+      LogSizes sizes) {
     this.transport = transport;
     this.timing = timing;
     this.roster = roster;
@@ -70,7 +73,7 @@ public final class RatisRunLog implements RunLog {
           new RatisServer(
               transport.self(),
               founders.contains(transport.self()) ? founders : List.of(),
-              RatisSettings.of(folder, timing, replicated),
+              RatisSettings.of(folder, timing, sizes, replicated),
               new RaftLink(transport, admission, lull, timing),
               machine,
               timing.leaderWait());

@@ -2,9 +2,9 @@ package nearjoin.runlog.ratis;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import org.apache.ratis.conf.RaftProperties;
@@ -28,8 +27,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,8 @@ final class RatisServer implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final OpenLog log;
+  private final OwnSeat seat;
   private final VoteFile votes;
   private final Duration wait;
 
@@ -56,6 +57,11 @@ final class RatisServer implements AutoCloseable {
       Duration wait)
       throws IOException {
     this.wait = wait;
+    Path root = RaftServerConfigKeys.storageDir(properties).getFirst().toPath();
+    LogStart.prepare(
+        root.resolve(GROUP.getUuid().toString()),
+        RaftServerConfigKeys.Log.corruptionPolicy(properties),
+        machine.disk());
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(self))
@@ -68,27 +74,34 @@ final class RatisServer implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP);
-      Follower follower = new Follower(server, division);
-      follower.syncFolders();
-      votes = new VoteFile(division.getRaftStorage().getStorageDir().getRoot().toPath());
-      link.deliverTo(server, follower, votes, this::standingWhileAlive);
+      log = new OpenLog(server, division, machine);
+      log.syncFolders();
+      seat = new OwnSeat(log);
+      votes = new VoteFile(log.folder());
+      Follower follower = new Follower(log);
+      SnapshotInstaller snapshots = new SnapshotInstaller(log, follower);
+      link.deliverTo(
+          new Receivers(server, follower, snapshots, seat, votes, this::standingWhileAlive));
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
     }
   }
 
-  /** False once Ratis has shut itself down, as it does when its disk fails. */
+  /** False once Ratis has shut itself down, or its disk has failed. */
   boolean alive() {
-    return division.getInfo().isAlive();
+    return log.alive();
   }
 
   boolean leads() {
     return alive() && division.getInfo().isLeaderReady();
   }
 
+  /** A candidate that is held back still names the leader that it has lost. */
   Optional<String> leader() {
-    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(_ -> !division.getInfo().isCandidate())
+        .map(RaftPeerId::toString);
   }
 
   /** During a change, both the old and the new. */
@@ -99,19 +112,14 @@ final class RatisServer implements AutoCloseable {
   }
 
   Standing standing(boolean afterDamage) {
-    LogPosition last =
-        Stream.of(
-                LogPosition.of(division.getRaftLog().getLastEntryTermIndex()),
-                LogPosition.of(division.getStateMachine().getLastAppliedTermIndex()))
-            .max(Comparator.naturalOrder())
-            .orElseThrow();
+    LogPosition last = seat.endOfLog();
     return new Standing(
         Math.max(division.getInfo().getCurrentTerm(), votes.term()),
         last,
         voters(),
         alive() && division.getInfo().isLeader(),
         afterDamage && last.equals(LogPosition.NONE),
-        isSidelined());
+        seat.isSidelined());
   }
 
   /** Returns the state machine's answer. */
@@ -168,16 +176,6 @@ final class RatisServer implements AutoCloseable {
       throw new NearjoinException(ErrorCode.NOT_READY, server.getId() + " is closing its run log.");
     }
     return standing;
-  }
-
-  private boolean isSidelined() {
-    RaftConfiguration group = division.getRaftConf();
-    Collection<RaftPeer> before = group.getPreviousPeers();
-    return !isAmong(group.getCurrentPeers()) || (!before.isEmpty() && !isAmong(before));
-  }
-
-  private boolean isAmong(Collection<RaftPeer> voters) {
-    return voters.stream().map(RaftPeer::getId).anyMatch(server.getId()::equals);
   }
 
   /** Without a successor, the voters elect one. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.Timing;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
@@ -21,7 +22,6 @@ import org.apache.ratis.util.TimeDuration;
 /** Where we depart from Ratis's defaults. Its default of an fsync before each answer stays. */
 final class RatisSettings {
   static final int MAX_ENTRY_BYTES = 1 << 20;
-  static final int ENTRIES_BETWEEN_SNAPSHOTS = 1024;
 
   // Ratis narrates every step, and prints a stack trace every few seconds while a voter is down.
   // These are fields because the JDK forgets the level of a logger that nobody holds.
@@ -41,12 +41,13 @@ final class RatisSettings {
   /**
    * @param replicated whether other voters can make good what this one's log has lost
    */
-  static RaftProperties of(Path folder, Timing timing, boolean replicated) {
+  static RaftProperties of(Path folder, Timing timing, LogSizes sizes, boolean replicated) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RpcOverTransport());
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
     setTimes(properties, timing);
-    setSizes(properties);
+    setBuffers(properties);
+    setSnapshots(properties, sizes);
     if (replicated) {
       // A log that ends at a torn or damaged entry is one more old disk for the admission.
       Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
@@ -69,19 +70,26 @@ final class RatisSettings {
   }
 
   /** Small, since the defaults alone would fill a small heap. */
-  private static void setSizes(RaftProperties properties) {
+  private static void setBuffers(RaftProperties properties) {
     SizeInBytes batch = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 4096);
     Log.Appender.setBufferByteLimit(properties, batch);
     Log.Appender.setSnapshotChunkSizeMax(properties, batch);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(batch.getSize() + 8));
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("64KB"));
-    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setSegmentCacheNumMax(properties, 256);
+  }
+
+  private static void setSnapshots(RaftProperties properties, LogSizes sizes) {
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(sizes.fileBytes()));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(sizes.fileBytes()));
     Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+    Log.setPurgePreservationLogNum(properties, sizes.spareEntries());
     Snapshot.setAutoTriggerEnabled(properties, true);
-    Snapshot.setAutoTriggerThreshold(properties, ENTRIES_BETWEEN_SNAPSHOTS);
+    Snapshot.setAutoTriggerThreshold(properties, sizes.entriesBetweenSnapshots());
     Snapshot.setTriggerWhenStopEnabled(properties, false);
-    Snapshot.setRetentionFileNum(properties, 2);
+    // An older one would be of no use, since the entries after it are purged.
+    Snapshot.setRetentionFileNum(properties, 1);
   }
 
   private static TimeDuration time(Duration duration) {

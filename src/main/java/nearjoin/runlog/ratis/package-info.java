@@ -6,8 +6,8 @@
  * Raft assumes and a disk cannot promise: that a voter has forgotten nothing.
  *
  * <p>They leave by the {@link nearjoin.runlog.ratis.RaftLink} and arrive at the {@link
- * nearjoin.runlog.ratis.RaftInbox}. From there, {@link nearjoin.runlog.ratis.Ballots} and {@link
- * nearjoin.runlog.ratis.Follower} hand them to Ratis, and make up for the places where it departs
- * from Raft.
+ * nearjoin.runlog.ratis.RaftInbox}. From there, {@link nearjoin.runlog.ratis.Ballots}, {@link
+ * nearjoin.runlog.ratis.Follower} and {@link nearjoin.runlog.ratis.SnapshotInstaller} hand them to
+ * Ratis, and make up for the places where it departs from Raft.
  */
 package nearjoin.runlog.ratis;

@@ -4,53 +4,17 @@ import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendRe
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.Stream;
-import nearjoin.disk.Disk;
-import nearjoin.disk.FileFormat;
-import nearjoin.disk.SealedFile;
 import nearjoin.protocol.Together;
-import nearjoin.runlog.Documents;
-import nearjoin.runlog.Entry;
-import nearjoin.runlog.LogState;
-import nearjoin.runlog.Timing;
-import nearjoin.wire.MemoryNetwork;
-import nearjoin.wire.Transport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.FileChunkProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RaftLinkTest {
-  private static final Timing TIMING = new Timing(Duration.ofMinutes(5), Duration.ofSeconds(30));
-  private static final long TERM = 1;
-
-  private final MemoryNetwork network = new MemoryNetwork(1);
-  private final RaftLink leader = link(network.join("a"));
-
-  @TempDir Path folder;
-
+class RaftLinkTest extends ScriptedLeader {
   /** A request that its sender has given up may still be under way when the next one arrives. */
   @Test
   void appendsThatOverlapAreAcknowledgedOnlyOnceStored() throws Exception {
@@ -84,69 +48,6 @@ class RaftLinkTest {
       assertThat(append(0, 1)).isEqualTo(1);
       assertThat(follower.voters()).contains("d");
     }
-  }
-
-  @Test
-  void theVotersFollowTheLogWhenAnOldSnapshotComesLate() throws IOException {
-    try (RatisServer follower = follower(link(network.join("b")))) {
-      append(0, 1);
-      leader.appendEntries(
-          appendAt(2).setLeaderCommit(1).addEntries(votersAt(2, "a", "b", "c", "d")).build());
-      sendSnapshot(TERM, 1);
-      assertThat(follower.voters()).contains("d");
-    }
-  }
-
-  @Test
-  void aSnapshotOfEntriesThatTheLogHoldsLeavesTheLaterOnesInUse() throws IOException {
-    try (RatisServer _ = follower(link(network.join("b")))) {
-      append(0, 5);
-      sendSnapshot(TERM, 3);
-      assertThat(append(6, 7)).isEqualTo(7);
-    }
-  }
-
-  @Test
-  void aSnapshotEndsALogThatWentAnotherWay() throws IOException {
-    try (RatisServer follower = follower(link(network.join("b")))) {
-      append(0, 5);
-      sendSnapshot(TERM + 1, 3);
-      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
-    }
-    try (Stream<Path> files = Files.walk(folder.resolve("b"))) {
-      assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith("log_"));
-    }
-  }
-
-  private void sendSnapshot(long term, long index) throws IOException {
-    Path file = folder.resolve("snapshot");
-    new SealedFile(Disk.REAL, file, new FileFormat("run-log-snapshot", 1))
-        .write(Documents.encode(new LogState()));
-    FileChunkProto.Builder content =
-        FileChunkProto.newBuilder()
-            .setFilename("sm/snapshot.%d_%d".formatted(term, index))
-            .setData(ByteString.copyFrom(Files.readAllBytes(file)))
-            .setFileDigest(
-                ByteString.copyFrom(MD5FileUtil.computeMd5ForFile(file.toFile()).getDigest()))
-            .setDone(true);
-    SnapshotChunkProto.Builder chunk =
-        SnapshotChunkProto.newBuilder()
-            .setRequestId("only")
-            .setTermIndex(TermIndexProto.newBuilder().setTerm(term).setIndex(index))
-            .addFileChunks(content)
-            .setDone(true);
-    InstallSnapshotRequestProto.Builder request =
-        InstallSnapshotRequestProto.newBuilder()
-            .setServerRequest(header())
-            .setLeaderTerm(term)
-            .setSnapshotChunk(chunk)
-            .setLastRaftConfigurationLogEntryProto(votersAt(0, "a", "b", "c"));
-    assertThat(leader.installSnapshot(request.build()).getServerReply().getSuccess()).isTrue();
-  }
-
-  private static LogEntryProto.Builder votersAt(long index, String... names) {
-    return barrier(index).toBuilder()
-        .setConfigurationEntry(RaftConfigurationProto.newBuilder().addAllPeers(peers(names)));
   }
 
   @Test
@@ -210,10 +111,25 @@ class RaftLinkTest {
     assertThat(reply.getMatchIndex()).isEqualTo(index);
   }
 
-  private static List<RaftPeerProto> peers(String... names) {
-    return Stream.of(names)
-        .map(name -> RaftPeer.newBuilder().setId(name).build().getRaftPeerProto())
-        .toList();
+  /** It cannot be elected itself, so its longer log must not stop the others. */
+  @Test
+  void aLeavingVoterAsksOnlyForTheListThatSeatsItAndWhatIsCommitted() throws Exception {
+    LogStateMachine machine = new LogStateMachine(disk);
+    try (RatisServer _ = server("b", List.of("a", "b", "c"), link(network.join("b")), machine)) {
+      append(0, 1);
+      leader.appendEntries(appendAt(2).addEntries(votersAt(2, "a", "b", "c", "d")).build());
+      append(3, 5);
+      LogEntryProto.Builder removal = votersAt(6, "a", "c", "d");
+      removal.getConfigurationEntryBuilder().addAllOldPeers(peers("a", "b", "c", "d"));
+      leader.appendEntries(appendAt(6).addEntries(removal).build());
+      assertThat(getsVote("c", TERM + 1, 1)).as("a log with only three voters").isFalse();
+      assertThat(getsVote("c", TERM + 2, 2)).isTrue();
+
+      leader.appendEntries(appendAt(7).setLeaderTerm(TERM + 2).setLeaderCommit(4).build());
+      assertThat(machine.awaitApplied(4, TIMING.patience())).isTrue();
+      assertThat(getsVote("d", TERM + 3, 3)).as("a log that lacks a committed entry").isFalse();
+      assertThat(getsVote("d", TERM + 4, 4)).isTrue();
+    }
   }
 
   /** While a removal is under way, the old group's majority may rest on this vote. */
@@ -228,84 +144,5 @@ class RaftLinkTest {
       assertThat(getsVote("a", TERM + 2, 2)).isTrue();
       assertThat(getsVote("c", TERM + 2, 2)).as("a second vote").isFalse();
     }
-  }
-
-  private boolean getsVote(String candidate, long term, long lastIndex) throws IOException {
-    return getsVote(leader, candidate, term, lastIndex);
-  }
-
-  private static boolean getsVote(RaftLink via, String candidate, long term, long lastIndex)
-      throws IOException {
-    RequestVoteRequestProto request =
-        RequestVoteRequestProto.newBuilder()
-            .setServerRequest(
-                header().toBuilder().setRequestorId(ByteString.copyFromUtf8(candidate)))
-            .setCandidateTerm(term)
-            .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(TERM).setIndex(lastIndex))
-            .build();
-    return via.requestVote(request).getServerReply().getSuccess();
-  }
-
-  private RatisServer follower(RaftLink link) throws IOException {
-    return server("b", List.of("a", "b", "c"), link);
-  }
-
-  private RatisServer server(String name, List<String> founders, RaftLink link) throws IOException {
-    return new RatisServer(
-        name,
-        founders,
-        RatisSettings.of(folder.resolve(name), TIMING, true),
-        link,
-        new LogStateMachine(),
-        TIMING.leaderWait());
-  }
-
-  private static AppendEntriesRequestProto.Builder appendAt(long first) {
-    AppendEntriesRequestProto.Builder request =
-        AppendEntriesRequestProto.newBuilder().setServerRequest(header()).setLeaderTerm(TERM);
-    if (first > 0) {
-      request.setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(first - 1));
-    }
-    return request.setLeaderCommit(-1);
-  }
-
-  private long append(long first, long last) {
-    AppendEntriesRequestProto.Builder request = appendAt(first);
-    for (long index = first; index <= last; index++) {
-      request.addEntries(barrier(index));
-    }
-    try {
-      AppendEntriesReplyProto reply = leader.appendEntries(request.build());
-      return reply.getMatchIndex();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static LogEntryProto barrier(long index) {
-    ByteString data = ByteString.copyFrom(Documents.encode(new Entry.Barrier()));
-    return LogEntryProto.newBuilder()
-        .setTerm(TERM)
-        .setIndex(index)
-        .setStateMachineLogEntry(
-            StateMachineLogEntryProto.newBuilder()
-                .setLogData(data)
-                .setClientId(ClientId.randomId().toByteString()))
-        .build();
-  }
-
-  private static RaftRpcRequestProto header() {
-    ByteString group = RaftGroupId.valueOf(new UUID(0, 1)).toByteString();
-    return RaftRpcRequestProto.newBuilder()
-        .setRequestorId(ByteString.copyFromUtf8("a"))
-        .setReplyId(ByteString.copyFromUtf8("b"))
-        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(group))
-        .build();
-  }
-
-  private static RaftLink link(Transport transport) {
-    Admission admission = new Admission();
-    admission.committed(LogPosition.NONE);
-    return new RaftLink(transport, admission, new Lull(TIMING, () -> true), TIMING);
   }
 }

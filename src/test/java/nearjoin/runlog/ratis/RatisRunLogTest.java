@@ -24,6 +24,7 @@ import nearjoin.faults.Folders;
 import nearjoin.node.TestCluster;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.Fanout;
+import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
 import nearjoin.runlog.Member;
 import nearjoin.runlog.Roster;
@@ -63,7 +64,7 @@ class RatisRunLogTest {
   @Test
   void anEmptyDiskCatchesUpFromASnapshotThatOutlastsARestart() throws Exception {
     // Enough to fill two of the log's files, so that its start is purged.
-    int entries = 2 * RatisSettings.ENTRIES_BETWEEN_SNAPSHOTS + 100;
+    int entries = 2 * LogSizes.DEFAULT.entriesBetweenSnapshots() + 100;
     for (int from = 0; from < entries; from += 100) {
       List<String> keys =
           IntStream.range(from, Math.min(entries, from + 100)).mapToObj(i -> "key" + i).toList();
@@ -278,7 +279,8 @@ class RatisRunLogTest {
             network.join(voter),
             VOTERS,
             () -> Roster.founding(MEMBERS),
-            TestCluster.TIMING));
+            TestCluster.TIMING,
+            LogSizes.DEFAULT));
   }
 
   private void stop(String voter) {

@@ -1,0 +1,126 @@
+package nearjoin.runlog.ratis;
+
+import static nearjoin.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import nearjoin.faults.Folders;
+import nearjoin.runlog.LogSizes;
+import nearjoin.runlog.LogState;
+import org.junit.jupiter.api.Test;
+
+class SnapshotInstallerTest extends ScriptedLeader {
+  @Test
+  void theVotersFollowTheLogWhenAnOldSnapshotComesLate() throws IOException {
+    try (RatisServer follower = follower()) {
+      append(0, 1);
+      leader.appendEntries(
+          appendAt(2).setLeaderCommit(1).addEntries(votersAt(2, "a", "b", "c", "d")).build());
+      sendSnapshot(TERM, 1);
+      assertThat(follower.voters()).contains("d");
+    }
+  }
+
+  @Test
+  void aSnapshotOfEntriesThatTheLogHoldsLeavesTheLaterOnesInUse() throws IOException {
+    try (RatisServer _ = follower()) {
+      append(0, 5);
+      sendSnapshot(TERM, 3);
+      assertThat(append(6, 7)).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aSnapshotEndsALogThatWentAnotherWay() throws IOException {
+    try (RatisServer follower = follower()) {
+      append(0, 5);
+      sendSnapshot(TERM + 1, 3);
+      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
+    }
+    assertThat(files("log_")).isEmpty();
+  }
+
+  /**
+   * Until then Ratis would lose a second snapshot, and the list of voters is not to be stood on.
+   */
+  @Test
+  void aSnapshotIsAnsweredOnlyOnceItIsLoaded() throws Exception {
+    RaftLink voter = link(network.join("b"));
+    try (RatisServer follower = follower(voter)) {
+      Future<Boolean> answered;
+      try (GatedDisk.Gate loading = disk.holdAt("sm")) {
+        answered = inBackground(() -> sendAfterReplacement(10));
+        loading.awaitArrival();
+        assertThat(answered).failsWithin(A_WHILE).withThrowableOfType(TimeoutException.class);
+        assertThatThrownBy(() -> getsVote(voter, "b", TERM + 1, 10))
+            .hasMessageContaining("not sure who the voters are");
+      }
+      assertThat(answered).succeedsWithin(TIMING.patience());
+      sendAfterReplacement(20);
+      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, 20));
+    }
+  }
+
+  /** The leader's newest list lies beyond the snapshot, so the next append would drop it. */
+  @Test
+  void theVotersAreTheSnapshotsOwn() throws IOException {
+    try (RatisServer follower = follower()) {
+      sendAfterReplacement(10);
+      append(11, 12);
+      assertThat(follower.voters()).containsExactlyInAnyOrder("a", "b", "d");
+    }
+  }
+
+  /** The power fails once the snapshot is in place, before Ratis has purged or noted the voters. */
+  @Test
+  void aHalfInstalledSnapshotIsFinishedAtTheStart() throws IOException {
+    Path before = folder.resolve("before");
+    Path entries;
+    try (RatisServer _ = follower()) {
+      append(0, 3);
+      entries = files("current").getFirst();
+      Folders.replace(before, entries);
+      sendAfterReplacement(10);
+    }
+    Folders.replace(entries, before);
+    try (RatisServer restarted = follower()) {
+      assertThat(restarted.voters()).containsExactlyInAnyOrder("a", "b", "d");
+      assertThat(append(11, 12)).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void aVotersOwnSnapshotOutlastsTheLossOfTheSmallFilesBesideIt() throws Exception {
+    int last = 3 * LogSizes.DEFAULT.entriesBetweenSnapshots();
+    try (RatisServer _ = follower()) {
+      leader.appendEntries(appendAt(0).addEntries(votersAt(0, "a", "b", "d")).build());
+      append(1, last);
+      leader.appendEntries(appendAt(last + 1).setLeaderCommit(last).build());
+      Path first = files("log_0-").stream().findAny().orElse(folder.resolve("gone"));
+      await("the first entries are purged", () -> Files.notExists(first));
+    }
+    Files.delete(files("raft-meta.conf").getFirst());
+    for (Path file : files("snapshot")) {
+      if (file.toString().endsWith(".md5")) {
+        Files.writeString(file, "damaged");
+      }
+    }
+    try (RatisServer restarted = follower()) {
+      assertThat(restarted.voters()).containsExactlyInAnyOrder("a", "b", "d");
+      assertThat(append(last + 1, last + 1)).isEqualTo(last + 1);
+    }
+  }
+
+  /** In the entries that it covers, d has replaced c. Later, e begins to join. */
+  private boolean sendAfterReplacement(long index) throws IOException {
+    LogState state = new LogState();
+    state.noteVotersEntry(votersAt(5, "a", "b", "d").build().toByteArray());
+    sendSnapshot(TERM, index, state, votersAt(30, "a", "b", "d", "e"));
+    return true;
+  }
+}
