@@ -2,19 +2,19 @@ package nearjoin.owner;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import nearjoin.filters.Posting;
 import nearjoin.filters.Postings;
 import nearjoin.filters.Sketch;
-import nearjoin.scratch.ArrayWriter;
 import nearjoin.scratch.MappedFiles;
+import nearjoin.scratch.Pages;
 
 /**
- * The postings that this run compares, in a mapped file: by key, then office, then rank. The heap
- * holds only where each list starts.
+ * The postings that this run compares, off the heap: by key, then office, then rank. The heap holds
+ * only where each list starts.
  *
  * <pre>
  * row: rank, office*64 + isSaved*32 + isNew*16 + level | key, wide place | lead, size | low | high   (5 longs)
@@ -32,21 +32,15 @@ final class Rows implements Postings {
   private static final int IS_SAVED = 32;
   private static final int OFFICE_SHIFT = 6;
 
-  /** Buffers take far less compiling than a memory segment, but end at 2 GB. */
-  private static final int PAGE_BITS = 25;
+  /** Pages are buffers, which take far less compiling than a memory segment. */
+  private static final int PAGE_BITS = 20;
 
   private final LongBuffer[] pages;
   private final int[] starts;
 
-  private Rows(MemorySegment memory, int[] starts) {
+  private Rows(LongBuffer[] pages, int[] starts) {
+    this.pages = pages;
     this.starts = starts;
-    long pageBytes = ((long) WORDS * Long.BYTES) << PAGE_BITS;
-    pages = new LongBuffer[(int) Math.ceilDiv(memory.byteSize(), pageBytes)];
-    for (int page = 0; page < pages.length; page++) {
-      long start = page * pageBytes;
-      MemorySegment slice = memory.asSlice(start, Math.min(pageBytes, memory.byteSize() - start));
-      pages[page] = slice.asByteBuffer().order(ByteOrder.nativeOrder()).asLongBuffer();
-    }
   }
 
   int lists() {
@@ -160,15 +154,14 @@ final class Rows implements Postings {
   }
 
   static final class Writer implements AutoCloseable {
-    private final Path file;
-    private final ArrayWriter out;
+    private final Pages room;
+    private final List<LongBuffer> pages = new ArrayList<>();
     private final IntArrayList starts = new IntArrayList();
     private int key;
     private int count;
 
-    Writer(Path file) throws IOException {
-      this.file = file;
-      this.out = new ArrayWriter(file, 1 << 18);
+    Writer(MappedFiles files, Path file) throws IOException {
+      room = new Pages(files, file, (WORDS * Long.BYTES) << PAGE_BITS);
     }
 
     void startList(int listKey) {
@@ -179,25 +172,28 @@ final class Rows implements Postings {
     /** Returns the row's number. */
     int add(Row row, int rank) throws IOException {
       int flags = (row.isSaved ? IS_SAVED : 0) | (row.isNew ? IS_NEW : 0);
-      out.room(WORDS * Long.BYTES)
-          .putLong(pair(rank, row.office << OFFICE_SHIFT | flags | row.level))
-          .putLong(pair(key, row.widePlace))
-          .putLong(pair(row.lead, row.size))
-          .putLong(row.low)
-          .putLong(row.high);
+      if (index(count, 0) == 0) {
+        pages.add(room.add().asLongBuffer());
+      }
+      pages
+          .getLast()
+          .put(pair(rank, row.office << OFFICE_SHIFT | flags | row.level))
+          .put(pair(key, row.widePlace))
+          .put(pair(row.lead, row.size))
+          .put(row.low)
+          .put(row.high);
       count = Math.incrementExact(count);
       return count - 1;
     }
 
-    Rows finish(MappedFiles files) throws IOException {
-      out.flush();
+    Rows finish() {
       starts.add(count);
-      return new Rows(files.mapToChange(file), starts.toArray());
+      return new Rows(pages.toArray(LongBuffer[]::new), starts.toArray());
     }
 
     @Override
     public void close() throws IOException {
-      out.close();
+      room.close();
     }
   }
 }

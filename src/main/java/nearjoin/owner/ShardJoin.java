@@ -119,15 +119,15 @@ public final class ShardJoin {
   }
 
   private Rows loadRows(Push push, Round firstRound, MappedFiles mapped) throws IOException {
-    try (Rows.Writer rows = new Rows.Writer(scratch.resolve("tonight"))) {
+    try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("tonight"))) {
       RowLoader loader = new RowLoader(rows, push, firstRound);
       draft.forEachChanged(list -> loader.load(list, order.tier(task.shard(), list.key)));
-      return rows.finish(mapped);
+      return rows.finish();
     }
   }
 
   private Rows wake(Rows tonight, Round leads, MappedFiles mapped) throws IOException {
-    try (Rows.Writer rows = new Rows.Writer(scratch.resolve("awake"))) {
+    try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("awake"))) {
       Waking waking = new Waking(tonight, rows, leads, draft.offices());
       draft.forEachChanged(
           list -> {
@@ -135,7 +135,7 @@ public final class ShardJoin {
               waking.wake(list);
             }
           });
-      return rows.finish(mapped);
+      return rows.finish();
     }
   }
 
