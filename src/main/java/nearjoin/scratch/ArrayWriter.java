@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Writes an array, in this machine's byte order, that {@link MappedFiles} will map. */
@@ -13,7 +12,7 @@ public final class ArrayWriter implements AutoCloseable {
   private final ByteBuffer buffer;
 
   public ArrayWriter(Path file, int bufferBytes) throws IOException {
-    out = Files.newOutputStream(file);
+    out = WriteBehind.SHARED.open(file);
     buffer = ByteBuffer.allocate(bufferBytes).order(ByteOrder.nativeOrder());
   }
 

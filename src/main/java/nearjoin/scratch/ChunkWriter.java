@@ -3,7 +3,6 @@ package nearjoin.scratch;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import nearjoin.codec.ByteWriter;
 
@@ -25,7 +24,8 @@ public final class ChunkWriter implements AutoCloseable {
   private int chunks;
 
   public ChunkWriter(Path file) throws IOException {
-    out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), CHUNK_BYTES));
+    out =
+        new DataOutputStream(new BufferedOutputStream(WriteBehind.SHARED.open(file), CHUNK_BYTES));
     out.writeInt(MAGIC);
     out.writeInt(VERSION);
   }
