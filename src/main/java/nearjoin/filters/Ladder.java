@@ -1,8 +1,8 @@
 package nearjoin.filters;
 
 /**
- * The levels by which a posting reveals itself. It climbs one level a round, and only while another
- * office has a posting that it cannot be told apart from.
+ * The levels by which a posting reveals itself. It climbs only while another office has a posting
+ * that it cannot be told apart from.
  */
 public final class Ladder {
   /** The census has counted the posting, and nothing more is known. */

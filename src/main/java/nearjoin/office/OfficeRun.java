@@ -86,8 +86,7 @@ final class OfficeRun implements AutoCloseable {
 
   Statement statement() {
     return new Statement(
-        IntStream.range(0, order().shards()).mapToObj(index::tally).toList(),
-        plan.isFresh() ? new long[0] : snapshot.diedAfter(plan.baseSequence()));
+        IntStream.range(0, order().shards()).mapToObj(index::tally).toList(), index.died());
   }
 
   static NearjoinException notBriefed() {

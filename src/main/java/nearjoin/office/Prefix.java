@@ -17,13 +17,14 @@ record Prefix(byte[] profile, int[] shards, int[] keys) {
   }
 
   private static Prefix of(Version version, Tokeniser tokeniser, TokenOrder order) {
-    long[] ranks = order.ranks(tokeniser.tokenise(version.fields()));
-    int[] shards = new int[order.bounds().prefixLength(ranks.length)];
+    long[] precedences = order.precedences(tokeniser.tokenise(version.fields()));
+    int[] shards = new int[order.bounds().prefixLength(precedences.length)];
     int[] keys = new int[shards.length];
     for (int position = 0; position < keys.length; position++) {
-      shards[position] = order.shard(ranks[position]);
-      keys[position] = order.key(ranks[position]);
+      shards[position] = order.shard(precedences[position]);
+      keys[position] = order.key(precedences[position]);
     }
-    return new Prefix(Profiles.encode(version.sequence(), ranks, order.bounds()), shards, keys);
+    return new Prefix(
+        Profiles.encode(version.sequence(), precedences, order.bounds()), shards, keys);
   }
 }

@@ -52,6 +52,11 @@ final class PrefixIndex {
     return stored.shed().isEmpty() ? new byte[0] : stored.shed().get(shard);
   }
 
+  /** The versions that were live in the base run and are not now. */
+  long[] died() {
+    return stored.died();
+  }
+
   boolean isLive(long sequence) {
     return stored.isLive(sequence);
   }

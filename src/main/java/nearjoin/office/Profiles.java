@@ -37,22 +37,22 @@ record Profiles(ByteBuffer bytes, Bounds bounds) {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /**
-   * @param ranks the prefix in order, and then the rest
+   * @param precedences the prefix in order, and then the rest
    */
-  static byte[] encode(long sequence, long[] ranks, Bounds bounds) {
-    byte[] buckets = new byte[ranks.length];
-    for (int i = 0; i < ranks.length; i++) {
-      buckets[i] = TokenOrder.bucket(ranks[i]);
+  static byte[] encode(long sequence, long[] precedences, Bounds bounds) {
+    byte[] buckets = new byte[precedences.length];
+    for (int i = 0; i < precedences.length; i++) {
+      buckets[i] = TokenOrder.bucket(precedences[i]);
     }
     Sketch sketch = Sketch.of(buckets);
-    long[] wide = WideSketch.of(bounds, ranks).words();
-    int prefixLength = bounds.prefixLength(ranks.length);
+    long[] wide = WideSketch.of(bounds, precedences).words();
+    int prefixLength = bounds.prefixLength(precedences.length);
     ByteBuffer profile =
         ByteBuffer.allocate(HEADER_BYTES + prefixLength + wide.length * Long.BYTES)
             .order(ByteOrder.LITTLE_ENDIAN)
             .putLong(sketch.low())
             .putLong(sketch.high());
-    long numbers = sequence | ((long) ranks.length << Names.SEQUENCE_BITS);
+    long numbers = sequence | ((long) precedences.length << Names.SEQUENCE_BITS);
     for (int i = 0; i < NUMBERS_BYTES; i++) {
       profile.put((byte) ((numbers >>> (7 * i)) | 0x80));
     }

@@ -3,16 +3,12 @@ package nearjoin.office;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import nearjoin.codec.ByteReader;
 import nearjoin.codec.ByteWriter;
 import nearjoin.codec.CountedKeys;
 import nearjoin.codec.RangeEncoder;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
 import nearjoin.filters.Ladder;
 import nearjoin.order.TokenOrder;
 import nearjoin.protocol.Envelope;
@@ -24,7 +20,7 @@ import nearjoin.protocol.Tally;
 
 /**
  * An office's answers to one attempt at one shard. Each starts with a tally of the postings that
- * the request named. It remembers only its last selections, and the owner can replay those.
+ * the request named. It remembers only its last selection, and the owner can replay them all.
  */
 final class ShardSession {
   private final PrefixIndex index;
@@ -33,7 +29,8 @@ final class ShardSession {
   private final GuestBook guestBook;
   private final Envelope.Briefing briefing;
   private final int shard;
-  private final Map<Integer, BitSet> selectedAt = new HashMap<>();
+  private final BitSet newPostings;
+  private final Climbers climbers;
 
   ShardSession(PrefixIndex index, int shard, Envelope.Briefing briefing, GuestBook guestBook) {
     this.index = index;
@@ -42,6 +39,8 @@ final class ShardSession {
     this.guestBook = guestBook;
     this.briefing = briefing;
     this.shard = shard;
+    this.newPostings = postings.from(firstNewPointer());
+    this.climbers = new Climbers(postings, order, shard, newPostings);
   }
 
   /**
@@ -51,7 +50,7 @@ final class ShardSession {
   void census(ByteReader request, ByteWriter answer) throws IOException {
     boolean hasGuests = guestBook.carryOver(request.fixed(Long.BYTES));
     CountedKeys.Writer keys = new CountedKeys.Writer(key -> order.tier(shard, key));
-    PostingCursor each = new PostingCursor(postings, newPostings());
+    PostingCursor each = new PostingCursor(postings, newPostings);
     for (boolean more = each.next(); more; ) {
       int key = each.key();
       int count = 0;
@@ -67,10 +66,6 @@ final class ShardSession {
     }
   }
 
-  void revealGuests(ByteReader request, ByteWriter answer) {
-    reveal(Ranks.read(request.bytes(), postings.size()), GuestList.code(order), answer);
-  }
-
   /** The ranks of the own postings that some guest leaves in doubt. */
   void host(ByteReader request, ByteWriter answer) throws IOException {
     long keptEdition = request.fixed(Long.BYTES);
@@ -83,96 +78,77 @@ final class ShardSession {
         new Hosting(postings, order.bounds(), firstNewPointer()).doubt(arrivals, everyone));
   }
 
+  /**
+   * The selected postings' next bits. The rest of the request is the ranks of an errand: in the
+   * first round the guests to reveal, and later the postings to name.
+   */
   void climb(ByteReader request, ByteWriter answer) {
     List<Selection> selections = request.list(() -> Selection.read(request));
-    if (selections.isEmpty() || selections.stream().anyMatch(s -> s.level() < Ladder.LEAD)) {
-      throw ByteReader.malformed("a request to climb to no level");
+    if (selections.isEmpty()) {
+      throw ByteReader.malformed("a request to climb with no selection");
     }
-    int level = selections.getLast().level();
-    reveal(resolve(selections), new PostingCode(order.bounds(), level - 1, level), answer);
+    BitSet errand = Ranks.read(request.raw(request.remaining()), postings.size());
+    selections
+        .subList(0, selections.size() - 1)
+        .forEach(replayed -> climbers.climb(replayed, new Tally()));
+    Tally tally = new Tally();
+    byte[] bits = climbers.climb(selections.getLast(), tally);
+    boolean isFirst = selections.getLast().round() == Selection.FIRST_ROUND;
+    byte[] extra = isFirst ? guests(errand, tally) : names(errand, tally);
+    tally.write(answer);
+    answer.bytes(bits).raw(errand.isEmpty() ? new byte[0] : extra);
   }
 
-  /** The sequence numbers behind these postings, or 0 for a version that has died. */
   void name(ByteReader request, ByteWriter answer) {
-    RangeEncoder out = new RangeEncoder();
-    answerEach(
-        Ranks.read(request.bytes(), postings.size()),
-        each -> {
-          long sequence = each.sequence();
-          out.raw(index.isLive(sequence) ? sequence : 0, briefing.plan().sequenceBits());
-        },
-        answer);
-    answer.bytes(out.finish());
+    Tally tally = new Tally();
+    byte[] names = names(Ranks.read(request.bytes(), postings.size()), tally);
+    tally.write(answer);
+    answer.bytes(names);
   }
 
   /** The wide sketches of the records behind these postings. */
   void revealWide(ByteReader request, ByteWriter answer) {
     ByteWriter words = new ByteWriter();
-    answerEach(
+    Tally tally = new Tally();
+    visit(
         Ranks.read(request.bytes(), postings.size()),
-        each -> Arrays.stream(each.wideSketch().words()).forEach(w -> words.fixed(w, Long.BYTES)),
-        answer);
+        tally,
+        each -> Arrays.stream(each.wideSketch().words()).forEach(w -> words.fixed(w, Long.BYTES)));
+    tally.write(answer);
     answer.raw(words.toBytes());
   }
 
-  private synchronized BitSet resolve(List<Selection> selections) {
-    BitSet selected = new BitSet();
-    for (Selection selection : selections) {
-      int level = selection.level();
-      selected = Ranks.read(selection.added(), postings.size());
-      if (selection.kept().length > 0) {
-        addKept(selection, selected);
-      }
-      selectedAt.keySet().removeIf(other -> other != level - 1);
-      selectedAt.put(level, selected);
-    }
-    return selected;
-  }
-
-  private void addKept(Selection selection, BitSet selected) {
-    int level = selection.level();
-    Selection.Reader kept = new Selection.Reader(selection.kept());
-    for (PostingCursor each = new PostingCursor(postings, offeredAt(level)); each.next(); ) {
-      int hint = Selection.hint(level, tier(each), level == Ladder.LEAD ? 0 : each.lead());
-      if (kept.keepsNext(each.key(), hint)) {
-        selected.set(each.rank());
-      }
-    }
-  }
-
-  private BitSet offeredAt(int level) {
-    BitSet offered = level == Ladder.LEAD ? newPostings() : selectedAt.get(level - 1);
-    if (offered == null) {
-      throw new NearjoinException(ErrorCode.NOT_FOUND, "It has lost track of the earlier rounds.");
-    }
-    return offered;
-  }
-
-  private void reveal(BitSet ranks, PostingCode code, ByteWriter answer) {
+  private byte[] guests(BitSet ranks, Tally tally) {
     RangeEncoder out = new RangeEncoder();
-    answerEach(ranks, each -> code.write(out, tier(each), each.posting()), answer);
-    answer.bytes(out.finish());
+    PostingCode code = GuestList.code(order);
+    visit(
+        ranks,
+        tally,
+        each -> code.write(out, order.tier(shard, each.key()), Ladder.COUNTED, each.posting()));
+    return out.finish();
   }
 
-  /** Visits the postings, and starts the answer with their tally. */
-  private void answerEach(BitSet ranks, Consumer<PostingCursor> visit, ByteWriter answer) {
-    Tally tally = new Tally();
+  /** The sequence numbers behind these postings, or 0 for a version that has died. */
+  private byte[] names(BitSet ranks, Tally tally) {
+    RangeEncoder out = new RangeEncoder();
+    visit(
+        ranks,
+        tally,
+        each -> {
+          long sequence = each.sequence();
+          out.raw(index.isLive(sequence) ? sequence : 0, briefing.plan().sequenceBits());
+        });
+    return out.finish();
+  }
+
+  private void visit(BitSet ranks, Tally tally, Consumer<PostingCursor> visitor) {
     for (PostingCursor each = new PostingCursor(postings, ranks); each.next(); ) {
       tally.add(each.rank());
-      visit.accept(each);
+      visitor.accept(each);
     }
-    tally.write(answer);
-  }
-
-  private BitSet newPostings() {
-    return postings.from(firstNewPointer());
   }
 
   private int firstNewPointer() {
     return briefing.wholeShard() ? 0 : index.firstNewPointer();
-  }
-
-  private int tier(PostingCursor each) {
-    return order.tier(shard, each.key());
   }
 }

@@ -23,22 +23,24 @@ import nearjoin.store.Snapshot;
  * settle.
  *
  * <pre>
- * manifest: order digest  sequence  first new pointer  dead  shed...  seal...
+ * manifest: order digest  sequence  first new pointer  died  dead  shed...  seal...
  * </pre>
  *
  * @param firstNewPointer where the profiles of the versions written since the base run begin
+ * @param died the versions that were live in the base run and are not now, ascending
  * @param dead the indexed versions that are no longer live, ascending
  * @param shed for each shard, the base's ranks that a {@link Shedding} left out, if there was one
  * @param seals one for each layer
  */
 record StoredIndex(
     int firstNewPointer,
+    long[] died,
     long[] dead,
     List<byte[]> shed,
     List<IndexLayer> layers,
     List<IndexLayer.Seal> seals) {
   static final StoredIndex NOTHING =
-      new StoredIndex(0, new long[0], List.of(), List.of(), List.of());
+      new StoredIndex(0, new long[0], new long[0], List.of(), List.of(), List.of());
   private static final String MANIFEST = "manifest";
 
   /** With daily changes of 1.25%, the whole index is rewritten every 16 nights. */
@@ -56,11 +58,12 @@ record StoredIndex(
         throw new LostFile(folder, "is of another order or cutoff", null);
       }
       int firstNewPointer = in.smallNumber();
+      long[] died = in.ascending();
       long[] dead = in.ascending();
       List<byte[]> shed = in.list(in::bytes);
       List<IndexLayer.Seal> seals = in.list(() -> IndexLayer.Seal.read(in));
       return new StoredIndex(
-          firstNewPointer, dead, shed, openLayers(folder, order, seals, mapped), seals);
+          firstNewPointer, died, dead, shed, openLayers(folder, order, seals, mapped), seals);
     }
   }
 
@@ -83,11 +86,12 @@ record StoredIndex(
         .build(snapshot, plan.baseSequence());
     nextLayers.add(IndexLayer.map(written, endPointer(nextLayers), order, mapped));
     nextSeals.add(nextLayers.getLast().seal());
-    long[] died = plan.isFresh() ? new long[0] : snapshot.diedAfter(plan.baseSequence());
+    long[] diedSince = plan.isFresh() ? new long[0] : snapshot.diedAfter(plan.baseSequence());
     long[] nextDead =
-        LongStream.concat(Arrays.stream(old.dead), Arrays.stream(died)).sorted().toArray();
+        LongStream.concat(Arrays.stream(old.dead), Arrays.stream(diedSince)).sorted().toArray();
     StoredIndex next =
-        new StoredIndex(firstNew, nextDead, sheds ? old.shed : List.of(), nextLayers, nextSeals);
+        new StoredIndex(
+            firstNew, diedSince, nextDead, sheds ? old.shed : List.of(), nextLayers, nextSeals);
     next.writeManifest(folder, order, plan.cutoff().sequence());
     return next;
   }
@@ -100,7 +104,7 @@ record StoredIndex(
       throws IOException {
     List<byte[]> ranks = new Shedding(layerFolder, order, this).copyLive();
     IndexLayer live = IndexLayer.map(layerFolder, 0, order, mapped);
-    return new StoredIndex(0, new long[0], ranks, List.of(live), List.of(live.seal()));
+    return new StoredIndex(0, new long[0], new long[0], ranks, List.of(live), List.of(live.seal()));
   }
 
   private boolean isDueToSettle() {
@@ -112,6 +116,7 @@ record StoredIndex(
     try (ChunkWriter manifest = new ChunkWriter(folder.resolve(MANIFEST))) {
       ByteWriter out = manifest.item().fixed(order.digest(), Long.BYTES).number(sequence);
       out.number(firstNewPointer)
+          .ascending(died)
           .ascending(dead)
           .list(shed, out::bytes)
           .list(seals, seal -> seal.write(out));

@@ -26,10 +26,9 @@ public final class Sample {
 
   public void add(TokenSet tokens) {
     for (int i = 0; i < tokens.size(); i++) {
-      byte[] token = tokens.utf8(i);
-      if (Tiers.isIdentifier(token)) {
+      if (Tiers.isIdentifier(tokens, i)) {
         identifiers.addTo(layout.slotOf(tokens.hash(i)), 1);
-        stems.addTo(layout.slotOf(Stems.hash(token)), 1);
+        stems.addTo(layout.slotOf(Stems.hash(tokens, i)), 1);
       } else {
         words.addTo(layout.slotOf(tokens.hash(i)), 1);
       }

@@ -10,11 +10,13 @@ import nearjoin.tokens.Threshold;
 import nearjoin.tokens.Tokeniser;
 
 /**
- * Match settings on the wire, with a mark of the rules by which the writer makes and ranks tokens.
+ * Match settings on the wire, with a mark of the rules by which the writer makes and orders tokens.
  */
 public final class SettingsCode {
-  /** Change this with anything that moves a token's rank, key or bucket, or a level's bits. */
-  private static final String PROTOCOL = "prefix-ladder-5";
+  /**
+   * Change this with anything that moves a token's precedence, key or bucket, or a level's bits.
+   */
+  private static final String PROTOCOL = "prefix-ladder-6";
 
   private static final int MARK_BYTES = 4;
   private static final long RULES_MARK =

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.List;
 import nearjoin.codec.CountedKeys;
 import nearjoin.codec.Hashes;
+import nearjoin.tokens.TokenSet;
 
 /**
  * Parcel and document numbers often begin with an office's code. Where the sample finds such a
@@ -31,10 +32,10 @@ final class Stems {
   }
 
   /** Of an identifier's first characters and its length. */
-  static long hash(byte[] identifier) {
-    long stem = identifier.length;
+  static long hash(TokenSet tokens, int identifier) {
+    long stem = tokens.length(identifier);
     for (int i = 0; i < LENGTH; i++) {
-      stem = stem << Byte.SIZE | Byte.toUnsignedInt(identifier[i]);
+      stem = stem << Byte.SIZE | Byte.toUnsignedInt(tokens.byteAt(identifier, i));
     }
     return Hashes.mix(stem);
   }
@@ -45,8 +46,9 @@ final class Stems {
   }
 
   /** The identifier's own hash, or one that it shares with others of a local stem. */
-  long sharedHash(byte[] identifier, long ownHash) {
-    long stem = hash(identifier);
+  long sharedHash(TokenSet tokens, int identifier) {
+    long ownHash = tokens.hash(identifier);
+    long stem = hash(tokens, identifier);
     int breadth = breadthBySlot.get(layout.slotOf(stem));
     return breadth == 0 ? ownHash : Hashes.mix(stem + (ownHash & ((1L << (breadth - 1)) - 1)));
   }

@@ -1,5 +1,7 @@
 package nearjoin.order;
 
+import nearjoin.tokens.TokenSet;
+
 /**
  * The coarse part of the token order. Each position in a prefix has less slack than the one before,
  * so the tokens that cost least to compare go first, and those that many offices share go last.
@@ -26,16 +28,18 @@ final class Tiers {
   }
 
   /** Parcel, document and phone numbers and coordinates are identifiers; dates and sums are not. */
-  static boolean isIdentifier(byte[] token) {
+  static boolean isIdentifier(TokenSet tokens, int index) {
+    int length = tokens.length(index);
     int digits = 0;
     int run = 0;
     int longestRun = 0;
-    for (byte character : token) {
+    for (int at = 0; at < length; at++) {
+      byte character = tokens.byteAt(index, at);
       boolean isDigit = character >= '0' && character <= '9';
       digits += isDigit ? 1 : 0;
       run = isDigit ? run + 1 : 0;
       longestRun = Math.max(longestRun, run);
     }
-    return digits >= 9 || (longestRun >= 5 && longestRun < token.length);
+    return digits >= 9 || (longestRun >= 5 && longestRun < length);
   }
 }

@@ -14,12 +14,12 @@ import nearjoin.tokens.MatchSettings;
 import nearjoin.tokens.TokenSet;
 
 /**
- * Ranks tokens, and gives each its shard, its {@link Keys key} within the shard and its sketch
+ * Orders tokens, and gives each its shard, its {@link Keys key} within the shard and its sketch
  * bucket.
  *
- * <p>A token's <em>rank</em>, which is not a posting's, is one of the {@link Tiers}, above the
- * token's hash. Shard, key and bucket all follow from the rank, so two tokens that tie are alike in
- * every message, and either may go first.
+ * <p>A token's <em>precedence</em> is one of the {@link Tiers}, above the token's hash. Shard, key
+ * and bucket all follow from the precedence, so two tokens that tie are alike in every message, and
+ * either may go first.
  */
 public final class TokenOrder {
 
@@ -62,34 +62,37 @@ public final class TokenOrder {
     }
   }
 
-  /** The ranks of a record's tokens: its prefix, ascending, and then the others in any order. */
-  public long[] ranks(TokenSet tokens) {
+  /**
+   * The precedences of a record's tokens: its prefix, ascending, and then the others in any order.
+   */
+  public long[] precedences(TokenSet tokens) {
     int[] tiers = new int[tokens.size()];
     for (int i = 0; i < tiers.length; i++) {
       tiers[i] = layout.slotOf(tokens.hash(i));
     }
     keys.lookUpTiers(tiers);
-    long[] ranks = new long[tiers.length];
-    for (int i = 0; i < ranks.length; i++) {
-      ranks[i] =
+    long[] precedences = new long[tiers.length];
+    for (int i = 0; i < precedences.length; i++) {
+      precedences[i] =
           tiers[i] == ListedSlots.NONE
-              ? unlistedRank(tokens.utf8(i), tokens.hash(i))
-              : rank(tiers[i], tokens.hash(i));
+              ? unlistedPrecedence(tokens, i)
+              : precedence(tiers[i], tokens.hash(i));
     }
-    sortLowest(ranks, bounds.prefixLength(ranks.length));
-    return ranks;
+    sortLowest(precedences, bounds.prefixLength(precedences.length));
+    return precedences;
   }
 
-  public int shard(long rank) {
-    return layout.slot(Layout.place(rank & IDENTITY_MASK)) / layout.slotsPerShard();
+  public int shard(long precedence) {
+    return layout.slot(Layout.place(precedence & IDENTITY_MASK)) / layout.slotsPerShard();
   }
 
-  public int key(long rank) {
-    return keys.key((int) (rank >>> Layout.FULL_HASH_BITS), Layout.place(rank & IDENTITY_MASK));
+  public int key(long precedence) {
+    return keys.key(
+        (int) (precedence >>> Layout.FULL_HASH_BITS), Layout.place(precedence & IDENTITY_MASK));
   }
 
-  public static byte bucket(long rank) {
-    return (byte) (rank & (Sketch.BUCKETS - 1));
+  public static byte bucket(long precedence) {
+    return (byte) (precedence & (Sketch.BUCKETS - 1));
   }
 
   public int keyLimit(int shard) {
@@ -121,23 +124,23 @@ public final class TokenOrder {
     return layout.shards();
   }
 
-  private long unlistedRank(byte[] token, long hash) {
-    return Tiers.isIdentifier(token)
-        ? rank(Tiers.IDENTIFIER, stems.sharedHash(token, hash))
-        : rank(Tiers.RARE, hash);
+  private long unlistedPrecedence(TokenSet tokens, int index) {
+    return Tiers.isIdentifier(tokens, index)
+        ? precedence(Tiers.IDENTIFIER, stems.sharedHash(tokens, index))
+        : precedence(Tiers.RARE, tokens.hash(index));
   }
 
-  private long rank(long tier, long hash) {
+  private long precedence(long tier, long hash) {
     return tier << Layout.FULL_HASH_BITS | layout.identity(hash);
   }
 
   /**
    * Sorts only the tiers that reach into the first {@code count} places: about a quarter of all.
    */
-  private static void sortLowest(long[] ranks, int count) {
+  private static void sortLowest(long[] precedences, int count) {
     int[] inTier = new int[Tiers.LAST + 1];
-    for (long rank : ranks) {
-      inTier[(int) (rank >>> Layout.FULL_HASH_BITS)]++;
+    for (long precedence : precedences) {
+      inTier[(int) (precedence >>> Layout.FULL_HASH_BITS)]++;
     }
     long tiers = 0;
     for (int taken = 0; taken < count; tiers++) {
@@ -145,13 +148,13 @@ public final class TokenOrder {
     }
     long limit = tiers << Layout.FULL_HASH_BITS;
     int below = 0;
-    for (int i = 0; i < ranks.length; i++) {
+    for (int i = 0; i < precedences.length; i++) {
       // Always a swap and never a branch, which would be guessed wrong for every fourth token.
-      long rank = ranks[i];
-      ranks[i] = ranks[below];
-      ranks[below] = rank;
-      below += (int) ((rank - limit) >>> (Long.SIZE - 1));
+      long precedence = precedences[i];
+      precedences[i] = precedences[below];
+      precedences[below] = precedence;
+      below += (int) ((precedence - limit) >>> (Long.SIZE - 1));
     }
-    Arrays.sort(ranks, 0, below);
+    Arrays.sort(precedences, 0, below);
   }
 }

@@ -1,18 +1,24 @@
 package nearjoin.owner;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import nearjoin.codec.RangeDecoder;
 import nearjoin.filters.Bounds;
 import nearjoin.filters.Handles;
 import nearjoin.filters.Ladder;
 import nearjoin.filters.PostingList;
-import nearjoin.filters.Sieve;
+import nearjoin.filters.UnevenSieve;
 import nearjoin.filters.WideSketch;
 import nearjoin.protocol.Cores;
+import nearjoin.protocol.Stride;
 
 /**
- * Takes the open lists up the {@link Ladder}, a level a round. A posting leaves the climb once all
- * its partners are refuted, and those still in doubt at the end are the shard's candidates.
+ * Takes the open lists up the {@link Ladder}, a {@link Stride} a round. A posting leaves the climb
+ * once all its partners are refuted, and those still in doubt at the end are the shard's
+ * candidates.
  */
 final class Climb {
   /** In a longer list, chance alone brings pairs that look like matches. */
@@ -21,30 +27,37 @@ final class Climb {
   private final Conversation conversation;
   private final Rows rows;
   private final Bounds bounds;
+  private final UnevenSieve sieve;
   private final Survivors survivors;
 
-  /** The level at which each list is compared. One that is behind the round has stopped. */
+  /** The survivors that more bits of their own could refute. None, once their list has stopped. */
+  private final Survivors lagging;
+
+  /** The lowest level among each list's survivors. */
   private final byte[] levels;
 
+  private final IntLongHashMap names = new IntLongHashMap();
   private int[] climbing;
 
   Climb(Conversation conversation, Rows rows, Bounds bounds) {
     this.conversation = conversation;
     this.rows = rows;
     this.bounds = bounds;
+    this.sieve = new UnevenSieve(bounds, rows, rows::level);
     this.survivors = new Survivors(rows);
+    this.lagging = new Survivors(rows);
     this.levels = new byte[rows.lists()];
     this.climbing = Handles.range(0, rows.lists());
-    Arrays.fill(levels, (byte) Ladder.LEAD);
   }
 
-  /** Goes on from the round in which the leads were asked for. */
-  void run(Round leads, Cores cores) throws InterruptedException {
-    Round round = cores.compute(() -> compareAfter(leads));
+  /** Goes on from the first round. */
+  void run(Round first, Pricing pricing, Cores cores) throws InterruptedException {
+    Round round = first;
+    long laggards =
+        cores.compute(() -> compare(list -> Handles.range(rows.start(list), rows.end(list))));
     while (climbing.length > 0) {
-      Round current = round;
-      current.run(rows, bounds, cores);
-      round = cores.compute(() -> compareAfter(current));
+      round = climb(round, pricing.next(laggards), cores);
+      laggards = cores.compute(() -> compare(survivors::of));
     }
   }
 
@@ -65,60 +78,91 @@ final class Climb {
     return survivors.of(list);
   }
 
-  /** The last that the list reached. */
+  /** The highest that all the list's survivors have reached. */
   int level(int list) {
     return levels[list];
+  }
+
+  /** By row, the names that came with the last round. */
+  IntLongHashMap names() {
+    return names;
   }
 
   void keepOnly(int list, int[] doubted) {
     survivors.set(list, doubted);
   }
 
-  /** Returns the next round. */
-  private Round compareAfter(Round done) {
-    Arrays.stream(climbing).parallel().forEach(this::refute);
-    climbing = Handles.where(climbing, list -> levels[list] > done.level());
-    Round next = new Round(done.level() + 1, conversation);
-    for (int list : climbing) {
-      ask(survivors.of(list), next);
-    }
-    next.select(done, rows);
-    return next;
+  private Round climb(Round before, Stride stride, Cores cores) throws InterruptedException {
+    boolean isLast = stride.equals(Stride.TO_THE_TOP);
+    // No round follows the last, so nobody may wait in it, and it saves the names a round.
+    Round round = cores.compute(() -> select(before, isLast ? survivors : lagging));
+    IntStream toName = isLast ? rowsInDoubt().filter(this::mayBeShort) : IntStream.empty();
+    Naming naming = cores.compute(() -> new Naming(conversation, rows, toName));
+    List<RangeDecoder> named = round.exchange(stride, naming.ranks());
+    cores.run(
+        () -> {
+          round.absorb(rows, bounds);
+          naming.read(named, names::put);
+        });
+    return round;
   }
 
-  private void refute(int list) {
-    int level = levels[list];
-    int[] before =
-        level == Ladder.LEAD ? Handles.range(rows.start(list), rows.end(list)) : survivors.of(list);
-    int[] doubted = new Sieve(bounds, level, rows).inDoubt(before);
-    survivors.set(list, doubted);
-    if (level < Ladder.TOP && hasShortRecord(doubted, level) && !areLikelyMatches(doubted, list)) {
-      levels[list]++;
+  private Round select(Round before, Survivors wanted) {
+    Round round = before.next();
+    for (int list : climbing) {
+      for (int row : wanted.of(list)) {
+        if (rows.level(row) < Ladder.TOP) {
+          round.ask(rows.office(row), row);
+        }
+      }
     }
+    round.select(before, rows);
+    return round;
+  }
+
+  /** Drops what is refuted, and returns how many rows lag in the lists that climb on. */
+  private long compare(IntFunction<int[]> rowsOf) {
+    long laggards =
+        Arrays.stream(climbing)
+            .parallel()
+            .mapToLong(list -> refute(list, rowsOf.apply(list)))
+            .sum();
+    climbing = Handles.where(climbing, lagging::anyIn);
+    return laggards;
+  }
+
+  private int refute(int list, int[] before) {
+    UnevenSieve.Doubts doubts = sieve.sift(before);
+    int[] doubted = doubts.all();
+    survivors.set(list, doubted);
+    levels[list] = (byte) doubts.level();
+    boolean climbsOn =
+        doubts.level() < Ladder.TOP && hasShortRecord(doubted) && !areLikelyMatches(doubted, list);
+    int[] laggards =
+        climbsOn
+            ? Handles.where(doubts.lagging(), row -> rows.level(row) < Ladder.TOP)
+            : new int[0];
+    lagging.set(list, laggards);
+    return laggards.length;
   }
 
   /** Pairs of the others are left to {@link LongRecords}, which refutes them in fewer bits. */
-  private boolean hasShortRecord(int[] doubted, int level) {
+  private boolean hasShortRecord(int[] doubted) {
     for (int row : doubted) {
-      if (level < Ladder.SIZE || WideSketch.width(bounds, rows.size(row)) == 0) {
+      if (mayBeShort(row)) {
         return true;
       }
     }
     return false;
   }
 
+  private boolean mayBeShort(int row) {
+    return rows.level(row) < Ladder.SIZE || WideSketch.width(bounds, rows.size(row)) == 0;
+  }
+
   private boolean areLikelyMatches(int[] doubted, int list) {
     return rows.end(list) - rows.start(list) <= SHORT_LIST
         && PostingList.canTellLikelyMatches(levels[list])
         && new PostingList(bounds, levels[list], rows, doubted).holdsOnlyLikelyMatches();
-  }
-
-  /** Old postings may have revealed this much already. */
-  private void ask(int[] doubted, Round round) {
-    for (int row : doubted) {
-      if (rows.level(row) < round.level()) {
-        round.ask(rows.office(row), row);
-      }
-    }
   }
 }

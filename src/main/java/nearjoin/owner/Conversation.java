@@ -12,7 +12,6 @@ import nearjoin.codec.RangeDecoder;
 import nearjoin.codec.RangeEncoder;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
-import nearjoin.filters.Ladder;
 import nearjoin.order.TokenOrder;
 import nearjoin.protocol.Envelope;
 import nearjoin.protocol.JoinRoutes;
@@ -20,6 +19,7 @@ import nearjoin.protocol.OfficePlan;
 import nearjoin.protocol.Offices;
 import nearjoin.protocol.Ranks;
 import nearjoin.protocol.Selection;
+import nearjoin.protocol.Stride;
 import nearjoin.protocol.Tally;
 import nearjoin.protocol.Together;
 import nearjoin.wire.Route;
@@ -31,6 +31,13 @@ import nearjoin.wire.Route;
 final class Conversation {
   /** Stands in for the answer of an office that had nothing to be asked. */
   private static final byte[] NOTHING = new RangeEncoder().finish();
+
+  /** An office's answer in a round: the bits of its postings, and what the errand asked for. */
+  record Reply(RangeDecoder bits, RangeDecoder errand) {
+    Reply(byte[] bits, byte[] errand) {
+      this(new RangeDecoder(bits), new RangeDecoder(errand.length == 0 ? NOTHING : errand));
+    }
+  }
 
   private final Offices offices;
   private final ShardTask task;
@@ -84,22 +91,35 @@ final class Conversation {
         });
   }
 
-  List<RangeDecoder> climb(List<Selection.Builder> selections) throws InterruptedException {
+  /** Has each office's selection climb, and asks about an errand's ranks as well. */
+  List<Reply> climb(List<Selection.Builder> selections, Stride stride, List<Ranks> errands)
+      throws InterruptedException {
     return Together.map(
-        officeCount(), office -> new RangeDecoder(climb(office, selections.get(office))));
+        officeCount(),
+        office -> climb(office, selections.get(office), stride, errands.get(office)));
   }
 
-  private byte[] climb(int office, Selection.Builder builder) throws InterruptedException {
-    Selection selection = builder.build();
-    if (selection == null) {
-      return NOTHING;
+  private Reply climb(int office, Selection.Builder builder, Stride stride, Ranks errand)
+      throws InterruptedException {
+    Tally asked = new Tally();
+    asked.add(builder.tally());
+    asked.add(errand.tally());
+    if (asked.count() == 0) {
+      return new Reply(NOTHING, NOTHING);
     }
+    Selection selection = builder.build(stride);
+    byte[] errandRanks = errand.finish();
     List<Selection> rounds = history.get(office);
     rounds.add(selection);
-    Route route = selection.level() == Ladder.LEAD ? JoinRoutes.LEADS : JoinRoutes.SKETCHES;
+    Route route =
+        selection.round() == Selection.FIRST_ROUND ? JoinRoutes.LEADS : JoinRoutes.SKETCHES;
     IntFunction<Consumer<ByteWriter>> body =
-        failures -> out -> out.list(failures > 0 ? rounds : List.of(selection), s -> s.write(out));
-    return exchange(office, route, builder.tally(), body).bytes();
+        failures ->
+            out ->
+                out.list(failures > 0 ? rounds : List.of(selection), s -> s.write(out))
+                    .raw(errandRanks);
+    ByteReader answer = exchange(office, route, asked, body);
+    return new Reply(answer.bytes(), answer.raw(answer.remaining()));
   }
 
   private ByteReader exchange(

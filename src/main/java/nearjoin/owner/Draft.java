@@ -28,8 +28,14 @@ record Draft(Path path, int offices) {
     void visit(byte[] lists, int lastKey) throws IOException;
   }
 
-  void forEachChanged(Visitor changed) throws IOException {
-    forEach(changed, (_, _) -> {});
+  void forEachOpen(Visitor open) throws IOException {
+    forEach(
+        list -> {
+          if (list.isOpen()) {
+            open.visit(list);
+          }
+        },
+        (_, _) -> {});
   }
 
   void forEach(Visitor changed, StretchVisitor quiet) throws IOException {

@@ -3,6 +3,7 @@ package nearjoin.owner;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.codec.ByteReader;
 import nearjoin.filters.Bounds;
 import nearjoin.filters.Handles;
@@ -49,19 +50,19 @@ record LongRecords(
     List<IntArrayList> spokesmen = conversation.forEachOffice(IntArrayList::new);
     LongIntHashMap places = new LongIntHashMap();
     places.put(Naming.DEAD, WideTable.DEAD);
-    Naming.ask(
-        conversation,
-        rows,
+    IntStream unplaced =
         climb
             .rowsInDoubt()
-            .filter(row -> width(row) > 0 && rows.widePlace(row) == WideTable.NOT_ASKED),
-        (row, name) -> {
-          if (!places.containsKey(name)) {
-            places.put(name, table.reserve(width(row)));
-            spokesmen.get(Names.office(name)).add(row);
-          }
-          rows.setWidePlace(row, places.get(name));
-        });
+            .filter(row -> width(row) > 0 && rows.widePlace(row) == WideTable.NOT_ASKED);
+    new Naming(conversation, rows, unplaced)
+        .ask(
+            (row, name) -> {
+              if (!places.containsKey(name)) {
+                places.put(name, table.reserve(width(row)));
+                spokesmen.get(Names.office(name)).add(row);
+              }
+              rows.setWidePlace(row, places.get(name));
+            });
     return spokesmen;
   }
 

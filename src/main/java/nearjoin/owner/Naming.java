@@ -8,22 +8,38 @@ import nearjoin.protocol.JoinRoutes;
 import nearjoin.protocol.Names;
 import nearjoin.protocol.Ranks;
 
-/** The round in which offices say which records stand behind some postings. */
+/** The question of which records stand behind some postings. */
 final class Naming {
   /** The name of a version that has died. */
   static final long DEAD = 0;
 
-  private Naming() {}
+  private final Conversation conversation;
+  private final Rows rows;
+  private final int[] asked;
+  private final List<Ranks> ranks;
 
-  /** Gives each of the ascending rows with its record's {@link Names name}. */
-  static void ask(Conversation conversation, Rows rows, IntStream wanted, IntLongProcedure named)
-      throws InterruptedException {
-    int[] asked = wanted.toArray();
-    List<Ranks> ranks = conversation.forEachOffice(Ranks::new);
+  /** The rows must ascend. */
+  Naming(Conversation conversation, Rows rows, IntStream wanted) {
+    this.conversation = conversation;
+    this.rows = rows;
+    this.asked = wanted.toArray();
+    this.ranks = conversation.forEachOffice(Ranks::new);
     for (int row : asked) {
       ranks.get(rows.office(row)).add(rows.rank(row));
     }
-    List<RangeDecoder> answers = conversation.askAbout(JoinRoutes.NAMES, ranks);
+  }
+
+  List<Ranks> ranks() {
+    return ranks;
+  }
+
+  /** Asks in a round of its own. */
+  void ask(IntLongProcedure named) throws InterruptedException {
+    read(conversation.askAbout(JoinRoutes.NAMES, ranks), named);
+  }
+
+  /** Gives each row with its record's {@link Names name}. */
+  void read(List<RangeDecoder> answers, IntLongProcedure named) {
     for (int row : asked) {
       int office = rows.office(row);
       long sequence = answers.get(office).raw(conversation.plan(office).sequenceBits());

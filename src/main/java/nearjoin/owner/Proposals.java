@@ -11,28 +11,22 @@ final class Proposals {
   private final Climb climb;
   private final LongRecords longRecords;
 
-  /** By row. A posting whose version has died has none. */
-  private final IntLongHashMap names = new IntLongHashMap();
+  /** By row. */
+  private final IntLongHashMap names;
 
   Proposals(Conversation conversation, Rows rows, Climb climb, LongRecords longRecords)
       throws InterruptedException {
     this.climb = climb;
     this.longRecords = longRecords;
-    Naming.ask(
-        conversation,
-        rows,
-        climb.rowsInDoubt(),
-        (row, name) -> {
-          if (name != Naming.DEAD) {
-            names.put(row, name);
-          }
-        });
+    this.names = climb.names();
+    new Naming(conversation, rows, climb.rowsInDoubt().filter(row -> !names.containsKey(row)))
+        .ask(names::put);
   }
 
   Candidates candidates() {
     Candidates.Builder candidates = new Candidates.Builder();
     for (int list : climb.listsInDoubt().toArray()) {
-      int[] named = Handles.where(climb.survivors(list), names::containsKey);
+      int[] named = Handles.where(climb.survivors(list), row -> names.get(row) != Naming.DEAD);
       Grouping grouping = new Grouping(longRecords.compare(list, named));
       grouping.forEachPair((a, b) -> candidates.addPair(names.get(a), names.get(b)));
       grouping.forEachGroup(

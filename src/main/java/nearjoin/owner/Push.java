@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import nearjoin.codec.RangeDecoder;
+import nearjoin.filters.Ladder;
 import nearjoin.filters.Posting;
 import nearjoin.order.TokenOrder;
 import nearjoin.owner.TokenList.Entry;
@@ -74,9 +75,20 @@ final class Push {
     }
   }
 
-  /** Fetches the guests, and has each host check them and keep them as a new edition. */
-  void run(long newEdition) throws InterruptedException {
-    List<GuestList> arrivals = fetchGuests();
+  /** The postings that each office must reveal as guests. */
+  List<Ranks> guestRanks() {
+    List<Ranks> ranks = conversation.forEachOffice(Ranks::new);
+    for (int home = 0; home < ranks.size(); home++) {
+      for (Guest guest : guestsByHome.get(home)) {
+        ranks.get(home).add(guest.rank);
+      }
+    }
+    return ranks;
+  }
+
+  /** Has each host check the guests that their homes revealed, and keep them as a new edition. */
+  void run(List<RangeDecoder> revealed, long newEdition) throws InterruptedException {
+    List<GuestList> arrivals = readGuests(revealed);
     doubted =
         Together.map(
             mustCheck.length,
@@ -123,20 +135,13 @@ final class Push {
     return guests * GUEST_COST < host.count - host.known ? host.office : TokenList.NO_HOST;
   }
 
-  private List<GuestList> fetchGuests() throws InterruptedException {
-    List<Ranks> ranks = conversation.forEachOffice(Ranks::new);
-    for (int home = 0; home < ranks.size(); home++) {
-      for (Guest guest : guestsByHome.get(home)) {
-        ranks.get(home).add(guest.rank);
-      }
-    }
-    List<RangeDecoder> answers = conversation.askAbout(JoinRoutes.GUESTS, ranks);
+  private List<GuestList> readGuests(List<RangeDecoder> answers) {
     List<GuestList> arrivals = conversation.forEachOffice(GuestList::new);
-    for (int home = 0; home < ranks.size(); home++) {
+    for (int home = 0; home < answers.size(); home++) {
       PostingCode code = GuestList.code(order);
       for (Guest guest : guestsByHome.get(home)) {
         int tier = order.tier(shard, guest.key);
-        guest.posting = code.read(answers.get(home), tier, Posting.UNKNOWN);
+        guest.posting = code.read(answers.get(home), tier, Ladder.COUNTED, Posting.UNKNOWN);
         arrivals.get(guest.host).add(guest.key, guest.posting);
       }
     }

@@ -5,12 +5,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.codec.RangeDecoder;
 import nearjoin.filters.Bounds;
-import nearjoin.protocol.Cores;
+import nearjoin.filters.Posting;
 import nearjoin.protocol.PostingCode;
+import nearjoin.protocol.Ranks;
 import nearjoin.protocol.Selection;
+import nearjoin.protocol.Stride;
 
 /**
- * The postings that are to climb to a level: as each office's request, and as the owner's rows.
+ * The postings that are to climb: as each office's request, and as the owner's rows.
  *
  * <p>Each office's messages are coded apart from the others', so that is shared out among cores.
  * One office's rows lie far apart, though, and would each cost a wait for memory. So a core takes a
@@ -19,25 +21,31 @@ import nearjoin.protocol.Selection;
 final class Round {
   private static final int LANES = 8;
 
-  private final int level;
+  private final int number;
   private final Conversation conversation;
   private final List<Selection.Builder> selections;
   private final int[] laneOfOffice;
   private final List<RowSet> askedByLane = Stream.generate(RowSet::new).limit(LANES).toList();
+  private Stride stride = Stride.TO_THE_TOP;
+  private List<Conversation.Reply> replies = List.of();
 
-  Round(int level, Conversation conversation) {
-    this.level = level;
+  Round(int number, Conversation conversation) {
+    this.number = number;
     this.conversation = conversation;
-    this.selections = conversation.forEachOffice(() -> new Selection.Builder(level));
+    this.selections = conversation.forEachOffice(() -> new Selection.Builder(number));
     this.laneOfOffice = lanes(conversation);
   }
 
-  int level() {
-    return level;
+  Round next() {
+    return new Round(number + 1, conversation);
   }
 
   Selection.Builder selection(int office) {
     return selections.get(office);
+  }
+
+  long selected() {
+    return selections.stream().mapToLong(selection -> selection.tally().count()).sum();
   }
 
   /** Rows must ascend. */
@@ -52,13 +60,18 @@ final class Round {
         .forEach(lane -> select(before.askedByLane.get(lane), askedByLane.get(lane), rows));
   }
 
-  /** Asks the offices, and raises the rows by their answers. */
-  void run(Rows rows, Bounds bounds, Cores cores) throws InterruptedException {
-    List<RangeDecoder> answers = conversation.climb(selections);
-    List<PostingCode> codes =
-        conversation.forEachOffice(() -> new PostingCode(bounds, level - 1, level));
-    cores.run(
-        () -> askedByLane.parallelStream().forEach(lane -> absorb(lane, rows, answers, codes)));
+  /** Asks the offices. Returns their answers to the errands, which ride with the round. */
+  List<RangeDecoder> exchange(Stride chosen, List<Ranks> errands) throws InterruptedException {
+    stride = chosen;
+    replies = conversation.climb(selections, stride, errands);
+    return replies.stream().map(Conversation.Reply::errand).toList();
+  }
+
+  /** Raises the rows by the offices' answers. */
+  void absorb(Rows rows, Bounds bounds) {
+    List<PostingCode> codes = conversation.forEachOffice(() -> new PostingCode(bounds, stride));
+    askedByLane.parallelStream().forEach(lane -> absorb(lane, rows, codes));
+    replies = List.of();
   }
 
   private void select(RowSet before, RowSet now, Rows rows) {
@@ -67,21 +80,28 @@ final class Round {
     int was = wereAsked.next();
     int is = areAsked.next();
     for (int row = Math.min(was, is); row != RowSet.END; row = Math.min(was, is)) {
-      int key = rows.key(row);
-      int hint = Selection.hint(level, conversation.tier(key), rows.lead(row));
-      selection(rows.office(row)).consider(rows.rank(row), key, hint, row == was, row == is);
-      was = row == was ? wereAsked.next() : was;
+      Selection.Builder selection = selection(rows.office(row));
+      if (row == was) {
+        int key = rows.key(row);
+        int hint = Selection.hint(rows.level(row), conversation.tier(key), rows.lead(row));
+        selection.consider(rows.rank(row), key, hint, row == is);
+        was = wereAsked.next();
+      } else {
+        selection.add(rows.rank(row), rows.level(row));
+      }
       is = row == is ? areAsked.next() : is;
     }
   }
 
-  private void absorb(
-      RowSet asked, Rows rows, List<RangeDecoder> answers, List<PostingCode> codes) {
+  private void absorb(RowSet asked, Rows rows, List<PostingCode> codes) {
     RowSet.Cursor each = asked.cursor();
     for (int row = each.next(); row != RowSet.END; row = each.next()) {
       int office = rows.office(row);
       int tier = conversation.tier(rows.key(row));
-      rows.raise(row, level, codes.get(office).read(answers.get(office), tier, rows.posting(row)));
+      int from = rows.level(row);
+      PostingCode code = codes.get(office);
+      Posting raised = code.read(replies.get(office).bits(), tier, from, rows.posting(row));
+      rows.raise(row, code.target(from, raised), raised);
     }
   }
 

@@ -25,7 +25,7 @@ final class RowSaver {
   /** The open lists must come in their order. */
   void saveInto(TokenList open) {
     if (open.bands.length > 0) {
-      keepAsleep(new Bands(open.bands));
+      keepAsleep(new Bands(open.bands), Waking.leastLeadAwake(rows, list, open));
     }
     int row = rows.start(list);
     for (int i = 0; i < open.size(); i++) {
@@ -35,8 +35,7 @@ final class RowSaver {
     list++;
   }
 
-  private void keepAsleep(Bands saved) {
-    int leastAwake = Waking.leastLeadAwake(rows, list);
+  private void keepAsleep(Bands saved, int leastAwake) {
     while (saved.lead() != Bands.END) {
       int lead = saved.lead();
       byte[] sleepers = saved.take();

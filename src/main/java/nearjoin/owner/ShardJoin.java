@@ -9,12 +9,13 @@ import java.util.stream.IntStream;
 import nearjoin.disk.Folders;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
-import nearjoin.filters.Ladder;
 import nearjoin.order.TokenOrder;
 import nearjoin.protocol.Candidates;
 import nearjoin.protocol.Cores;
 import nearjoin.protocol.JoinParts;
 import nearjoin.protocol.Offices;
+import nearjoin.protocol.Selection;
+import nearjoin.protocol.Together;
 import nearjoin.scratch.MappedFiles;
 
 /** One attempt at one shard: from the base run's state to candidates and this run's state. */
@@ -51,10 +52,11 @@ public final class ShardJoin {
         MappedFiles mapped = new MappedFiles()) {
       Conversation conversation = new Conversation(offices, task, order, attempt, base.isMissing());
       Census census = new Census(conversation, base, order, task.shard());
-      Push push = cores.compute(() -> planPush(conversation, census));
-      push.run(edition);
-
-      Climb climb = climb(conversation, push, base, mapped);
+      Pricing pricing = Pricing.of(task.offices());
+      Round first = new Round(Selection.FIRST_ROUND, conversation);
+      Push push = cores.compute(() -> plan(conversation, census, first));
+      push.run(first.exchange(pricing.first(first.selected()), push.guestRanks()), edition);
+      Climb climb = climb(conversation, push, first, pricing, base, mapped);
       Rows rows = climb.rows();
 
       WideTable table =
@@ -62,10 +64,14 @@ public final class ShardJoin {
       LongRecords longRecords = new LongRecords(conversation, rows, climb, order.bounds(), table);
       longRecords.refute(mapped, cores);
 
-      Proposals proposals = new Proposals(conversation, rows, climb, longRecords);
-      Candidates candidates = cores.compute(proposals::candidates);
-      cores.run(() -> saveState(rows, push));
-      cores.run(() -> table.save(scratch.resolveSibling(name("wide", edition))));
+      // Nothing changes the rows from here on, so they are saved while the offices give names.
+      Candidates candidates =
+          Together.both(
+                  () ->
+                      cores.compute(
+                          new Proposals(conversation, rows, climb, longRecords)::candidates),
+                  () -> cores.compute(() -> saveState(rows, push, table)))
+              .first();
       ShardReport report =
           new ShardReport(
               edition,
@@ -87,13 +93,18 @@ public final class ShardJoin {
     }
   }
 
-  /** Writes the census into the draft, and chooses each list's host on the way. */
-  private Push planPush(Conversation conversation, Census census) throws IOException {
+  /**
+   * Writes the census into the draft, and on the way chooses each list's host and who climbs first.
+   */
+  private Push plan(Conversation conversation, Census census, Round first) throws IOException {
     Push push = new Push(conversation, census, order, task.shard());
     try (Draft.Writer out = new Draft.Writer(draft)) {
       for (TokenList list = census.next(); list != null; list = census.next()) {
         if (list.size() > 0) {
           push.plan(list);
+          if (!list.isQuiet()) {
+            FirstRound.select(list, conversation.tier(list.key), first);
+          }
           out.write(list);
         }
       }
@@ -103,25 +114,29 @@ public final class ShardJoin {
   }
 
   /** Tonight's leads come first, since they decide which saved postings must wake and climb too. */
-  private Climb climb(Conversation conversation, Push push, BaseState base, MappedFiles mapped)
+  private Climb climb(
+      Conversation conversation,
+      Push push,
+      Round first,
+      Pricing pricing,
+      BaseState base,
+      MappedFiles mapped)
       throws InterruptedException {
     Cores cores = node.cores();
-    Round leads = new Round(Ladder.LEAD, conversation);
-    Rows tonight = cores.compute(() -> loadRows(push, leads, mapped));
-    leads.run(tonight, order.bounds(), cores);
-
+    Rows tonight = cores.compute(() -> loadRows(push, first, mapped));
+    cores.run(() -> first.absorb(tonight, order.bounds()));
     // Waking gives the rows new numbers, so the round that named them is written anew.
-    Round renumbered = base.isMissing() ? leads : new Round(Ladder.LEAD, conversation);
+    Round renumbered = base.isMissing() ? first : new Round(Selection.FIRST_ROUND, conversation);
     Rows rows = base.isMissing() ? tonight : cores.compute(() -> wake(tonight, renumbered, mapped));
     Climb climb = new Climb(conversation, rows, order.bounds());
-    climb.run(renumbered, cores);
+    climb.run(renumbered, pricing, cores);
     return climb;
   }
 
   private Rows loadRows(Push push, Round firstRound, MappedFiles mapped) throws IOException {
     try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("tonight"))) {
       RowLoader loader = new RowLoader(rows, push, firstRound);
-      draft.forEachChanged(list -> loader.load(list, order.tier(task.shard(), list.key)));
+      draft.forEachOpen(loader::load);
       return rows.finish();
     }
   }
@@ -129,17 +144,12 @@ public final class ShardJoin {
   private Rows wake(Rows tonight, Round leads, MappedFiles mapped) throws IOException {
     try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("awake"))) {
       Waking waking = new Waking(tonight, rows, leads, draft.offices());
-      draft.forEachChanged(
-          list -> {
-            if (list.isOpen()) {
-              waking.wake(list);
-            }
-          });
+      draft.forEachOpen(waking::wake);
       return rows.finish();
     }
   }
 
-  private void saveState(Rows rows, Push push) throws IOException {
+  private Path saveState(Rows rows, Push push, WideTable table) throws IOException {
     Path state = scratch.resolveSibling(name("shard", edition));
     try (ListFile.Writer out = new ListFile.Writer(state, offices(push))) {
       RowSaver saver = new RowSaver(rows);
@@ -153,6 +163,8 @@ public final class ShardJoin {
           out::copy);
       out.finish();
     }
+    table.save(scratch.resolveSibling(name("wide", edition)));
+    return state;
   }
 
   private List<ListFile.Office> offices(Push push) {

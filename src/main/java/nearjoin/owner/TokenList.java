@@ -1,5 +1,6 @@
 package nearjoin.owner;
 
+import java.util.BitSet;
 import java.util.stream.Stream;
 
 /** All that an owner knows of one key. A shard has millions, so each pass refills a single one. */
@@ -18,6 +19,16 @@ final class TokenList {
 
     /** How many of its postings have revealed anything. */
     int known;
+
+    boolean hasOldUnknown() {
+      return known < count - added;
+    }
+
+    BitSet oldPlaces() {
+      BitSet places = new BitSet();
+      places.set(0, count - added);
+      return places;
+    }
 
     int firstNewRank() {
       return endRank() - added;
@@ -94,6 +105,21 @@ final class TokenList {
       }
     }
     return true;
+  }
+
+  /** Clears the places of the entry's postings that have revealed anything, and returns the set. */
+  BitSet keepUnknown(Entry entry, BitSet places) {
+    if (entry.known > 0 && !places.isEmpty()) {
+      new Bands(bands)
+          .takeDownTo(
+              Bands.END,
+              row -> {
+                if (row.office == entry.office) {
+                  places.clear(row.place);
+                }
+              });
+    }
+    return places;
   }
 
   /** Numbers the postings, given how many each office has under earlier keys. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import nearjoin.filters.Bounds;
-import nearjoin.filters.Ladder;
 
 /**
  * Once tonight's leads are known, puts among tonight's rows the saved ones that could still meet a
@@ -19,6 +18,7 @@ final class Waking {
   private final Row buffer = new Row();
   private int list;
   private int row;
+  private boolean wasAsked;
 
   /**
    * @param leads is told the new numbers of the rows that have just revealed their lead
@@ -30,12 +30,16 @@ final class Waking {
     this.firstPlaces = new int[offices];
   }
 
-  /** A saved posting with a smaller lead than this is refuted by every new one of the list. */
-  static int leastLeadAwake(Rows rows, int list) {
+  /**
+   * A saved posting with a smaller lead than this is refuted by every new one of the list. A host's
+   * postings have not given their leads yet, so a list with a host wakes whole.
+   */
+  static int leastLeadAwake(Rows rows, int list, TokenList open) {
+    boolean hasLeads = FirstRound.covers(open);
     int least = Integer.MAX_VALUE;
     for (int row = rows.start(list); row < rows.end(list); row++) {
       if (rows.isNew(row)) {
-        least = Math.min(least, Bounds.leastLeadToMeet(rows.lead(row)));
+        least = Math.min(least, hasLeads ? Bounds.leastLeadToMeet(rows.lead(row)) : Bands.END);
       }
     }
     return least;
@@ -44,8 +48,9 @@ final class Waking {
   /** The open lists must come in their order. */
   void wake(TokenList open) throws IOException {
     out.startList(open.key);
+    wasAsked = FirstRound.covers(open);
     List<Row> awake = new ArrayList<>();
-    new Bands(open.bands).takeDownTo(leastLeadAwake(tonight, list), awake::add);
+    new Bands(open.bands).takeDownTo(leastLeadAwake(tonight, list, open), awake::add);
     int at = 0;
     for (long key : sortKeys(awake, open)) {
       Row saved = awake.get((int) key);
@@ -80,7 +85,7 @@ final class Waking {
     for (; row < tonight.end(list) && comesBefore(office, rank); row++) {
       tonight.read(row, buffer);
       int copy = out.add(buffer, tonight.rank(row));
-      if (buffer.level == Ladder.LEAD) {
+      if (wasAsked) {
         leads.ask(buffer.office, copy);
       }
     }

@@ -36,7 +36,8 @@ public record GuestList(SortedMap<Integer, List<Posting>> byKey) {
     byKey.forEach(
         (key, guests) -> {
           keys.add(key, guests.size());
-          guests.forEach(guest -> code.write(postings, order.tier(shard, key), guest));
+          guests.forEach(
+              guest -> code.write(postings, order.tier(shard, key), Ladder.COUNTED, guest));
         });
     return new ByteWriter().bytes(keys.finish()).bytes(postings.finish()).toBytes();
   }
@@ -49,7 +50,7 @@ public record GuestList(SortedMap<Integer, List<Posting>> byKey) {
   }
 
   public static PostingCode code(TokenOrder order) {
-    return new PostingCode(order.bounds(), Ladder.COUNTED, Ladder.GUEST);
+    return new PostingCode(order.bounds(), new Stride(Ladder.GUEST, Stride.NO_GUESS));
   }
 
   private void addAll(byte[] bytes, TokenOrder order, int shard) {
@@ -61,7 +62,7 @@ public record GuestList(SortedMap<Integer, List<Posting>> byKey) {
     while (keys.next()) {
       int tier = order.tier(shard, keys.key());
       for (int i = 0; i < keys.count(); i++) {
-        add(keys.key(), code.read(postings, tier, Posting.UNKNOWN));
+        add(keys.key(), code.read(postings, tier, Ladder.COUNTED, Posting.UNKNOWN));
       }
     }
   }

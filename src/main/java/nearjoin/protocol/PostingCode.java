@@ -11,7 +11,8 @@ import nearjoin.filters.Posting;
 import nearjoin.filters.Sketch;
 
 /**
- * The bits that take postings from one level to a higher one. It learns, so each message has one.
+ * The bits that take postings from their own levels to higher ones. It learns, so each message has
+ * one.
  */
 public final class PostingCode {
   private static final int SIZE_CONTEXTS = 8;
@@ -20,45 +21,48 @@ public final class PostingCode {
   private final NumberModel leads = new NumberModel(CountedKeys.CONTEXTS, 3);
   private final NumberModel sizes = new NumberModel(SIZE_CONTEXTS, 4);
   private final Bounds bounds;
-  private final int from;
-  private final int to;
-  private final int firstBit;
-  private final int endBit;
+  private final Stride stride;
 
-  public PostingCode(Bounds bounds, int from, int to) {
+  public PostingCode(Bounds bounds, Stride stride) {
     this.bounds = bounds;
-    this.from = from;
-    this.to = to;
-    // Bit 0 is the parity of the whole tail, which the size gives away.
-    this.firstBit = Math.max(1, Ladder.buckets(from));
-    this.endBit = Ladder.buckets(to);
+    this.stride = stride;
   }
 
-  public void write(RangeEncoder out, int tier, Posting posting) {
-    if (crosses(Ladder.LEAD)) {
+  /** Returns the level reached. */
+  public int write(RangeEncoder out, int tier, int from, Posting posting) {
+    int to = target(from, posting);
+    if (from < Ladder.LEAD) {
       leads.write(out, tier, zigzag(posting.lead()));
     }
-    if (crosses(Ladder.SIZE)) {
+    if (from < Ladder.SIZE && to >= Ladder.SIZE) {
       sizes.write(out, sizeContext(posting.lead()), posting.size());
     }
-    for (int bit = firstBit; bit < endBit; bit = wordEnd(bit)) {
-      out.raw(posting.sketch().bits(bit, wordEnd(bit)), wordEnd(bit) - bit);
+    int end = Ladder.buckets(to);
+    for (int bit = firstBit(from); bit < end; bit = wordEnd(bit, end)) {
+      out.raw(posting.sketch().bits(bit, wordEnd(bit, end)), wordEnd(bit, end) - bit);
     }
+    return to;
   }
 
-  public Posting read(RangeDecoder in, int tier, Posting known) {
+  public Posting read(RangeDecoder in, int tier, int from, Posting known) {
     Posting posting = known;
-    if (crosses(Ladder.LEAD)) {
+    if (from < Ladder.LEAD) {
       posting = new Posting(unzigzag(checked(leads.read(in, tier))), 0, Sketch.EMPTY);
     }
-    if (crosses(Ladder.SIZE)) {
+    if (from < Ladder.SIZE && target(from, posting) >= Ladder.SIZE) {
       posting = posting.withSize(checked(sizes.read(in, sizeContext(posting.lead()))), bounds);
     }
     Sketch sketch = posting.sketch();
-    for (int bit = firstBit; bit < endBit; bit = wordEnd(bit)) {
-      sketch = sketch.with(bit, in.raw(wordEnd(bit) - bit));
+    int end = Ladder.buckets(target(from, posting));
+    for (int bit = firstBit(from); bit < end; bit = wordEnd(bit, end)) {
+      sketch = sketch.with(bit, in.raw(wordEnd(bit, end) - bit));
     }
     return new Posting(posting.lead(), posting.size(), sketch);
+  }
+
+  /** The level to which this code takes a posting. */
+  public int target(int from, Posting posting) {
+    return stride.target(from, posting, bounds);
   }
 
   public static int zigzag(int lead) {
@@ -69,12 +73,13 @@ public final class PostingCode {
     return (code >>> 1) ^ -(code & 1);
   }
 
-  private boolean crosses(int level) {
-    return from < level && level <= to;
+  /** Bit 0 is the parity of the whole tail, which the size gives away. */
+  private static int firstBit(int from) {
+    return Math.max(1, Ladder.buckets(from));
   }
 
-  private int wordEnd(int bit) {
-    return bit < Long.SIZE ? Math.min(endBit, Long.SIZE) : endBit;
+  private static int wordEnd(int bit, int end) {
+    return bit < Long.SIZE ? Math.min(end, Long.SIZE) : end;
   }
 
   private static int sizeContext(int lead) {

@@ -3,25 +3,48 @@ package nearjoin.protocol;
 import nearjoin.codec.BitModel;
 import nearjoin.codec.ByteReader;
 import nearjoin.codec.ByteWriter;
+import nearjoin.codec.CountedKeys;
 import nearjoin.codec.RangeDecoder;
 import nearjoin.codec.RangeEncoder;
 import nearjoin.filters.Ladder;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Which of an office's postings must climb to a level.
+ * Which of an office's postings must climb, and how far.
  *
  * @param kept one well-predicted bit for each posting of the round before (for the first round, of
  *     the census); empty if none of them goes on
- * @param added the {@link Ranks} of old postings that join the climb here
+ * @param added the {@link CountedKeys} of the postings that join the climb here: each one's rank,
+ *     and its level plus one
  */
-public record Selection(int level, byte[] kept, byte[] added) {
+public record Selection(int round, Stride stride, byte[] kept, byte[] added) {
+  public static final int FIRST_ROUND = 0;
+  private static final int LEVELS = Ladder.TOP + 1;
+
   public void write(ByteWriter out) {
-    out.number(level).bytes(kept).bytes(added);
+    out.number(round * LEVELS + stride.rungs()).number(stride.bias()).bytes(kept).bytes(added);
   }
 
+  /** Each round raises every list's lowest level, so there are fewer rounds than levels. */
   public static Selection read(ByteReader in) {
-    return new Selection(in.below(Ladder.TOP + 1), in.bytes(), in.bytes());
+    int head = in.below(LEVELS * LEVELS);
+    if (head % LEVELS == 0) {
+      throw ByteReader.malformed("a request to climb no level");
+    }
+    Stride stride = new Stride(head % LEVELS, in.below(Stride.MAX_BIAS + 1));
+    return new Selection(head / LEVELS, stride, in.bytes(), in.bytes());
+  }
+
+  /** A cursor whose keys are the ranks of the postings that join. */
+  public CountedKeys.Reader added(int rankLimit) {
+    return new CountedKeys.Reader(added, rankLimit, CountedKeys.ONE_CONTEXT);
+  }
+
+  /** The level of the posting at that cursor. */
+  public static int startLevel(CountedKeys.Reader joining) {
+    if (joining.count() > Ladder.TOP) {
+      throw ByteReader.malformed("a posting that is to climb from the top");
+    }
+    return joining.count() - 1;
   }
 
   /** Reads {@code kept}, given the office's side of what the owner knew. */
@@ -42,46 +65,46 @@ public record Selection(int level, byte[] kept, byte[] added) {
 
   /** What best predicts the bit, of what both ends know: the token's tier, and later the lead. */
   public static int hint(int level, int tier, int lead) {
-    return level == Ladder.LEAD
+    return level == Ladder.COUNTED
         ? tier
         : Math.clamp(lead + 10, 0, 19) * 3 + Math.min(2, (tier + 1) / 3);
   }
 
   /** Takes postings in order of rank. */
   public static final class Builder {
-    private final int level;
+    private final int round;
     private final RangeEncoder kept = new RangeEncoder();
     private final Predictor predictor = new Predictor();
-    private final Ranks added = new Ranks();
+    private final CountedKeys.Writer added = new CountedKeys.Writer(CountedKeys.ONE_CONTEXT);
     private final Tally tally = new Tally();
+    private boolean keepsAny;
 
-    public Builder(int level) {
-      this.level = level;
+    public Builder(int round) {
+      this.round = round;
     }
 
     /** Every posting that was in the round before must come by, selected or not. */
-    public void consider(int rank, int key, int hint, boolean wasInRound, boolean selected) {
-      if (wasInRound) {
-        kept.bit(predictor.model, predictor.context(key, hint), selected);
-        predictor.previousKept = selected;
-      } else if (selected) {
-        added.add(rank);
-      }
+    public void consider(int rank, int key, int hint, boolean selected) {
+      kept.bit(predictor.model, predictor.context(key, hint), selected);
+      predictor.previousKept = selected;
       if (selected) {
+        keepsAny = true;
         tally.add(rank);
       }
+    }
+
+    /** Selects a posting that was not in the round before. */
+    public void add(int rank, int itsLevel) {
+      added.add(rank, itsLevel + 1);
+      tally.add(rank);
     }
 
     public Tally tally() {
       return tally;
     }
 
-    /** Null if nothing is selected, and the office need not be asked. */
-    public @Nullable Selection build() {
-      boolean keepsAny = tally.count() > added.tally().count();
-      return tally.count() == 0
-          ? null
-          : new Selection(level, keepsAny ? kept.finish() : new byte[0], added.finish());
+    public Selection build(Stride stride) {
+      return new Selection(round, stride, keepsAny ? kept.finish() : new byte[0], added.finish());
     }
   }
 

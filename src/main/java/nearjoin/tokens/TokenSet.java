@@ -40,6 +40,15 @@ public final class TokenSet {
     return Arrays.copyOfRange(utf8, starts[index], ends[index]);
   }
 
+  /** In bytes of UTF-8. */
+  public int length(int index) {
+    return ends[index] - starts[index];
+  }
+
+  public byte byteAt(int index, int offset) {
+    return utf8[starts[index] + offset];
+  }
+
   public List<String> tokens() {
     return IntStream.range(0, size()).mapToObj(this::token).toList();
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -147,6 +148,45 @@ class FiltersTest {
       assertThat(new long[] {sketch.lowParities(count), sketch.highParities(count)})
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void postingsOnUnevenLevelsAreJudgedPairByPairOnTheLowerOne() {
+    Bounds bounds = new Bounds(Threshold.DEFAULT);
+    int waits = 0;
+    for (int trial = 0; trial < 300; trial++) {
+      int[] original = random.ints(60, 0, 100_000).sorted().toArray();
+      List<Member> members = new ArrayList<>();
+      for (int i = 0; i < 30; i++) {
+        int[] copy = edited(original, random.nextInt(2 + trial % 30));
+        members.add(
+            member(random.nextInt(4), random.nextInt(3) == 0, copy, random.nextInt(9), bounds));
+      }
+      Members source = new Members(members);
+      int[] levels = random.ints(30, trial % 6, Ladder.TOP + 1).toArray();
+      UnevenSieve.Doubts doubts =
+          new UnevenSieve(bounds, source, handle -> levels[handle]).sift(source.all());
+      Set<Integer> lagging = new TreeSet<>();
+      Set<Integer> inDoubt = new TreeSet<>();
+      for (int x : source.all()) {
+        for (int y : source.all()) {
+          boolean isUnknown = levels[x] == Ladder.COUNTED;
+          if (isUnknown
+              || (levels[x] <= levels[y] && source.needsComparing(x, y, bounds, levels[x]))) {
+            lagging.add(x);
+            inDoubt.addAll(List.of(x, y));
+          }
+        }
+      }
+      assertThat(IntStream.of(doubts.lagging()).boxed()).containsExactlyElementsOf(lagging);
+      assertThat(IntStream.of(doubts.all()).boxed())
+          .isSorted()
+          .doesNotHaveDuplicates()
+          .containsAll(inDoubt);
+      assertThat(inDoubt).allMatch(handle -> levels[handle] >= doubts.level());
+      waits += doubts.waiting().length;
+    }
+    assertThat(waits).isGreaterThan(300);
   }
 
   @Test

@@ -61,7 +61,6 @@ class ConversationFuzzTest {
   static Stream<Route> shardRoutes() {
     return Stream.of(
         JoinRoutes.CENSUS,
-        JoinRoutes.GUESTS,
         JoinRoutes.PUSH,
         JoinRoutes.LEADS,
         JoinRoutes.SKETCHES,

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -186,6 +187,21 @@ class JoinTest {
   }
 
   @Test
+  void aSmallNightAsksForSketchesAndNamesInOneRound() throws InterruptedException {
+    firstRun();
+    List<Route> calls = new CopyOnWriteArrayList<>();
+    rig.network.intercept(
+        (_, _, route) -> {
+          calls.add(route);
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    night();
+    assertThat(calls).doesNotContain(JoinRoutes.NAMES);
+    assertThat(Collections.frequency(calls, JoinRoutes.SKETCHES))
+        .isBetween(1, Collections.frequency(calls, JoinRoutes.CENSUS));
+  }
+
+  @Test
   void officesJoinAndRetire() throws InterruptedException {
     firstRun();
     rig.add("bb");
@@ -314,11 +330,11 @@ class JoinTest {
     return List.of(
         JoinRoutes.SAMPLE,
         JoinRoutes.CENSUS,
-        JoinRoutes.GUESTS,
         JoinRoutes.PUSH,
         JoinRoutes.LEADS,
         JoinRoutes.SKETCHES,
         JoinRoutes.NAMES,
+        JoinRoutes.WIDE,
         JoinRoutes.SUMS,
         JoinRoutes.REMAINDERS,
         JoinRoutes.TOKENS,
@@ -338,6 +354,8 @@ class JoinTest {
           return MemoryNetwork.Verdict.DELIVER;
         });
     sets.randomDay(600, 600);
+    // Short records are named in the last round of sketches. Long ones have rounds of their own.
+    OFFICES.forEach(office -> sets.put(office, "long", words("p", 0, 300)));
     runExactly();
     assertThat(struck).isTrue();
   }

@@ -28,6 +28,7 @@ import nearjoin.protocol.Ranks;
 import nearjoin.protocol.SampleRequest;
 import nearjoin.protocol.Selection;
 import nearjoin.protocol.Statement;
+import nearjoin.protocol.Stride;
 import nearjoin.protocol.Tally;
 import nearjoin.store.Position;
 import nearjoin.tokens.MatchSettings;
@@ -66,7 +67,11 @@ class MessageFuzzTest {
     for (int i = 0; i < 40; i++) {
       guests.add(i / 3 * 17, new Posting(i % 9 - 4, 60 + i, new Sketch((31L * i) << 40, i)));
       ranks.add(i * i);
-      selection.consider(i, i, 0, i < 30, i % 3 == 0);
+      if (i < 30) {
+        selection.consider(i, i, 0, i % 3 == 0);
+      } else {
+        selection.add(i, i % 4);
+      }
     }
     Envelope envelope = new Envelope(GENERATION, 1, 0, 0, new Envelope.Briefing(PLAN, "b", false));
     Tally tally = candidates.tally();
@@ -83,7 +88,10 @@ class MessageFuzzTest {
         Message.of("revision", new Revision(1, 2, Set.of("a"), "b").encode(), Revision::read),
         new Message("ranks", ranks.finish(), bytes -> Ranks.read(bytes, 100_000)),
         new Message("carry", carry.encode(), bytes -> Carry.usable(bytes, SETTINGS)),
-        Message.of("selection", written(selection.build()::write), MessageFuzzTest::resolve),
+        Message.of(
+            "selection",
+            written(selection.build(new Stride(2, 8))::write),
+            MessageFuzzTest::resolve),
         Message.of("envelope", envelope.write().toBytes(), Envelope::read),
         Message.of(
             "sample", new SampleRequest(SETTINGS, LAYOUT, PLAN, 0).encode(), SampleRequest::read),
@@ -141,7 +149,9 @@ class MessageFuzzTest {
 
   private static void resolve(ByteReader in) {
     Selection selection = Selection.read(in);
-    Ranks.read(selection.added(), 40);
+    for (CountedKeys.Reader added = selection.added(40); added.next(); ) {
+      Selection.startLevel(added);
+    }
     Selection.Reader kept = new Selection.Reader(selection.kept());
     IntStream.range(0, 30).forEach(key -> kept.keepsNext(key, 0));
   }

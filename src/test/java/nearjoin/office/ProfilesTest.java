@@ -21,14 +21,14 @@ class ProfilesTest {
     Bounds bounds = new Bounds(Threshold.parse(threshold));
     Random random = new Random(1);
     for (int size = 1; size < 300; size++) {
-      long[] ranks = random.longs(size, 0, Long.MAX_VALUE).toArray();
+      long[] precedences = random.longs(size, 0, Long.MAX_VALUE).toArray();
       long sequence = random.nextLong(1L << 42);
       byte[] buckets = new byte[size];
       for (int i = 0; i < size; i++) {
-        buckets[i] = TokenOrder.bucket(ranks[i]);
+        buckets[i] = TokenOrder.bucket(precedences[i]);
       }
       var profiles =
-          new Profiles(ByteBuffer.wrap(Profiles.encode(sequence, ranks, bounds)), bounds);
+          new Profiles(ByteBuffer.wrap(Profiles.encode(sequence, precedences, bounds)), bounds);
 
       for (int position = 0; position < bounds.prefixLength(size); position++) {
         int pointer = Profiles.HEADER_BYTES + position;
@@ -37,7 +37,7 @@ class ProfilesTest {
             .isEqualTo(new Posting(bounds.lead(size, position), size, tail));
         assertThat(profiles.sequence(pointer)).isEqualTo(sequence);
         assertThat(profiles.wideSketch(pointer).words())
-            .isEqualTo(WideSketch.of(bounds, ranks).words());
+            .isEqualTo(WideSketch.of(bounds, precedences).words());
       }
     }
   }

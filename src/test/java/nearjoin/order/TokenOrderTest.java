@@ -26,19 +26,19 @@ class TokenOrderTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"0.01", "0.5", "0.8", "1"})
-  void aPrefixIsTheLowestRanksInOrder(String threshold) {
+  void aPrefixIsTheLowestPrecedencesInOrder(String threshold) {
     var settings = new MatchSettings(Threshold.parse(threshold), "words", List.of());
     List<byte[]> samples = IntStream.range(0, OFFICES).mapToObj(this::sample).toList();
     TokenOrder order =
         TokenOrder.of(settings, LAYOUT, List.of(FrequencyTable.count(LAYOUT, samples)));
 
     for (TokenSet tokens : records(0)) {
-      long[] ranks = order.ranks(tokens);
-      long[] sorted = Arrays.stream(ranks).sorted().toArray();
-      assertThat(ranks)
+      long[] precedences = order.precedences(tokens);
+      long[] sorted = Arrays.stream(precedences).sorted().toArray();
+      assertThat(precedences)
           .containsExactlyInAnyOrder(
-              tokens.tokens().stream().mapToLong(token -> rank(order, token)).toArray())
-          .startsWith(Arrays.copyOf(sorted, order.bounds().prefixLength(ranks.length)));
+              tokens.tokens().stream().mapToLong(token -> precedence(order, token)).toArray())
+          .startsWith(Arrays.copyOf(sorted, order.bounds().prefixLength(precedences.length)));
     }
   }
 
@@ -62,13 +62,13 @@ class TokenOrderTest {
 
   private static long distinctKeys(TokenOrder order, String stem) {
     return IntStream.range(0, 1000)
-        .map(i -> order.key(rank(order, stem + "%06d".formatted(i))))
+        .map(i -> order.key(precedence(order, stem + "%06d".formatted(i))))
         .distinct()
         .count();
   }
 
-  private static long rank(TokenOrder order, String token) {
-    return order.ranks(tokens(token))[0];
+  private static long precedence(TokenOrder order, String token) {
+    return order.precedences(tokens(token))[0];
   }
 
   private static TokenSet tokens(String text) {

@@ -1,0 +1,37 @@
+package nearjoin.protocol;
+
+import nearjoin.filters.Bounds;
+import nearjoin.filters.Ladder;
+import nearjoin.filters.Posting;
+import nearjoin.filters.WideSketch;
+
+/**
+ * How far up the {@link Ladder} each posting of a round climbs. Both ends work that out, so it
+ * costs no bits.
+ *
+ * <p>The lead foretells well where a posting will be refuted: two more positions of slack take one
+ * more level. So a posting that gives its lead can go straight on to that guess.
+ *
+ * @param rungs the levels that every posting climbs at least
+ * @param bias twice the level that is guessed for a lead of 0, or {@link #NO_GUESS}
+ */
+public record Stride(int rungs, int bias) {
+  public static final int NO_GUESS = 0;
+  public static final int MAX_BIAS = 2 * Ladder.TOP;
+  public static final Stride TO_THE_TOP = new Stride(Ladder.TOP, NO_GUESS);
+
+  /** Only near-copies need more than this, whatever their lead. */
+  private static final int HIGHEST_GUESS = Ladder.GUEST - 1;
+
+  /** The size, which may be unknown yet, never decides whether the size is revealed. */
+  public int target(int from, Posting posting, Bounds bounds) {
+    int least = Math.min(Ladder.TOP, from + rungs);
+    if (from != Ladder.COUNTED || bias == NO_GUESS) {
+      return least;
+    }
+    int guess = Math.min(HIGHEST_GUESS, (posting.lead() + bias) >> 1);
+    // A long record's wide sketch will do better than any level.
+    boolean isWasted = guess > Ladder.SIZE && WideSketch.width(bounds, posting.size()) > 0;
+    return Math.max(least, isWasted ? Ladder.SIZE : guess);
+  }
+}
