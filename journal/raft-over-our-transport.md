@@ -41,10 +41,31 @@ Paging through a pinned result costs nothing more.
   An old disk that ends in two entries that were since replaced stayed behind until the leader changed. A miss now names the follower's commit index, which cannot miss.
 - **A former voter with a higher term** could not be added again: the leader ignores the term of a voter that is joining, and the change never ended. The link passes the term on.
 - **A snapshot over a longer log.** Ratis keeps the entries after the snapshot, but tells its writer that the log ends there. If the log had gone another way, it also keeps entries that were replaced.
-  `Follower` commits the snapshot's last entry if the log has it, and else cuts the log short first.
+  `SnapshotInstaller` commits the snapshot's last entry if the log has it, and else cuts the log short first.
 - **A wrong guess.** A server that is closing by itself returns from `close` at once, which seemed to risk reopening a locked folder and setting it aside. A test passed without the remedy:
   Ratis tries the lock for five seconds.
 - **Defaults that bite.** Ratis shuts down for good after a pause of 60 s, and allocates an 8 MB write buffer. Both are changed in `RatisSettings`.
+
+## Snapshots and the disk
+
+The released log took a snapshot every 1,024 entries, on files of 2 MB. A small cluster logs 2 KB a night, so its disk would have grown for three years, and `scripts/nights` with 20,000 records failed its
+check of 2%. Smaller files alone were not enough: at 20 entries a night, a snapshot came every 50 nights. Now it is 16 KB and 256 entries, and one snapshot is kept, since the entries after an older one are gone.
+The price is four times as many snapshots, each as large as the whole state. The last 64 entries stay, so that a voter which is just behind is not sent one.
+
+That makes purged logs the usual case, so we read Ratis's source for them first. Each finding below has a test that fails with its remedy taken out. The simulation, with a snapshot every 16 entries, had passed 320 seeds without meeting any.
+
+| Finding | Remedy |
+|---|---|
+| A snapshot holds no voters. Ratis keeps them in a file that it writes after the installation, and reads without a check. A power cut in between, or a lost file, brought back an old group. | The snapshot carries the entry that last named them, and each start rewrites that file from it. |
+| The leader sends its newest list with a snapshot. If that lies beyond the snapshot, the next append drops it, which leaves the founders. | The list is stripped, and the snapshot's own is named once it is loaded. |
+| A power cut before the purge left an open file that ends before the snapshot. No entry could be appended to it. | A start deletes such files. |
+| A damaged digest file hid an intact snapshot. | A start writes the digests anew. |
+| After a failed write a follower stays up, with the entry in memory. The leader's second try was acknowledged as a repeat. | A repeat waits for the sync, and a failed write reopens the log. |
+| No folder is synced for a new log file, or a new term. | Ratis calls the state machine's `flush` before every sync of the log, on leader and follower, and waits for it. That syncs the folder. |
+
+The folder is synced every time. Doing so only when its names change would miss a file that a truncation deleted and made again. On ext4 it took a small synced write from 0.17 to 0.24 ms.
+
+The first test of the wait for a snapshot's loading held up the loading itself, and passed without the wait: a later step blocked on the same lock. It now keeps the loading thread busy elsewhere.
 
 ## Idle traffic
 

@@ -42,6 +42,24 @@ The price: with one of three voters dead, restarting a second stops the cluster 
 - **One round was not a snapshot.** A leader could commit with a forgotten acknowledgement after one voter had answered, and lose the entry or the lead before it answered itself.
   The floor now takes two rounds: the leaders of the first, and the disks of the second. Found by reasoning, while proving the rule above.
 
+## A voter that is leaving
+
+Two limits rested on reasoning: no fault to the leader during a removal, and no power cut while an only voter hands its seat on. `RemovalTest` builds both, and both were real.
+They had two causes. Until the removal is committed, an election needs a majority of the old group, and so may need the leaving voter.
+
+- Ratis shuts down when it stands for election on a list that leaves it out. Reopened, the voter had no floor until the dead leader answered.
+- If only the leaving voter held the newest entries, it refused everyone, and could not stand itself. We had expected this only with two voters. Four stuck too, with no disk lost.
+
+| Option | Why not, or why |
+|---|---|
+| Carry the floor over a reopening | The log's end cannot be read once Ratis has closed it, and a reopening may follow a failed disk. |
+| **Pause its elections while its list leaves it out** | Chosen for the first cause. It is a call that Ratis offers. |
+| Send the leaving voter only what the others hold | Plainly safe, but the link would need every voter's progress, and Ratis misreads the answer to a shortened append. |
+| Let it ignore its log from the removal on | Still stuck if the entry before the removal came in the same append. |
+| **Let it ask only for the last list that seats it, and what it has applied** | Chosen for the second. A removal always starts from an even number, so the others' majorities meet without it. `OwnSeat` has the argument. |
+
+Asking only for what it has applied is unsafe: that may lie before the newcomer's entry, and a candidate with the list of three would win on two votes. `RaftLinkTest` has that case.
+
 ## When the log goes back all the same
 
 A single voter on an old disk, or a lost majority, is beyond any floor. Losing the newest runs is then unavoidable, but reading the join's code showed worse: it files

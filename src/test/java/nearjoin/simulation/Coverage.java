@@ -33,6 +33,10 @@ final class Coverage {
     return Set.copyOf(runsByMode.keySet());
   }
 
+  synchronized boolean sawRoute(int route) {
+    return nightsByStep.keySet().stream().anyMatch(step -> step.startsWith("route " + route + " "));
+  }
+
   /** The steps that occurred on at least so many nights, and were never struck. */
   synchronized List<String> spared(int nights) {
     return nightsByStep.keySet().stream()

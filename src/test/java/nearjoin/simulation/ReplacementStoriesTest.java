@@ -67,11 +67,10 @@ class ReplacementStoriesTest {
     try (Rig rig = new Rig(1, 1)) {
       Set<List<Integer>> steps = ConcurrentHashMap.newKeySet();
       Queue<CompletableFuture<Void>> restarts = new ConcurrentLinkedQueue<>();
-      Consumer<RaftConfigurationProto> cutOnce =
-          voters -> {
-            if (steps.add(List.of(voters.getOldPeersCount(), voters.getPeersCount()))) {
-              OFFICES.forEach(rig.cluster::crash);
-              restarts.add(CompletableFuture.runAsync(() -> restartAll(rig)));
+      Consumer<List<List<Integer>>> cutOnce =
+          delivered -> {
+            if (steps.addAll(delivered)) {
+              restarts.add(cutAllPower(rig));
             }
           };
       rig.cluster.tamper(inner -> new AfterNewVoters(inner, cutOnce));
@@ -91,13 +90,21 @@ class ReplacementStoriesTest {
     }
   }
 
-  private static synchronized void restartAll(Rig rig) {
+  /** Waits for the last restart, so that no node is struck as it boots. */
+  private synchronized CompletableFuture<Void> cutAllPower(Rig rig) {
+    OFFICES.forEach(rig.cluster::crash);
+    return CompletableFuture.runAsync(() -> restartAll(rig), Thread::startVirtualThread);
+  }
+
+  private synchronized void restartAll(Rig rig) {
     OFFICES.forEach(rig.cluster::awaitExit);
     OFFICES.forEach(rig.cluster::start);
   }
 
-  /** Tells of each list of several voters that has been delivered, before the leader hears so. */
-  private record AfterNewVoters(Transport inner, Consumer<RaftConfigurationProto> listener)
+  /**
+   * Tells the old and new number of voters in each delivered list, before the leader hears of it.
+   */
+  private record AfterNewVoters(Transport inner, Consumer<List<List<Integer>>> listener)
       implements ForwardingTransport {
     @Override
     public byte[] call(String peer, Route route, byte[] request, Duration patience)
@@ -105,11 +112,12 @@ class ReplacementStoriesTest {
       byte[] answer = inner.call(peer, route, request, patience);
       try {
         if (route.id() == Steps.APPEND_ROUTE) {
-          AppendEntriesRequestProto.parseFrom(request).getEntriesList().stream()
-              .map(LogEntryProto::getConfigurationEntry)
-              .filter(voters -> voters.getOldPeersCount() + voters.getPeersCount() > 1)
-              .reduce((_, last) -> last)
-              .ifPresent(listener);
+          listener.accept(
+              AppendEntriesRequestProto.parseFrom(request).getEntriesList().stream()
+                  .map(LogEntryProto::getConfigurationEntry)
+                  .filter(voters -> voters.getOldPeersCount() + voters.getPeersCount() > 1)
+                  .map(voters -> List.of(voters.getOldPeersCount(), voters.getPeersCount()))
+                  .toList());
         }
         return answer;
       } catch (IOException e) {

@@ -15,7 +15,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Takes {@code -Dseeds}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/promises.md. */
+/**
+ * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dsnapshots.every} and {@code -Dat.once}; see
+ * docs/promises.md.
+ */
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 200);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
@@ -53,6 +56,7 @@ class SimulationTest {
     assertThat(coverage.spared(OFTEN_NIGHTS)).as("steps that no fault struck").isEmpty();
     if (SEEDS >= ENOUGH_SEEDS) {
       assertThat(coverage.modes()).contains("changes only", "failed");
+      assertThat(coverage.sawRoute(Steps.SNAPSHOT_ROUTE)).as("a snapshot was sent").isTrue();
     }
   }
 

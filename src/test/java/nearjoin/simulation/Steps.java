@@ -3,6 +3,7 @@ package nearjoin.simulation;
 /** Hears of each message and each sync, on the thread that makes it, and may strike right then. */
 interface Steps {
   int APPEND_ROUTE = 2;
+  int SNAPSHOT_ROUTE = 3;
 
   void reached(String step, String actor, String peer);
 

@@ -9,16 +9,12 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import nearjoin.error.NearjoinException;
 import nearjoin.faults.Folders;
 import nearjoin.node.TestCluster;
@@ -26,44 +22,20 @@ import nearjoin.runlog.Entry;
 import nearjoin.runlog.Fanout;
 import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
-import nearjoin.runlog.Member;
-import nearjoin.runlog.Roster;
-import nearjoin.runlog.RunLog;
-import nearjoin.runlog.Settings;
-import nearjoin.wire.MemoryNetwork;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RatisRunLogTest {
+class RatisRunLogTest extends RealVoters {
   private static final List<String> VOTERS = List.of("a", "b", "c");
-  private static final List<Member> MEMBERS =
-      VOTERS.stream().map(voter -> new Member(voter, "", "", true, true)).toList();
-
-  private final MemoryNetwork network = new MemoryNetwork(1);
-  private final Map<String, RunLog> logs = new HashMap<>();
-
-  @TempDir Path folder;
 
   @BeforeEach
-  void found() throws Exception {
-    VOTERS.forEach(voter -> start(voter, voter));
-    persistently(
-        () -> {
-          logs.get(awaitLeader()).append(new Entry.Found(MEMBERS, Settings.DEFAULT, 0));
-          return null;
-        });
-  }
-
-  @AfterEach
-  void stopAll() {
-    VOTERS.forEach(this::stop);
+  void foundThree() throws Exception {
+    found(VOTERS);
   }
 
   @Test
   void anEmptyDiskCatchesUpFromASnapshotThatOutlastsARestart() throws Exception {
-    // Enough to fill two of the log's files, so that its start is purged.
+    // Enough for two snapshots, so that the log's start is purged.
     int entries = 2 * LogSizes.DEFAULT.entriesBetweenSnapshots() + 100;
     for (int from = 0; from < entries; from += 100) {
       List<String> keys =
@@ -78,7 +50,7 @@ class RatisRunLogTest {
     assertThat(files("empty"))
         .noneMatch(file -> file.getFileName().toString().matches("log_(inprogress_)?0.*"));
 
-    VOTERS.forEach(this::stop);
+    stopAll();
     List.of("a", "b").forEach(voter -> start(voter, voter));
     start("c", "empty");
     assertThat(verdictsAt("c")).hasSize(entries);
@@ -219,28 +191,6 @@ class RatisRunLogTest {
     return key;
   }
 
-  /** The leader, once every voter has caught up. */
-  private String settledLeader() throws Exception {
-    for (String voter : VOTERS) {
-      verdictsAt(voter);
-    }
-    return awaitLeader();
-  }
-
-  private String awaitLeader() throws Exception {
-    List<String> found = new ArrayList<>();
-    await("one leads", () -> found.addAll(leaders()));
-    return found.getFirst();
-  }
-
-  private static List<String> othersThan(String voter) {
-    return VOTERS.stream().filter(other -> !other.equals(voter)).toList();
-  }
-
-  private List<String> leaders() {
-    return logs.keySet().stream().filter(voter -> logs.get(voter).leads()).toList();
-  }
-
   private Object putAll(List<String> keys) throws InterruptedException {
     Fanout<String> outcome =
         Fanout.ask(
@@ -259,32 +209,5 @@ class RatisRunLogTest {
     byte[] bytes = new byte[2000];
     new Random(seed.hashCode()).nextBytes(bytes);
     return Base64.getEncoder().encodeToString(bytes);
-  }
-
-  private Map<String, String> verdictsAt(String voter) throws Exception {
-    return persistently(() -> logs.get(voter).readConfirmed(LogState::verdicts));
-  }
-
-  private List<Path> files(String disk) throws Exception {
-    try (Stream<Path> files = Files.walk(folder.resolve(disk))) {
-      return files.toList();
-    }
-  }
-
-  private void start(String voter, String disk) {
-    logs.put(
-        voter,
-        new RatisRunLog(
-            folder.resolve(disk),
-            network.join(voter),
-            VOTERS,
-            () -> Roster.founding(MEMBERS),
-            TestCluster.TIMING,
-            LogSizes.DEFAULT));
-  }
-
-  private void stop(String voter) {
-    network.down(voter);
-    logs.remove(voter).close();
   }
 }

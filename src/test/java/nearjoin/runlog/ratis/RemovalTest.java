@@ -1,7 +1,6 @@
 package nearjoin.runlog.ratis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static nearjoin.node.TestCluster.await;
 import static nearjoin.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,59 +11,35 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import nearjoin.node.TestCluster;
 import nearjoin.runlog.Entry;
-import nearjoin.runlog.LogSizes;
-import nearjoin.runlog.LogState;
-import nearjoin.runlog.Member;
-import nearjoin.runlog.Roster;
-import nearjoin.runlog.RunLog;
-import nearjoin.runlog.Settings;
 import nearjoin.wire.ForwardingTransport;
-import nearjoin.wire.MemoryNetwork;
 import nearjoin.wire.MemoryNetwork.Verdict;
 import nearjoin.wire.Route;
 import nearjoin.wire.Transport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The second half of a replacement: an even number of voters, of which one is being removed. */
-class RemovalTest {
+class RemovalTest extends RealVoters {
   /** The leader that sent the removal, which has not been committed. */
   private record Sent(String leader, String leaving, LogEntryProto entry) {}
 
-  private final MemoryNetwork network = new MemoryNetwork(1);
-  private final Map<String, RunLog> logs = new ConcurrentHashMap<>();
   private final Set<String> holders = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Sent> sent = new CompletableFuture<>();
-  private List<String> voters = List.of();
   private int holderCount;
-
-  @TempDir Path folder;
-
-  @AfterEach
-  void stopAll() {
-    List.copyOf(logs.keySet()).stream()
-        .map(voter -> CompletableFuture.runAsync(() -> stop(voter), Thread::startVirtualThread))
-        .toList()
-        .forEach(CompletableFuture::join);
-  }
 
   /** The two that stay need the leaving voter's vote, even if its log is longer than theirs. */
   @ParameterizedTest
@@ -76,9 +51,10 @@ class RemovalTest {
     assertThat(logs.get(removal.leaving()).alive()).isTrue();
     network.intercept((_, _, _) -> Verdict.DELIVER);
 
-    List<String> staying = without(voters, removal.leaving());
-    for (String voter : without(staying, removal.leader())) {
-      assertThat(verdictsAt(voter)).containsOnlyKeys("kept");
+    for (String voter : othersThan(removal.leader())) {
+      if (!voter.equals(removal.leaving())) {
+        assertThat(verdictsAt(voter)).containsOnlyKeys("kept");
+      }
     }
   }
 
@@ -89,29 +65,24 @@ class RemovalTest {
     stopAll();
     cutLogBefore(removal.entry(), removal.leader());
     network.intercept((_, _, _) -> Verdict.DELIVER);
-    voters.forEach(this::start);
+    List.of("a", "b").forEach(voter -> start(voter, voter));
 
     assertThat(verdictsAt(removal.leader())).containsOnlyKeys("kept");
   }
 
   /** Returns with the leader down, and with no vote getting through. */
   private Sent beginRemoval(int receivers, String... names) throws Exception {
-    voters = List.of(names);
     holderCount = receivers;
-    voters.forEach(this::start);
+    found(List.of(names));
     persistently(
         () -> {
-          RunLog leader = logs.get(awaitLeader());
-          leader.append(new Entry.Found(members(), Settings.DEFAULT, 0));
-          leader.append(new Entry.PutVerdict("kept", "same"));
-          return leader;
+          logs.get(settledLeader()).submit(new Entry.PutVerdict("kept", "same"));
+          return null;
         });
-    for (String voter : voters) {
-      await(voter + " has caught up", () -> logs.get(voter).obstacle().isEmpty());
-    }
     while (!sent.isDone()) {
       String leader = awaitLeader();
-      Set<String> staying = Set.copyOf(without(voters, without(voters, leader).getFirst()));
+      Set<String> staying = new HashSet<>(List.of(names));
+      staying.remove(othersThan(leader).getFirst());
       assertThatThrownBy(() -> logs.get(leader).setVoters(staying))
           .isInstanceOf(NearjoinException.class);
     }
@@ -119,15 +90,20 @@ class RemovalTest {
   }
 
   private void cutLogBefore(LogEntryProto entry, String voter) throws IOException {
-    try (Stream<Path> files = Files.walk(folder.resolve(voter))) {
-      Path open =
-          files.filter(f -> f.toString().contains("log_inprogress")).findAny().orElseThrow();
-      ByteArrayOutputStream stored = new ByteArrayOutputStream();
-      entry.writeDelimitedTo(stored);
-      String content = Files.readString(open, ISO_8859_1);
-      int start = content.indexOf(stored.toString(ISO_8859_1));
-      Files.writeString(open, content.substring(0, start), ISO_8859_1);
+    ByteArrayOutputStream stored = new ByteArrayOutputStream();
+    entry.writeDelimitedTo(stored);
+    for (Path file : files(voter)) {
+      if (file.toString().contains("log_inprogress")) {
+        String content = Files.readString(file, ISO_8859_1);
+        int start = content.indexOf(stored.toString(ISO_8859_1));
+        Files.writeString(file, start < 0 ? content : content.substring(0, start), ISO_8859_1);
+      }
     }
+  }
+
+  @Override
+  Transport connect(String voter) {
+    return new Rationing(super.connect(voter));
   }
 
   /** Lets the leaving voter have the removal, then so many others, and loses their answers. */
@@ -156,7 +132,7 @@ class RemovalTest {
         if (removal.isEmpty()) {
           return inner.call(peer, route, request, patience);
         }
-        List<String> receivers = without(voters, self()).subList(0, holderCount);
+        List<String> receivers = othersThan(self()).subList(0, holderCount);
         if (receivers.contains(peer)
             && AppendEntriesReplyProto.parseFrom(inner.call(peer, route, request, patience))
                 .getServerReply()
@@ -179,41 +155,5 @@ class RemovalTest {
       network.down(removal.leader());
       sent.complete(removal);
     }
-  }
-
-  private Map<String, String> verdictsAt(String voter) throws Exception {
-    return persistently(() -> logs.get(voter).readConfirmed(LogState::verdicts));
-  }
-
-  private String awaitLeader() throws Exception {
-    List<String> found = new ArrayList<>();
-    await(
-        "one leads", () -> found.addAll(voters.stream().filter(v -> logs.get(v).leads()).toList()));
-    return found.getFirst();
-  }
-
-  private static List<String> without(List<String> names, String name) {
-    return names.stream().filter(other -> !other.equals(name)).toList();
-  }
-
-  private List<Member> members() {
-    return voters.stream().map(voter -> new Member(voter, "", "", true, true)).toList();
-  }
-
-  private void start(String voter) {
-    logs.put(
-        voter,
-        new RatisRunLog(
-            folder.resolve(voter),
-            new Rationing(network.join(voter)),
-            voters,
-            () -> Roster.founding(members()),
-            TestCluster.TIMING,
-            LogSizes.DEFAULT));
-  }
-
-  private void stop(String voter) {
-    network.down(voter);
-    logs.remove(voter).close();
   }
 }

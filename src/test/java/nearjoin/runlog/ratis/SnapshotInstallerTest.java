@@ -52,17 +52,23 @@ class SnapshotInstallerTest extends ScriptedLeader {
   void aSnapshotIsAnsweredOnlyOnceItIsLoaded() throws Exception {
     RaftLink voter = link(network.join("b"));
     try (RatisServer follower = follower(voter)) {
+      int last = LogSizes.DEFAULT.entriesBetweenSnapshots();
+      append(0, last);
+      Path arrived = files("sm").getFirst().resolve("snapshot.%d_%d".formatted(TERM, last + 10));
       Future<Boolean> answered;
-      try (GatedDisk.Gate loading = disk.holdAt("sm")) {
-        answered = inBackground(() -> sendAfterReplacement(10));
-        loading.awaitArrival();
+      // The thread that would load it is busy with a snapshot of its own.
+      try (GatedDisk.Gate writing = disk.holdAt("sm")) {
+        leader.appendEntries(appendAt(last + 1).setLeaderCommit(last).build());
+        writing.awaitArrival();
+        answered = inBackground(() -> sendAfterReplacement(last + 10));
+        await("it is in place", () -> Files.exists(arrived));
         assertThat(answered).failsWithin(A_WHILE).withThrowableOfType(TimeoutException.class);
-        assertThatThrownBy(() -> getsVote(voter, "b", TERM + 1, 10))
+        assertThatThrownBy(() -> getsVote(voter, "b", TERM + 1, last + 10))
             .hasMessageContaining("not sure who the voters are");
       }
       assertThat(answered).succeedsWithin(TIMING.patience());
-      sendAfterReplacement(20);
-      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, 20));
+      sendAfterReplacement(last + 20);
+      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, last + 20));
     }
   }
 
@@ -100,8 +106,8 @@ class SnapshotInstallerTest extends ScriptedLeader {
     try (RatisServer _ = follower()) {
       leader.appendEntries(appendAt(0).addEntries(votersAt(0, "a", "b", "d")).build());
       append(1, last);
+      Path first = files("log_0-").getFirst();
       leader.appendEntries(appendAt(last + 1).setLeaderCommit(last).build());
-      Path first = files("log_0-").stream().findAny().orElse(folder.resolve("gone"));
       await("the first entries are purged", () -> Files.notExists(first));
     }
     Files.delete(files("raft-meta.conf").getFirst());
@@ -120,7 +126,7 @@ class SnapshotInstallerTest extends ScriptedLeader {
   private boolean sendAfterReplacement(long index) throws IOException {
     LogState state = new LogState();
     state.noteVotersEntry(votersAt(5, "a", "b", "d").build().toByteArray());
-    sendSnapshot(TERM, index, state, votersAt(30, "a", "b", "d", "e"));
+    sendSnapshot(TERM, index, state, votersAt(index + 20, "a", "b", "d", "e"));
     return true;
   }
 }
