@@ -47,6 +47,7 @@ final class LogStateMachine extends BaseStateMachine {
   private LogState state = new LogState();
   private volatile @Nullable RaftStorageDirectory folders;
   private volatile boolean logFailed;
+  private volatile @Nullable Thread loader;
   private volatile long lastEntryIndex = -1;
 
   /** Where an entry was logged, and why it changed nothing if the state refused it. */
@@ -74,6 +75,23 @@ final class LogStateMachine extends BaseStateMachine {
   /** Leaves out Ratis's own entries: followers learn that those committed only by a heartbeat. */
   long lastEntryIndex() {
     return lastEntryIndex;
+  }
+
+  /**
+   * Whether Ratis is ready for another snapshot. It marks one as loaded a moment after {@link
+   * #reinitialize}, and so would wipe out the mark of a second that arrived in between.
+   */
+  boolean hasFinishedLoading(long index) {
+    return getLastAppliedTermIndex().getIndex() >= index && loader == null;
+  }
+
+  /** The thread that loaded a snapshot next calls this once it has marked that as done. */
+  @Override
+  public TermIndex getLastAppliedTermIndex() {
+    if (Thread.currentThread().equals(loader)) {
+      loader = null;
+    }
+    return super.getLastAppliedTermIndex();
   }
 
   synchronized boolean awaitApplied(long index, Duration wait) throws InterruptedException {
@@ -162,6 +180,7 @@ final class LogStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized void reinitialize() {
+    loader = Thread.currentThread();
     getLifeCycle().transition(LifeCycle.State.STARTING);
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {

@@ -44,7 +44,7 @@ final class SnapshotInstaller {
       if (reply.getResult() == InstallSnapshotResult.SUCCESS
           && request.getSnapshotChunk().getDone()) {
         // A second snapshot that arrived while this one is loaded would never be loaded itself.
-        log.awaitUntil(() -> log.division().getInfo().getLastAppliedIndex() >= last.getIndex());
+        log.awaitUntil(() -> log.machine().hasFinishedLoading(last.getIndex()));
         nameVoters(last, request);
       }
       log.syncFolders();

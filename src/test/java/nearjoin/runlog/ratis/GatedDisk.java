@@ -20,6 +20,15 @@ import nearjoin.disk.Disk;
 final class GatedDisk implements Disk {
   record Gate(CompletableFuture<Boolean> reached, CompletableFuture<Boolean> opened)
       implements AutoCloseable {
+    Gate() {
+      this(new CompletableFuture<>(), new CompletableFuture<>());
+    }
+
+    void pass() {
+      reached.complete(true);
+      opened.join();
+    }
+
     void awaitArrival() {
       assertThat(reached).succeedsWithin(Duration.ofSeconds(30));
     }
@@ -36,7 +45,7 @@ final class GatedDisk implements Disk {
 
   /** Holds up syncs of folders with this name, and the opening of files in them. */
   Gate holdAt(String folderName) {
-    Gate gate = new Gate(new CompletableFuture<>(), new CompletableFuture<>());
+    Gate gate = new Gate();
     gates.put(folderName, gate);
     return gate;
   }
@@ -69,8 +78,7 @@ final class GatedDisk implements Disk {
   private void pass(Path folder) {
     Gate gate = gates.get(String.valueOf(folder.getFileName()));
     if (gate != null) {
-      gate.reached().complete(true);
-      gate.opened().join();
+      gate.pass();
     }
   }
 }

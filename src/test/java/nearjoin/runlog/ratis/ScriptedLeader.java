@@ -46,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A real voter, b, and the requests that a test sends it in the name of a leader, a. */
 abstract class ScriptedLeader {
   /** Long enough for an answer that was not held back. */
-  static final Duration A_WHILE = Duration.ofMillis(200);
+  static final Duration A_WHILE = Duration.ofSeconds(1);
 
   static final Timing TIMING = new Timing(Duration.ofMinutes(5), Duration.ofSeconds(30));
   static final long TERM = 1;

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import nearjoin.faults.Folders;
 import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
@@ -69,6 +71,33 @@ class SnapshotInstallerTest extends ScriptedLeader {
       assertThat(answered).succeedsWithin(TIMING.patience());
       sendAfterReplacement(last + 20);
       assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, last + 20));
+    }
+  }
+
+  /** Ratis logs a line between loading a snapshot and marking it as loaded. There it is held up. */
+  @Test
+  void aSecondSnapshotDoesNotOvertakeTheEndOfTheFirstOnesLoading() throws IOException {
+    Logger updater = Logger.getLogger("org.apache.ratis.server.impl.StateMachineUpdater");
+    try (RatisServer follower = follower()) {
+      Future<Boolean> answered;
+      try (GatedDisk.Gate marking = new GatedDisk.Gate()) {
+        updater.setLevel(Level.INFO);
+        updater.setFilter(
+            line -> {
+              if (line.getMessage().contains("appliedIndex: setUnconditionally")) {
+                marking.pass();
+              }
+              return false;
+            });
+        answered = inBackground(() -> sendAfterReplacement(10) && sendAfterReplacement(20));
+        marking.awaitArrival();
+        assertThat(answered).failsWithin(A_WHILE).withThrowableOfType(TimeoutException.class);
+      }
+      assertThat(answered).succeedsWithin(TIMING.patience());
+      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, 20));
+    } finally {
+      updater.setFilter(null);
+      updater.setLevel(null);
     }
   }
 
