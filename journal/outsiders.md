@@ -19,8 +19,8 @@ retirements in one day now cost one roster each.
 ## At the API
 
 The JDK's server has one time limit for all requests, and uploads need ten minutes. It reads a request on the executor's thread, from a
-channel that an interrupt closes. So the executor ends any exchange that has shown no credential after ten seconds, or when 128 newer ones
-are waiting. A connection that sends nothing never reaches the executor: only the JDK's idle limit ends it.
+channel that an interrupt closes. So the executor ends any exchange that has shown no credential after ten seconds, or when it must make room
+among 128.
 
 ## Connections that send nothing
 
@@ -30,9 +30,35 @@ The JDK's HTTP server hands a connection to our executor only at its first byte,
 | Option | Fault |
 |---|---|
 | Evict the oldest | The server has no call for it, short of reflection on its private sets |
-| Our own listener, relaying to the server | Copies every byte twice, and opens a second port that has the same weakness |
-| A limit for new connections alone | The server derives it from the limit on a whole request, which uploads need to be long |
-| **8,192 places, held for 5 seconds** | Kept-alive connections also end after 5 seconds. A flood of about 1,400 a second still wins |
+| A limit for new connections alone | The server derives it from the limit on a whole request, which uploads need to be long, and counts whole seconds |
+| 8,192 places, held for 5 seconds (63bc880) | A flood of about 1,400 a second still wins. It remains for plain HTTP, which is on loopback alone |
+| Another server | Not tried. Those measured at the start cost 5 to 7 MB more in each of 1,000 JVMs |
+| **Our own listener, relaying the encrypted bytes to the server on loopback** | Copies every byte twice. At first rejected because the second port has the same weakness, but only the node's own machine reaches that one |
+
+The relay also knows each connection's source, and spares the server its look-up of every client's name. Nodes' handshakes had the same flaw: a connection took one of
+256 places before it had said anything. Both ports now share `wire.Door`, and all strangers wait in a `wire.WaitingRoom`, where the source with the most places loses its oldest.
+
+One node on loopback, on a busy machine. A script opened connections for 9 s, and kept its last 12,000. Meanwhile 20 clients or peers connected, each pausing 0.6 s in mid-handshake.
+
+| Flood, a second | 63bc880 | Now |
+|---|---|---|
+| 10,000 silent, at the API | 1 of 20 got in | All, within 0.7 s; also from the clients' own address, or from 10,000 addresses |
+| 1,000 that send one byte, at the API | None | All, within 0.8 s; also under 5,000 |
+| 400 such, from 10,000 addresses | Not tried | None. Under 150, all |
+| 10,000 silent, at the nodes' port | All, but only as the flood ended; 28,000 log lines | All, within 0.7 s; no log line |
+| About 8,000 that send one byte, at that port | All, but only as the flood ended | All, within 0.7 s |
+| 5,000 such, from 10,000 addresses | Not tried | None |
+| No flood: 1,000 peers at once, through `tbf` at 2 Mbit/s, with `link` at 600 ms | All, within 16.2 s | All, within 15.9 s; 16.5 s on a 64 MB heap |
+
+The relay doubled the node's processor time for a download over HTTPS, from 17 to 34 ms a megabyte. That adds under 2% of a core on a link of 8 Mbit/s.
+A node with a 64 MB heap survived the floods, with at most 47 MB in use after a full collection.
+
+**What went wrong on the way.**
+
+- The limits named only silent connections, but one byte was the cheaper attack: 128 newer strangers evicted a distant client in mid-handshake.
+- Evicting a slow handshake to make room was dropped on paper: 500 honest peers behind one address look just like a flood. Hence two lanes, and no eviction from them.
+- An evicted virtual thread still has to run before it frees anything. At 10,000 a second, over 6,000 queued on the room's monitor. Accepting now waits for them.
+- With strict "largest source first", 128 single strangers made any source with two connections the largest, and a client in twenty was cut off. Up to eight now count as equal.
 
 ## The peer checks, read against the JDK's source
 

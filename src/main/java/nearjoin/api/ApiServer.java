@@ -1,11 +1,11 @@
 package nearjoin.api;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -13,16 +13,16 @@ import javax.net.ssl.SSLContext;
 import nearjoin.access.CredentialFile;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
+import nearjoin.wire.Door;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a router on the JDK's HTTP server, with a virtual thread for each request. */
 public final class ApiServer implements AutoCloseable {
   /**
-   * The JDK's server refuses the newest connection when it is full, and shows nobody one that has
-   * sent nothing, so the {@link Lobby} cannot evict those. They are cheap, though. With room for
-   * thousands and a short stay, only thousands a second can keep a client out.
+   * Of the JDK's server, which only this machine can reach: plain HTTP is for loopback, and HTTPS
+   * goes through the {@link Porch}.
    */
-  static final int MAX_CONNECTIONS = Math.clamp(maxOpenFiles() / 4, 1, 8192);
+  static final int MAX_CONNECTIONS = Math.clamp(Door.maxOpenFiles() / 4, 1, 8192);
 
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
   private static final Duration SILENCE_CHECK = Duration.ofSeconds(1);
@@ -55,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Duration TIME_WITHOUT_CREDENTIAL = Duration.ofSeconds(10);
 
   private final HttpServer server;
+  private final @Nullable Porch porch;
 
   /** Starts serving. Without {@code tls}, only a loopback address is accepted. */
   public ApiServer(
@@ -74,26 +75,32 @@ public final class ApiServer implements AutoCloseable {
       Lobby lobby)
       throws IOException {
     LIMITS.forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
-    server = tls == null ? plain(address) : encrypted(address, tls);
+    if (tls == null) {
+      server = plain(address);
+      porch = null;
+    } else {
+      porch = new Porch(address, LONGEST_SILENCE);
+      server = behind(porch, tls, lobby);
+    }
     server.createContext("/", new RequestHandler(router, credentials, lobby));
     server.setExecutor(lobby);
     server.start();
+    if (porch != null) {
+      porch.open(server.getAddress());
+    }
   }
 
   public int port() {
-    return server.getAddress().getPort();
+    return porch == null ? server.getAddress().getPort() : porch.port();
   }
 
   /** Requests under way are not interrupted: that would close the files that they share. */
   @Override
   public void close() {
+    if (porch != null) {
+      porch.close();
+    }
     server.stop(0);
-  }
-
-  /** Strangers get only a share of these: the store and the other nodes need theirs. */
-  private static long maxOpenFiles() {
-    return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-        .getMaxFileDescriptorCount();
   }
 
   private static HttpServer plain(InetSocketAddress address) throws IOException {
@@ -107,10 +114,18 @@ public final class ApiServer implements AutoCloseable {
     return HttpServer.create(address, BACKLOG);
   }
 
-  private static HttpServer encrypted(InetSocketAddress address, SSLContext tls)
-      throws IOException {
-    HttpsServer server = HttpsServer.create(address, BACKLOG);
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
+  private static HttpServer behind(Porch porch, SSLContext tls, Lobby lobby) throws IOException {
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), BACKLOG);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(tls) {
+          // The server calls this on a new connection's thread, before it reads anything.
+          @Override
+          public void configure(HttpsParameters parameters) {
+            porch.sourceOf(parameters.getClientAddress()).ifPresent(lobby::cameFrom);
+            super.configure(parameters);
+          }
+        });
     return server;
   }
 }

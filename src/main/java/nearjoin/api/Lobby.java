@@ -1,10 +1,13 @@
 package nearjoin.api;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import nearjoin.wire.WaitingRoom;
 
 /**
  * Runs each exchange on a virtual thread, and cuts it off unless it soon ends or shows a
@@ -15,57 +18,46 @@ import java.util.concurrent.Executor;
 final class Lobby implements Executor {
   static final int MAX_STRANGERS = 128;
 
-  private final Duration longestStay;
-  private final SequencedSet<Thread> strangers = new LinkedHashSet<>();
+  private final WaitingRoom strangers;
+
+  /** Keeps the server from running ahead of the threads that have yet to enter, or to end. */
+  private final Semaphore unadmitted = new Semaphore(2 * MAX_STRANGERS);
+
+  private final Set<Thread> admitted = ConcurrentHashMap.newKeySet();
 
   Lobby(Duration longestStay) {
-    this.longestStay = longestStay;
+    strangers = new WaitingRoom(MAX_STRANGERS, longestStay);
   }
 
-  /** When it is full the oldest goes, so slow strangers cannot keep a prompt client out. */
   @Override
-  public synchronized void execute(Runnable exchange) {
-    if (strangers.size() == MAX_STRANGERS) {
-      evict(strangers.getFirst());
+  public void execute(Runnable exchange) {
+    unadmitted.acquireUninterruptibly();
+    Thread.startVirtualThread(() -> serve(exchange));
+  }
+
+  /** Counts this thread's exchange against its true source, which the server does not know. */
+  void cameFrom(InetAddress source) {
+    if (strangers.leave()) {
+      strangers.enter(source);
     }
-    Thread thread = Thread.ofVirtual().unstarted(() -> serve(exchange));
-    strangers.add(thread);
-    thread.start();
-    Thread.startVirtualThread(() -> watch(thread));
   }
 
   /** Lets this thread's exchange take its time. It is never interrupted afterwards. */
   void admit() throws IOException {
-    if (!leave(Thread.currentThread())) {
-      throw new IOException("The client was too slow to show its credential.");
-    }
+    strangers.moveOn();
+    admitted.add(Thread.currentThread());
+    unadmitted.release();
   }
 
   private void serve(Runnable exchange) {
+    strangers.enter(InetAddress.getLoopbackAddress());
     try {
       exchange.run();
     } finally {
-      leave(Thread.currentThread());
-    }
-  }
-
-  private void watch(Thread exchange) {
-    try {
-      if (!exchange.join(longestStay)) {
-        evict(exchange);
+      if (!admitted.remove(Thread.currentThread())) {
+        strangers.leave();
+        unadmitted.release();
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
-  }
-
-  private void evict(Thread exchange) {
-    if (leave(exchange)) {
-      exchange.interrupt();
-    }
-  }
-
-  private synchronized boolean leave(Thread exchange) {
-    return strangers.remove(exchange);
   }
 }

@@ -3,31 +3,37 @@ package nearjoin.wire;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 
-/** Listens for peers. Anyone can connect, so handshakes are limited in number and in time. */
+/**
+ * Listens for peers. Anyone can connect, so handshakes are limited in number and in time. One that
+ * is slow cannot be told from one that stalls, so none is cut short to make room. Instead each
+ * source's first has a lane that the same source's others cannot block.
+ */
 final class Acceptor implements AutoCloseable {
-  private static final System.Logger LOG = System.getLogger(Acceptor.class.getName());
-  private static final int MAX_HANDSHAKES = 256;
-  private static final int BACKLOG = 4096;
-  private static final Duration HANDSHAKE_DEADLINE = Duration.ofSeconds(30);
+  static final int HANDSHAKES_IN_A_LANE = 256;
 
-  private final MeteredSocket.Listener listener;
-  private final Semaphore handshakes = new Semaphore(MAX_HANDSHAKES);
-  private final ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
+  private static final System.Logger LOG = System.getLogger(Acceptor.class.getName());
+  private static final Duration DEADLINE = Duration.ofSeconds(30);
+  private static final Duration LONGEST_QUEUEING = Duration.ofMinutes(2);
+
+  private final Door door;
+  private final Set<ByteBuffer> sourcesInFirstLane = ConcurrentHashMap.newKeySet();
+  private final Semaphore firstLane = new Semaphore(HANDSHAKES_IN_A_LANE, true);
+  private final Semaphore secondLane = new Semaphore(HANDSHAKES_IN_A_LANE, true);
+  private final WaitingRoom queueing = new WaitingRoom(Door.PLACES, LONGEST_QUEUEING);
+  private final WaitingRoom shaking = new WaitingRoom(2 * HANDSHAKES_IN_A_LANE, DEADLINE);
 
   Acceptor(Address address) {
     try {
-      listener = new MeteredSocket.Listener();
-      listener.bind(address.resolve(), BACKLOG);
+      door = new Door(new MeteredSocket.Listener(), address.resolve(), DEADLINE);
     } catch (IOException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Cannot listen on " + address + ": " + e.getMessage() + ".", e);
@@ -35,67 +41,60 @@ final class Acceptor implements AutoCloseable {
   }
 
   void start(Handshake handshake, Consumer<Channel> onChannel) {
-    thread.execute(() -> acceptAll(handshake, onChannel));
+    door.open(
+        (socket, firstByte) ->
+            onChannel.accept(admit((MeteredSocket) socket, firstByte, handshake)),
+        Door.PLACES + 2 * HANDSHAKES_IN_A_LANE);
   }
 
   InetAddress address() {
-    return listener.getInetAddress();
+    return door.address().getAddress();
   }
 
   int port() {
-    return listener.getLocalPort();
+    return door.address().getPort();
   }
 
   /** The port is free when this returns. */
   @Override
   public void close() {
-    try {
-      listener.close();
-    } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot close the listener: {0}", e);
-    }
-    thread.shutdownNow();
-    thread.close();
+    door.close();
   }
 
-  private void acceptAll(Handshake handshake, Consumer<Channel> onChannel) {
+  private Channel admit(MeteredSocket socket, byte firstByte, Handshake handshake)
+      throws IOException, InterruptedException {
+    ByteBuffer source = WaitingRoom.sourceOf(socket.getInetAddress());
+    boolean first = sourcesInFirstLane.add(source);
+    Semaphore lane = first ? firstLane : secondLane;
+    queueing.enter(socket.getInetAddress());
     try {
-      while (!listener.isClosed()) {
-        try {
-          MeteredSocket socket = listener.accept();
-          handshakes.acquire();
-          Thread.startVirtualThread(() -> admit(socket, handshake, onChannel));
-        } catch (IOException e) {
-          // Out of file descriptors, most likely. A pause also lets a close go by unlogged.
-          Thread.sleep(Duration.ofSeconds(1));
-          LOG.log(Level.WARNING, "Cannot accept a connection: {0}", e);
-        }
+      lane.acquire();
+      try {
+        queueing.moveOn();
+        return shake(socket, firstByte, handshake);
+      } finally {
+        lane.release();
       }
-    } catch (InterruptedException ignored) {
-      // Closed.
-    }
-  }
-
-  private void admit(MeteredSocket socket, Handshake handshake, Consumer<Channel> onChannel) {
-    CountDownLatch done = new CountDownLatch(1);
-    Thread.startVirtualThread(() -> abortUnless(done, socket));
-    try {
-      onChannel.accept(handshake.accept(socket));
-    } catch (IOException | InterruptedException e) {
-      LOG.log(Level.INFO, "No handshake with {0}: {1}", socket.getRemoteSocketAddress(), e);
     } finally {
-      done.countDown();
-      handshakes.release();
+      queueing.leave();
+      if (first) {
+        sourcesInFirstLane.remove(source);
+      }
     }
   }
 
-  private static void abortUnless(CountDownLatch done, MeteredSocket socket) {
+  private Channel shake(MeteredSocket socket, byte firstByte, Handshake handshake)
+      throws IOException, InterruptedException {
+    shaking.enter(socket.getInetAddress());
     try {
-      if (!done.await(HANDSHAKE_DEADLINE.toSeconds(), TimeUnit.SECONDS)) {
-        socket.abort();
-      }
-    } catch (InterruptedException e) {
-      socket.abort();
+      Channel channel = handshake.accept(socket, firstByte);
+      shaking.moveOn();
+      return channel;
+    } catch (IOException e) {
+      LOG.log(Level.INFO, "No handshake with {0}: {1}", socket.getRemoteSocketAddress(), e);
+      throw e;
+    } finally {
+      shaking.leave();
     }
   }
 }

@@ -1,6 +1,8 @@
 package nearjoin.wire;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
@@ -10,7 +12,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import nearjoin.pki.Certificates;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a TCP socket into a {@link Channel} to an office that has proved its name. */
 final class Handshake {
@@ -42,7 +46,7 @@ final class Handshake {
       throw e;
     }
     socket.setSoTimeout(patienceMs);
-    Channel channel = shake(socket, true);
+    Channel channel = shake(socket, null);
     if (!channel.peer().equals(peer)) {
       channel.close();
       throw new SSLHandshakeException(address + " has the certificate of " + channel.peer());
@@ -50,8 +54,8 @@ final class Handshake {
     return channel;
   }
 
-  Channel accept(MeteredSocket socket) throws IOException, InterruptedException {
-    return shake(socket, false);
+  Channel accept(MeteredSocket socket, byte firstByte) throws IOException, InterruptedException {
+    return shake(socket, new ByteArrayInputStream(new byte[] {firstByte}));
   }
 
   /**
@@ -64,14 +68,15 @@ final class Handshake {
     }
   }
 
-  private Channel shake(MeteredSocket socket, boolean dialled)
+  /** {@code heard} is what the peer has said already, or null if this end dialled. */
+  private Channel shake(MeteredSocket socket, @Nullable InputStream heard)
       throws IOException, InterruptedException {
     String peer = STRANGER;
     try {
-      SSLSocket secure = secure(socket, dialled);
+      SSLSocket secure = secure(socket, heard);
       X509Certificate certificate = (X509Certificate) secure.getSession().getPeerCertificates()[0];
       peer = Certificates.office(certificate);
-      return new Channel(socket, secure, certificate, dialled, station);
+      return new Channel(socket, secure, certificate, heard == null, station);
     } catch (IOException | InterruptedException e) {
       socket.abort();
       throw e;
@@ -84,14 +89,19 @@ final class Handshake {
     }
   }
 
-  private SSLSocket secure(MeteredSocket socket, boolean dialled)
+  private SSLSocket secure(MeteredSocket socket, @Nullable InputStream heard)
       throws IOException, InterruptedException {
     // An imitated link owes two round trips here, TCP's and TLS's. Each end pays its half of both.
     station.shaper().delay();
     station.shaper().delay();
     socket.setTcpNoDelay(true);
-    SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, 0, false);
-    secure.setUseClientMode(dialled);
+    SSLSocketFactory factory = tls.getSocketFactory();
+    // The first makes a client, the second a server.
+    SSLSocket secure =
+        (SSLSocket)
+            (heard == null
+                ? factory.createSocket(socket, null, 0, false)
+                : factory.createSocket(socket, heard, false));
     secure.setSSLParameters(parameters());
     try {
       secure.startHandshake();
