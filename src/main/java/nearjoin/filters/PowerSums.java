@@ -19,8 +19,10 @@ public final class PowerSums {
   public static char[] of(long[] tokenHashes, int count) {
     char[] sums = new char[count];
     for (long hash : tokenHashes) {
-      for (int i = 0; i < count; i++) {
-        sums[i] ^= POWER[(int) (exponentOf(hash) * (2L * i + 1) % ORDER)];
+      int exponent = exponentOf(hash);
+      int step = add(exponent, exponent);
+      for (int i = 0; i < count; i++, exponent = add(exponent, step)) {
+        sums[i] ^= POWER[exponent];
       }
     }
     return sums;
@@ -61,13 +63,15 @@ public final class PowerSums {
     return Arrays.copyOfRange(current, 1, length + 1);
   }
 
+  /** Term by term, since under Horner's rule each look-up in the tables waits for the last. */
   public static boolean isRoot(char[] locator, long tokenHash) {
-    char element = POWER[exponentOf(tokenHash)];
-    char value = 1;
-    for (char coefficient : locator) {
-      value = (char) (multiply(value, element) ^ coefficient);
+    int step = exponentOf(tokenHash);
+    int exponent = 0;
+    int value = 0;
+    for (int i = locator.length - 1; i >= 0; i--, exponent = add(exponent, step)) {
+      value ^= locator[i] == 0 ? 0 : POWER[add(LOGARITHM[locator[i]], exponent)];
     }
-    return value == 0;
+    return value == POWER[exponent];
   }
 
   /** Every power sum of the difference. Squaring is linear here, so even ones come free. */
@@ -105,6 +109,12 @@ public final class PowerSums {
   }
 
   private static char multiply(char a, char b) {
-    return a == 0 || b == 0 ? 0 : POWER[(LOGARITHM[a] + LOGARITHM[b]) % ORDER];
+    return a == 0 || b == 0 ? 0 : POWER[add(LOGARITHM[a], LOGARITHM[b])];
+  }
+
+  /** The sum of two exponents, without a division or a branch. */
+  private static int add(int a, int b) {
+    int sum = a + b - ORDER;
+    return sum + ((sum >> 31) & ORDER);
   }
 }

@@ -38,6 +38,8 @@ final class Jvm {
           "-XX:Tier3BackEdgeThreshold=2000",
           "-XX:Tier3MinInvocationThreshold=10",
           "-XX:Tier3CompileThreshold=1000",
+          // On a crowded machine it would wait for a core, while the interpreter ran on.
+          "-Xbatch",
           // It has no instruction for these, and would call them from the hottest loops.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=inline,java.lang.Long::bitCount",
