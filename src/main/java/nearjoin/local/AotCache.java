@@ -48,7 +48,9 @@ final class AotCache {
     try (ClusterClient client = ClusterClient.of(folder)) {
       // Classes linked ahead of time would all be loaded, and dirty 4 MB more in every node.
       ProcessHandle trainee =
-          cluster.spawn("trainee", List.of("-XX:AOTCacheOutput=" + cache, "-XX:-AOTClassLinking"));
+          cluster.spawn(
+              "trainee",
+              List.of(Jvm.SMALL_COLLECTOR, "-XX:AOTCacheOutput=" + cache, "-XX:-AOTClassLinking"));
       cluster.up(_ -> {});
       for (String office : client.offices()) {
         client.office(office).write(records());

@@ -16,11 +16,18 @@ import java.util.stream.Stream;
 
 /** The JVM options that let a thousand nodes share a machine. */
 final class Jvm {
+  /** The collector with the least memory and the fewest threads. */
+  static final String SMALL_COLLECTOR = "-XX:+UseSerialGC";
+
+  /** A heap fit for a real office is collected as a deployed node's is: writes wait for pauses. */
+  private static final int REAL_OFFICE_HEAP_MB = 2048;
+
+  private static final String SHORT_PAUSES = "-XX:MaxGCPauseMillis=10";
+
   private static final List<String> COMMON =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+UseSerialGC",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData");
@@ -101,6 +108,8 @@ final class Jvm {
   List<String> optionsFor(LocalNode node, List<String> extra) {
     List<String> options = new ArrayList<>(shared);
     options.add("-Xmx" + node.heapMb() + "m");
+    boolean realSize = !node.lean() && node.heapMb() >= REAL_OFFICE_HEAP_MB;
+    options.add(realSize ? SHORT_PAUSES : SMALL_COLLECTOR);
     if (node.lean()) {
       options.addAll(LEAN);
       options.add("-Xmn" + node.heapMb() / 16 + "m");
