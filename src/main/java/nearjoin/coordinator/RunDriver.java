@@ -20,6 +20,7 @@ import nearjoin.runlog.Attempt;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.LogState;
 import nearjoin.runlog.Member;
+import nearjoin.runlog.RunBook;
 import nearjoin.runlog.RunReport;
 import nearjoin.runlog.RunTraffic;
 import nearjoin.store.Position;
@@ -35,6 +36,12 @@ final class RunDriver implements Runnable {
   private final ProgressBoard board;
 
   private record Base(RunReport report, Result result) {}
+
+  private record RollCall(RunReport run, Set<String> absent) {
+    static RollCall of(RunBook runs, Attempt attempt) {
+      return new RollCall(runs.report(attempt.run()), runs.withoutCutoff(attempt));
+    }
+  }
 
   RunDriver(Seat seat, Archive archive, Join join, long run) {
     this.seat = seat;
@@ -97,11 +104,11 @@ final class RunDriver implements Runnable {
       Thread.sleep(seat.timing().patience());
       // The status view goes on naming the absent offices.
       ProgressBoard unseen = new ProgressBoard(seat, attempt.run());
-      Set<String> absent = seat.log().read(state -> state.runs().withoutCutoff(attempt));
-      RunReport run = report();
-      absent.removeAll(run.cutoffs().keySet());
+      RollCall roll = seat.log().read(state -> RollCall.of(state.runs(), attempt));
       join.headStart(
-          input(run, base(unseen)), absent, new LoggedControl(seat, attempt, archive, unseen));
+          input(roll.run(), base(unseen)),
+          roll.absent(),
+          new LoggedControl(seat, attempt, archive, unseen));
     } catch (InterruptedException | NearjoinException _) {
       // The run itself does what is left, and meets any fault again.
     }
