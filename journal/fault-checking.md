@@ -83,6 +83,16 @@ a snapshot every 24 entries, on log files of 2 KB. They are not part of the suit
 
 After those remedies, 320 seeds with snapshots passed, those four among them.
 
+## Snapshots in the suite
+
+Every third seed now takes a snapshot each 16 entries, on files of 1 KB. The choice takes no draw, so each seed keeps its records and its strikes, and the snapshot's route adds some.
+On 48 seeds that cost 3% more CPU, in one run on a busy machine. Seeds 1 to 500 all passed with snapshots.
+
+A skewed copy, with a replacement on every later night, ran seeds 300,001 to 300,200 while the machine had six times more work than cores. Three hung: 300010, 300024 and 300105.
+A thread dump showed the voter spinning on a snapshot that it never loaded, as in 210078. That remedy had waited for the state machine, but Ratis marks the loading as done a few statements later,
+and so wiped out the mark of the next snapshot. Waking the waiter is just what invites the scheduler to stop the loader there. We had seen that gap in the source, and judged it too short to matter.
+A test that holds the thread at that spot gave the same spin. The answer now waits until the loader has moved on, and the same 200 seeds passed under a like load.
+
 ## Ten thousand seeds
 
 At 73bbe8e, seeds 120,001 to 130,000 of the plain simulation all passed: no broken promise, and nothing stuck. So did 960 more, and once each, every seed named in this entry and

@@ -52,18 +52,20 @@ The released log took a snapshot every 1,024 entries, on files of 2 MB. A small 
 check of 2%. Smaller files alone were not enough: at 20 entries a night, a snapshot came every 50 nights. Now it is 16 KB and 256 entries, and one snapshot is kept, since the entries after an older one are gone.
 The price is four times as many snapshots, each as large as the whole state. The last 64 entries stay, so that a voter which is just behind is not sent one.
 
-That makes purged logs the usual case, so we read Ratis's source for them first. Each finding below has a test that fails with its remedy taken out. The simulation, with a snapshot every 16 entries, had passed 320 seeds without meeting any.
+That makes purged logs the usual case, so we read Ratis's source for them first. Each finding below has a test that fails with its remedy taken out. The simulation, with a snapshot every 24 entries, had passed 320 seeds without showing any.
 
 | Finding | Remedy |
 |---|---|
 | A snapshot holds no voters. Ratis keeps them in a file that it writes after the installation, and reads without a check. A power cut in between, or a lost file, brought back an old group. | The snapshot carries the entry that last named them, and each start rewrites that file from it. |
 | The leader sends its newest list with a snapshot. If that lies beyond the snapshot, the next append drops it, which leaves the founders. | The list is stripped, and the snapshot's own is named once it is loaded. |
 | A power cut before the purge left an open file that ends before the snapshot. No entry could be appended to it. | A start deletes such files. |
+| A power cut between the two renames of an installation left no snapshot, and the log was set aside. | A start moves the old one back. |
 | A damaged digest file hid an intact snapshot. | A start writes the digests anew. |
 | After a failed write a follower stays up, with the entry in memory. The leader's second try was acknowledged as a repeat. | A repeat waits for the sync, and a failed write reopens the log. |
 | No folder is synced for a new log file, or a new term. | Ratis calls the state machine's `flush` before every sync of the log, on leader and follower, and waits for it. That syncs the folder. |
 
 The folder is synced every time. Doing so only when its names change would miss a file that a truncation deleted and made again. On ext4 it took a small synced write from 0.17 to 0.24 ms.
+One order is still Ratis's: it purges before a received snapshot's rename is synced. A file system that reorders the two can leave a gap, and that voter then catches up as on an empty disk.
 
 The first test of the wait for a snapshot's loading held up the loading itself, and passed without the wait: a later step blocked on the same lock. It now keeps the loading thread busy elsewhere.
 

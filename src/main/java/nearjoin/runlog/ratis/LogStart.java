@@ -1,6 +1,7 @@
 package nearjoin.runlog.ratis;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LongSummaryStatistics;
@@ -44,7 +45,9 @@ final class LogStart {
             .build()) {
       storage.initialize();
       FileUtils.deleteFully(storage.getStorageDir().getTmpDir());
-      renewDigests(storage.getStorageDir().getStateMachineDir().toPath(), disk);
+      Path snapshotFolder = storage.getStorageDir().getStateMachineDir().toPath();
+      settleSwap(snapshotFolder, disk);
+      renewDigests(snapshotFolder, disk);
       SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
       snapshots.init(storage);
       SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
@@ -52,6 +55,20 @@ final class LogStart {
         restoreVoters(new SnapshotFile(disk, snapshot.getFile().getPath()), storage);
       }
       joinEntriesTo(snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex(), storage);
+    }
+  }
+
+  /** To install a snapshot, Ratis moves the old folder away, and only then the new one in. */
+  private static void settleSwap(Path snapshots, Disk disk) throws IOException {
+    try (DirectoryStream<Path> movedAway =
+        Files.newDirectoryStream(snapshots.getParent(), snapshots.getFileName() + ".tmp*")) {
+      for (Path old : movedAway) {
+        if (Files.exists(snapshots)) {
+          FileUtils.deleteFully(old);
+        } else {
+          disk.rename(old, snapshots);
+        }
+      }
     }
   }
 

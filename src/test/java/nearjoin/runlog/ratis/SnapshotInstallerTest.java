@@ -14,6 +14,8 @@ import java.util.logging.Logger;
 import nearjoin.faults.Folders;
 import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.StringUtils;
 import org.junit.jupiter.api.Test;
 
 class SnapshotInstallerTest extends ScriptedLeader {
@@ -126,6 +128,18 @@ class SnapshotInstallerTest extends ScriptedLeader {
     try (RatisServer restarted = follower()) {
       assertThat(restarted.voters()).containsExactlyInAnyOrder("a", "b", "d");
       assertThat(append(11, 12)).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void anOldSnapshotThatWasMovedAwayForANewOneComesBackAtTheStart() throws IOException {
+    try (RatisServer _ = follower()) {
+      sendAfterReplacement(10);
+      append(11, 12);
+    }
+    FileUtils.move(files("sm").getFirst().toFile(), ".tmp" + StringUtils.currentDateTime());
+    try (RatisServer restarted = follower()) {
+      assertThat(restarted.standing(false).last()).isEqualTo(new LogPosition(TERM, 12));
     }
   }
 
