@@ -101,7 +101,10 @@ final class Census {
       boolean hasEntry = at < list.size() && list.entry(at).office == office;
       Entry entry = hasEntry ? list.entry(at) : list.insert(at, office);
       entry.added = newKeys.take();
-      entry.count = Math.addExact(entry.count, entry.added);
+      if (entry.added > Integer.MAX_VALUE - entry.count - nextRank[office]) {
+        throw ByteReader.malformed("a census of more postings than a shard can rank");
+      }
+      entry.count += entry.added;
     }
   }
 }
