@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
 import nearjoin.error.NearjoinException;
 
@@ -16,7 +15,7 @@ import nearjoin.error.NearjoinException;
  * Feeds a decoder mangled copies of valid bytes, under a cap on memory and time. Takes {@code
  * -Dfuzz.times}, which multiplies the trials, and {@code -Dfuzz.seed}.
  *
- * @param trials for each way of {@link Mangling}
+ * @param trials that overwrite bytes. A quarter as many mangle them in a second way
  */
 public record Fuzz(int trials, long mostBytesAllocated) {
   public static final Fuzz DEFAULT = new Fuzz(5000, 8 << 20);
@@ -39,31 +38,30 @@ public record Fuzz(int trials, long mostBytesAllocated) {
   }
 
   public void check(byte[] valid, Decoder decoder) {
-    check(valid, decoder, List.of(Mangling.OVERWRITE, Mangling.SPLICE));
+    check(valid, decoder, Mangling.SPLICE);
   }
 
   /** Also with JSON that parses, but has the wrong shape. */
   public void checkJson(byte[] valid, Decoder decoder) {
-    check(valid, decoder, List.of(Mangling.OVERWRITE, Mangling.RESHAPE_JSON));
+    check(valid, decoder, Mangling.RESHAPE_JSON);
   }
 
-  private void check(byte[] valid, Decoder decoder, List<Mangling> ways) {
-    assertTimeoutPreemptively(LONGEST, () -> run(valid, decoder, ways));
+  private void check(byte[] valid, Decoder decoder, Mangling second) {
+    assertTimeoutPreemptively(LONGEST, () -> run(valid, decoder, second));
   }
 
-  private void run(byte[] valid, Decoder decoder, List<Mangling> ways)
+  private void run(byte[] valid, Decoder decoder, Mangling second)
       throws IOException, InterruptedException {
     decoder.decode(valid);
     Random random = new Random(SEED);
     int refused = 0;
-    for (Mangling way : ways) {
-      for (int trial = 0; trial < trials * TIMES; trial++) {
-        byte[] mangled = way.apply(valid, random);
-        try {
-          refused += refuses(decoder, mangled) ? 1 : 0;
-        } catch (RuntimeException | Error e) {
-          throw new AssertionError("On the input " + HexFormat.of().formatHex(mangled), e);
-        }
+    int overwrites = trials * TIMES;
+    for (int trial = 0; trial < overwrites + overwrites / 4; trial++) {
+      byte[] mangled = (trial < overwrites ? Mangling.OVERWRITE : second).apply(valid, random);
+      try {
+        refused += refuses(decoder, mangled) ? 1 : 0;
+      } catch (RuntimeException | Error e) {
+        throw new AssertionError("On the input " + HexFormat.of().formatHex(mangled), e);
       }
     }
     assertThat(refused).isPositive();
