@@ -153,7 +153,17 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- On two cores the optimising compiler competes with the tests. Less inlining halves its work. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=600</argLine>
+          <!-- Only the tests of classes marked @SideBySide overlap. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = 3
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size = 3
+            </configurationParameters>
+          </properties>
           <!-- A node sets these in TlsContexts before any TLS. Here an earlier test's HTTP client would make that too late. -->
           <systemPropertyVariables>
             <jdk.tls.client.useCompatibilityMode>false</jdk.tls.client.useCompatibilityMode>

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import nearjoin.json.Json;
 import nearjoin.node.PinnedResult;
+import nearjoin.node.SideBySide;
 import nearjoin.node.TestCluster;
 import nearjoin.review.Comparison;
 import nearjoin.review.PairName;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SideBySide
 class ReviewEndpointsTest {
   private static final String PAIR = "office_a=b&id_a=d2&office_b=a&id_b=d1";
   private static final String DUPLICATE = "{\"finding\":\"duplicate\",\"note\":\"=refiled\"}";

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Disks that fill up or hold files that cannot be read, and the room that retention makes. */
+@SideBySide
 class NodeDisksTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 

@@ -14,6 +14,7 @@ import nearjoin.runlog.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SideBySide
 class OfficeFaultsTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
 

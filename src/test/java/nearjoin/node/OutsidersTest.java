@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes that hold a valid certificate, but are not, or no longer, members. */
+@SideBySide
 class OutsidersTest {
   private static final Set<Integer> OPEN_ROUTES =
       Set.of(NodeCalls.CHECK_IN.route().id(), NodeCalls.NEWER_ROSTER.route().id());

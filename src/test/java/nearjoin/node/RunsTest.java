@@ -23,6 +23,7 @@ import nearjoin.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SideBySide
 class RunsTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
 

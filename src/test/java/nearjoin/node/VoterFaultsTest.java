@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The voters a, b and c hold no records here, so that their disks can be lost freely. */
+@SideBySide
 class VoterFaultsTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import nearjoin.disk.FaultyDisk;
-import nearjoin.disk.Folders;
+import nearjoin.faults.Folders;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,14 +31,16 @@ class StoreCrashTest {
   }
 
   @Test
-  void noAcknowledgedWriteIsLostAndEverySnapshotMatchesTheModel() throws IOException {
-    for (int seed = 0; seed < SEEDS; seed++) {
-      Path folder = root.resolve("seed-" + seed);
-      assertThatCode(new StoreSimulation(seed, folder, disk -> {})::run)
-          .as("seed %d", seed)
-          .doesNotThrowAnyException();
-      Folders.delete(folder);
-    }
+  void noAcknowledgedWriteIsLostAndEverySnapshotMatchesTheModel() {
+    IntStream.range(0, SEEDS).parallel().forEach(this::simulate);
+  }
+
+  private void simulate(int seed) {
+    Path folder = root.resolve("seed-" + seed);
+    assertThatCode(new StoreSimulation(seed, folder, disk -> {})::run)
+        .as("seed %d", seed)
+        .doesNotThrowAnyException();
+    Folders.wipe(folder);
   }
 
   @Test

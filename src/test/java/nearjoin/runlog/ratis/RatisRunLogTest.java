@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import nearjoin.error.NearjoinException;
 import nearjoin.faults.Folders;
+import nearjoin.node.SideBySide;
 import nearjoin.node.TestCluster;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.Fanout;
@@ -25,6 +26,7 @@ import nearjoin.runlog.LogState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+@SideBySide
 class RatisRunLogTest extends RealVoters {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
+import nearjoin.node.SideBySide;
 import nearjoin.node.TestCluster;
 import nearjoin.runlog.Entry;
 import nearjoin.wire.ForwardingTransport;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The second half of a replacement: an even number of voters, of which one is being removed. */
+@SideBySide
 class RemovalTest extends RealVoters {
   /** The leader that sent the removal, which has not been committed. */
   private record Sent(String leader, String leaving, LogEntryProto entry) {}

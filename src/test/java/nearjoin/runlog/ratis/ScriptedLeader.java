@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import nearjoin.disk.Disk;
 import nearjoin.disk.FileFormat;
 import nearjoin.disk.SealedFile;
+import nearjoin.node.SideBySide;
 import nearjoin.runlog.Documents;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.LogSizes;
@@ -44,6 +45,7 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A real voter, b, and the requests that a test sends it in the name of a leader, a. */
+@SideBySide
 abstract class ScriptedLeader {
   /** Long enough for an answer that was not held back. */
   static final Duration A_WHILE = Duration.ofSeconds(1);
