@@ -69,7 +69,9 @@ class ReleasedFilesTest {
     }
   }
 
+  /** A voter that could not read an entry of its log never finishes closing. */
   @AfterEach
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void stop() {
     client.close();
     servers.values().forEach(ApiServer::close);
