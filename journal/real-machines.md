@@ -38,7 +38,7 @@ That cost the series most of its planned cuts, hence the second.
 ## Thirty offices in three sites
 
 Ten machines a site, with round trips of 40, 80 and 120 ms between sites. Each site had one voter and four offices fit to own shards. They were set up as
-[the guide](../docs/deploy.md) says, with its `rate_cap` of 8 Mbit/s and the default timeouts. The machines had one disk each and no systemd, so the unit is untried.
+[the guide](../docs/deploy.md) says, with its `rate_cap` of 8 Mbit/s and the default timeouts. The machines had one disk each and no systemd.
 
     nearjoin generate data --records 1500000 --offices 30 --seed 4101 --days 4
     nearjoin load data/day-N && nearjoin run --json
@@ -70,6 +70,24 @@ The night after cost what the night before the faults had.
   Local clusters had hidden this, because their `cluster.json` lists everyone. The client now asks the voters for the members' addresses.
 - `status` took 21 s during the partition. It now gives up on a node 4 s after the last other answer.
 - While the run waited for the cut-off site, it named one office for the first 30 s, though ten were out of reach. `status` named them all. Not changed.
+
+## The systemd unit
+
+The unit had never been run. `north` was set up from the release archive as the guide says, in Debian 12 (systemd 252) under QEMU's software emulation, with a second
+disk for the mirror. The other two voters ran outside it, without systemd. It began on 63bc880 and was upgraded to the code of 3ef3ef2. Each step was made once.
+
+| Step | Seen |
+|---|---|
+| `systemd-analyze verify` | No complaint. `security` rates the unit 5.1, "medium" |
+| Start, load 6,000 records, run | Complete |
+| The sandbox, seen from the node's mount namespace | Data, mirror and a private `/tmp` writable; `/etc/nearjoin` and `/opt/nearjoin` not; no disks in `/dev`, and `/root` empty. No capabilities; 65,536 files; the class cache in use |
+| SIGKILL in mid-run | Restarted. The same run completed, and `verify` found it exact |
+| `systemctl stop`, and a shutdown | Status 143, counted as success; the stop took 1.7 s |
+| A boot with both disks; without the mirror's | The node starts; it does not, and the mount point stays empty |
+| A crash of the JVM | **Its report went to the private `/tmp`, which the restart deleted.** The unit now has a working directory, and after a SIGSEGV the report was there |
+
+The crash came unasked: on two emulated processors, the JVM twice died at the entry of a compiled method. On one it never did, so the emulator is the likely cause.
+The guide's upgrade step also left the old unit in place, and now copies the new one.
 
 ## Simulation seeds
 
