@@ -86,7 +86,7 @@ After those remedies, 320 seeds with snapshots passed, those four among them.
 ## Snapshots in the suite
 
 Every third seed now takes a snapshot each 16 entries, on files of 1 KB. The choice takes no draw, so each seed keeps its records and its strikes, and the snapshot's route adds some.
-On 48 seeds that cost 3% more CPU, in one run on a busy machine. Seeds 1 to 500 all passed with snapshots.
+On 48 seeds that cost 3% more CPU, in one run on a busy machine. Seeds 1 to 750 all passed with snapshots.
 
 A skewed copy, with a replacement on every later night, ran seeds 300,001 to 300,200 while the machine had six times more work than cores. Three hung: 300010, 300024 and 300105.
 A thread dump showed the voter spinning on a snapshot that it never loaded, as in 210078. That remedy had waited for the state machine, but Ratis marks the loading as done a few statements later,

@@ -125,4 +125,16 @@ the voters' fault tests passed, with 37 lulls among them.
 ## A small cluster fails the stricter disk check
 
 A hundred calm nights of corrections on 20,000 records went from 583 to 608 bytes a record between halves, past the check's 2%. Stores were level and work folders
-a sawtooth. The run log rose from 11 to 47 bytes a record, as its first 2 MB file filled. Smaller files should end that sooner; we have not tried them, and left the check as it is.
+a sawtooth. The run log rose from 11 to 47 bytes a record, as its first 2 MB file filled.
+
+We took that for the whole cause, and it was half. With [smaller files and earlier snapshots](raft-over-our-transport.md#snapshots-and-the-disk), the halves are 570.9 and 583.2: a rise of 2.15%, so the check still fails.
+
+| Bytes a record | Nights 33 to 66 | Nights 67 to 100 |
+|---|---|---|
+| Run log | 6.6 | 7.5 |
+| Results | 11.8 | 13.2 |
+| Stores | 223.4 | 225.6 |
+| Work folders | 329.1 | 336.8 |
+
+What still grows in the run log is the reports, of which 1,000 are kept. The work folders jump by about 85 on single nights: five in the first half, and eight and a renewal in the second.
+That is the size of the largest office's index, so we take them for the nights on which it sheds, and shares nothing with its base. Dropping the base once a run is published should end that; we have not tried it. The check is as it was.
