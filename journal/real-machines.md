@@ -74,7 +74,7 @@ The night after cost what the night before the faults had.
 ## The systemd unit
 
 The unit had never been run. `north` was set up from the release archive as the guide says, in Debian 12 (systemd 252) under QEMU's software emulation, with a second
-disk for the mirror. The other two voters ran outside it, without systemd. It began on 63bc880 and was upgraded to the code of 3ef3ef2. Each step was made once.
+disk for the mirror. The other two voters ran outside it, without systemd. It began on 63bc880 and was upgraded halfway to a build with the [guarded ports](outsiders.md#connections-that-send-nothing). Each step was made once.
 
 | Step | Seen |
 |---|---|
