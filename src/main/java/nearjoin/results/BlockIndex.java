@@ -3,16 +3,21 @@ package nearjoin.results;
 import static nearjoin.codec.ByteReader.malformed;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.BitSet;
 import java.util.List;
 
-/** Which block holds which record. Records outside blocks cost nothing. */
+/** Which block holds which record. Records outside blocks cost a bit at most. */
 final class BlockIndex {
   private final IntIntHashMap blockOfMember;
+
+  /** Most records are in no block, and this says so sooner than the map. */
+  private final BitSet members = new BitSet();
 
   BlockIndex(RecordTable records, List<CountedBlock> blocks) {
     blockOfMember = new IntIntHashMap(blocks.stream().mapToInt(it -> it.block().size()).sum());
     for (int number = 0; number < blocks.size(); number++) {
       for (int record : blocks.get(number).block().records()) {
+        members.set(record);
         if (!blockOfMember.putIfAbsent(record, number)) {
           throw malformed("a record of " + records.office(record) + " in two blocks");
         }
@@ -22,7 +27,7 @@ final class BlockIndex {
 
   /** The block's number, or {@link Blocks#NONE}. */
   int blockOf(int record) {
-    return blockOfMember.getOrDefault(record, Blocks.NONE);
+    return members.get(record) ? blockOfMember.get(record) : Blocks.NONE;
   }
 
   boolean holdsTogether(int a, int b) {

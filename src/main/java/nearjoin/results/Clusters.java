@@ -96,7 +96,7 @@ public final class Clusters {
   /** For each record, the first record of its cluster. */
   static int[] rootOfEach(Result result) {
     DisjointSets sets = new DisjointSets(result.records().size());
-    result.listed().forEach((a, b, _, _) -> sets.join(a, b));
+    result.listed().forEach(sets::parent, (a, b, _, _) -> sets.join(a, b));
     for (CountedBlock counted : result.countedBlocks()) {
       int[] records = counted.block().records();
       for (int member = 0; member < records.length; member++) {

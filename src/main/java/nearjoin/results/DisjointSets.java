@@ -11,6 +11,10 @@ public final class DisjointSets {
     parents = IntStream.range(0, size).toArray();
   }
 
+  int parent(int number) {
+    return parents[number];
+  }
+
   public int root(int number) {
     while (parents[number] != number) {
       parents[number] = parents[parents[number]];

@@ -45,6 +45,7 @@ public final class PairDifference {
     result
         .listed()
         .forEach(
+            b -> counterparts[b],
             (a, b, overlap, union) -> {
               int x = counterparts[a];
               int y = counterparts[b];

@@ -5,6 +5,7 @@ import static nearjoin.codec.ByteReader.malformed;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import nearjoin.results.Columns.Name;
 import nearjoin.tokens.Threshold;
 
@@ -14,11 +15,16 @@ import nearjoin.tokens.Threshold;
  */
 final class PairTable {
   static final PairTable EMPTY = new Builder().build();
+  private static final int LOOKUPS_AHEAD = 256;
 
   private final NumberColumn firsts;
   private final NumberColumn seconds;
   private final NumberColumn overlaps;
   private final NumberColumn unions;
+
+  /** Keeps the compiler from dropping lookups whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long lookedUp;
 
   private PairTable(Builder built) {
     firsts = built.firsts.build();
@@ -35,6 +41,24 @@ final class PairTable {
     for (int pair = 0; pair < size(); pair++) {
       report(pair, sink);
     }
+  }
+
+  /**
+   * For a sink that looks each second record up in a large array. They lie all over it, so it would
+   * wait for memory one pair at a time. Making a batch's lookups first lets the waits overlap.
+   */
+  void forEach(IntToLongFunction lookup, PairSink sink) {
+    long sum = 0;
+    for (int from = 0, to = 0; from < size(); from = to) {
+      to = from + Math.min(LOOKUPS_AHEAD, size() - from);
+      for (int pair = from; pair < to; pair++) {
+        sum += lookup.applyAsLong(seconds.getInt(pair));
+      }
+      for (int pair = from; pair < to; pair++) {
+        report(pair, sink);
+      }
+    }
+    lookedUp = sum;
   }
 
   Optional<Score> score(int a, int b) {

@@ -47,11 +47,11 @@ final class ResultMerge {
             .toList();
     BlockIndex index = new BlockIndex(merged.records(), counted);
     PairTable.Builder added = new PairTable.Builder();
-    changes.pairs().forEach(ifStillListed(merged.fromAdded(), index, added));
+    forEachStillListed(changes.pairs(), merged.fromAdded(), index, added);
     PairTable listed =
         added
             .build()
-            .with(sink -> base.listed().forEach(ifStillListed(merged.fromBase(), index, sink)));
+            .with(sink -> forEachStillListed(base.listed(), merged.fromBase(), index, sink));
     return new Result(changes.threshold(), merged.records(), merged.fresh(), listed, counted, null);
   }
 
@@ -98,13 +98,16 @@ final class ResultMerge {
   }
 
   /** Passes on pairs whose records both live and share no block. Renumbering keeps their order. */
-  private static PairSink ifStillListed(int[] newIndexes, BlockIndex blocks, PairSink sink) {
-    return (oldA, oldB, overlap, union) -> {
-      int a = newIndexes[oldA];
-      int b = newIndexes[oldB];
-      if (a != RecordTable.ABSENT && b != RecordTable.ABSENT && !blocks.holdsTogether(a, b)) {
-        sink.accept(a, b, overlap, union);
-      }
-    };
+  private static void forEachStillListed(
+      PairTable pairs, int[] newIndexes, BlockIndex blocks, PairSink sink) {
+    pairs.forEach(
+        old -> newIndexes[old],
+        (oldA, oldB, overlap, union) -> {
+          int a = newIndexes[oldA];
+          int b = newIndexes[oldB];
+          if (a != RecordTable.ABSENT && b != RecordTable.ABSENT && !blocks.holdsTogether(a, b)) {
+            sink.accept(a, b, overlap, union);
+          }
+        });
   }
 }

@@ -48,6 +48,7 @@ public record ResultSummary(
     result
         .listed()
         .forEach(
+            b -> checksums[b],
             (a, b, overlap, union) -> total.add(overlap, union, 1, checksums[a] * checksums[b]));
     result.countedBlocks().forEach(counted -> total.add(counted.counts().total(), 1));
     return total;
