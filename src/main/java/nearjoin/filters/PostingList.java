@@ -3,6 +3,7 @@ package nearjoin.filters;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Postings of one token as they look at one level of the {@link Ladder}, laid out for searching.
@@ -12,7 +13,8 @@ import java.util.function.IntPredicate;
  *
  * <p>The members of one lead form a <em>band</em>, in order of tail length, and the band with most
  * slack comes first. So a search ends at the first band with too little slack, and in each band
- * before that it looks only at the lengths within reach.
+ * before that it looks only at the lengths within reach. A very long band also has a {@link
+ * SketchIndex}, for the searches whose radius is small enough.
  */
 public final class PostingList implements Partners {
   /** A sort key is a lead, a tail length and an index. Extreme leads and lengths just tie. */
@@ -24,6 +26,7 @@ public final class PostingList implements Partners {
 
   private static final int FIRST_STRETCH = 32;
   private static final int LONGEST_STRETCH = 512;
+  private static final int LEAST_INDEXED_BAND = 16_384;
 
   /** Strangers disagree in about a third of their buckets, and matches in far fewer. */
   private static final int BUCKETS_PER_DIFFERENCE = 5;
@@ -48,6 +51,7 @@ public final class PostingList implements Partners {
   private final int[] bandStarts;
 
   private final long[] bandSlacks;
+  private final @Nullable SketchIndex[] bandIndexes;
 
   public PostingList(Bounds bounds, int level, Postings source, int[] unsorted) {
     this.bounds = bounds;
@@ -67,8 +71,10 @@ public final class PostingList implements Partners {
     }
     bandStarts = bandStarts();
     bandSlacks = new long[bandStarts.length - 1];
+    bandIndexes = new SketchIndex[bandSlacks.length];
     for (int band = 0; band < bandSlacks.length; band++) {
       bandSlacks[band] = greatestSlack(bandStarts[band], bandStarts[band + 1]);
+      bandIndexes[band] = index(bandStarts[band], bandStarts[band + 1]);
     }
   }
 
@@ -150,18 +156,30 @@ public final class PostingList implements Partners {
     return size() > 0 && bounds.greatestSlack(lead) + bandSlacks[0] >= 0;
   }
 
-  /**
-   * The hot loop of the whole join. A search either ends almost at once or finds nothing, so it
-   * screens ever longer stretches, and looks closely only at those that pass.
-   */
   private boolean anyUnrefutedInLongBand(int band, Tail tail, IntPredicate accepted) {
     long radius = (tail.slack() + bandSlacks[band]) / bounds.weight();
     int to = bandStarts[band + 1];
     int start = search(bandStarts[band], to, lengthKey(tail.length() - radius));
     int last = search(start, to, lengthKey(tail.length() + radius) + (1L << INDEX_BITS));
-    for (int stretch = FIRST_STRETCH; start < last; ) {
+    SketchIndex index = bandIndexes[band];
+    if (index == null || !index.beatsScan(radius, last - start)) {
+      return scan(start, last, radius, tail, accepted);
+    }
+    return index.search(
+        (int) radius,
+        tail.low() ^ tail.high(),
+        y -> y >= start && y < last && unrefuted(tail, y) && accepted.test(y));
+  }
+
+  /**
+   * The hot loop of the whole join. A search either ends almost at once or finds nothing, so it
+   * screens ever longer stretches, and looks closely only at those that pass.
+   */
+  private boolean scan(int first, int last, long radius, Tail tail, IntPredicate accepted) {
+    for (int start = first, stretch = FIRST_STRETCH; start < last; ) {
       int end = Math.min(last, start + stretch);
-      if ((stretch == FIRST_STRETCH || anyWithin(radius, tail.low() ^ tail.high(), start, end))
+      if ((stretch == FIRST_STRETCH
+              || SketchIndex.anyWithin(radius, tail.low() ^ tail.high(), folded, start, end))
           && anyUnrefutedIn(start, end, tail, accepted)) {
         return true;
       }
@@ -169,17 +187,6 @@ public final class PostingList implements Partners {
       stretch = Math.min(LONGEST_STRETCH, 4 * stretch);
     }
     return false;
-  }
-
-  /** Has no branch, not even a null check, so that the compiler makes vector instructions. */
-  private boolean anyWithin(long radius, long sketch, int from, int to) {
-    long[] sketches = folded;
-    int end = Math.min(to, sketches.length);
-    long signs = 0;
-    for (int y = from; y < end; y++) {
-      signs |= Long.bitCount(sketch ^ sketches[y]) - (radius + 1);
-    }
-    return signs < 0;
   }
 
   private boolean anyUnrefutedIn(int from, int to, Tail tail, IntPredicate accepted) {
@@ -253,6 +260,12 @@ public final class PostingList implements Partners {
     }
     starts.add(size());
     return starts.toArray();
+  }
+
+  private @Nullable SketchIndex index(int from, int to) {
+    return to - from < LEAST_INDEXED_BAND || level <= Ladder.SIZE
+        ? null
+        : new SketchIndex(folded, from, to, Math.min(Long.SIZE, Ladder.buckets(level)));
   }
 
   private long greatestSlack(int from, int to) {
