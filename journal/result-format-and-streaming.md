@@ -19,6 +19,16 @@ zstd column. For 195,925 pairs that share no record, the worst case:
 The first version (60c3d4c) used level 9 for updates, on the guess that higher levels would save under 3%. Level 19 saves 14%, and level 9
 next to nothing. Copies of results are 4% of a `storm` run's bytes, so 14% of them is not worth seconds before publication.
 
+The stand-in's first update, rebuilt from the generator with 555,000 pairs and 100,000 block members, is 5.5 MB:
+
+| Part | MB |
+|---|---|
+| A million records: sequence numbers, ids, kinds | 0.96, 1.42, 0.26 |
+| Which records pair, and their scores | 1.71, 0.64 |
+| Both blocks | 0.48 |
+
+Level 19 saves 5% of that. Random pairs among 50 million records need about 3 MB with their scores, before any id, so no code would halve it.
+
 Dead versions travel as indexes into the base result, so those in no pair cost nothing. A retired office and a run from nothing are the same
 list, which leaves one code path. The digest covers the columns before compression, so voters need not run the same zstd release.
 
@@ -42,7 +52,8 @@ arrays that grew by copying, and columns that were held plain, then copied, then
 The file's format and digest are unchanged, since a zstd reader takes frames one after another. New and gone pairs walk both tables in order, and search only where they differ.
 
 A night still writes a whole result, at about a microsecond for each carried pair, half of it cache misses. Layers of changes over a shared base would end that,
-but the digest, the file and its repair all assume a whole result. That was not built.
+but the digest, the file and its repair all assume a whole result. That was not built. Making a batch's lookups ahead of its pairs, so that the misses
+overlap, took the leader's merge, summary and count of gone pairs from about 9.0 to 7.0 CPU seconds at 5 million pairs *(busy)*.
 
 ## New and gone pairs
 
