@@ -15,7 +15,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Token order](token-order.md) | Local tokens go first |
 | [Stems](stems.md) | An office's identifiers share a few keys |
-| [Sketch rounds](sketch-rounds.md) | Eight short steps, at night too |
+| [Sketch rounds](sketch-rounds.md) | Short steps where postings are many; at night, a guess from the lead and five rounds in all |
 | [Long records](long-records.md) | One wide sketch for a record, not a longer ladder for each posting |
 | [Sixty nights](nights.md) | Shed dead postings, and renew the order only for what that saves; heartbeats rest when idle |
 | [Owner state and the pair loop](owner-state-and-the-pair-loop.md) | One stream in key order, a loop that vectorises, and an index for the longest lists |

@@ -52,6 +52,46 @@ We had reasoned about new postings only. Most old postings stopped at 12 buckets
 a stride that passes their level asks every one of them for more before it has tried the bits that
 they already gave. Reverted in `f96b971`.
 
+## Nights: strides, the second time
+
+The stand-in's night moved 0.273% against a goal of 0.2%. We captured the packets of a proxy: 40 offices of 50,000 `storm` records, with 14 shards forced. It moved
+5.7 KB for each office and shard, against the stand-in's 6.1. A conversation had up to 13 rounds, and in a small office most carried under 30 bytes.
+
+| One round | Bytes |
+|---|---|
+| TCP/IP headers of the request and the answer | 104 |
+| Two bare acks | 104 |
+| Two TLS records, of which the JDK pads each by 16 | 76 |
+| Frames, envelope, two digests and the tally | 46 |
+
+So only fewer rounds could give a quarter. The rival above lost because a list was compared on one level. Judging each pair on the lower of its two levels
+(`filters.UnevenSieve`) removes that cause: an old posting is asked only once its own bits have failed, and then nine in ten need just one more level.
+
+The figures are bytes a conversation on seed 1, with 5 million records in 100 offices, in memory: payload, 4% for its packets, and 285 for each call.
+
+| Schedule | Rounds of headers, sketches and names | Payload of those | All bytes |
+|---|---|---|---|
+| A level a round, with the guests in the first | 9.0 | 1,391 | 5,745 |
+| All postings to one level, priced by their number; best of eleven settings | 3.9 | 1,836 | 4,851 |
+| The same, with longer strides | 3.0 | 2,314 | 4,990 |
+| **Each posting to the level that its lead foretells, then two levels, then the top** | 3.0 | 1,350 | **3,987** |
+
+We had expected one level for all to be enough. But 43% of the postings are refuted by their lead alone, and a common stride wastes most on them. A count of
+where each posting stopped showed that the lead nearly decides it: one level for each two positions. Both ends know the lead, so the guess costs no bits, and it saves
+the selection bits of the rounds that it skips. Telling the office each list's greatest lead and length as well would have saved about 30 bytes, less than the telling costs.
+
+The best bias is 7 or 8 at 5 million records and 8 at 20 million, and one step off costs 2% or 3%. Beyond that, `owner.Pricing` extrapolates. In a first run, with 30,000 postings a
+conversation, even a timid guess cost 3% more in headers and sketches, so there is none. The limits of 1,500 and 8,000 between the two are by arithmetic.
+
+Finer contexts for sizes and selections, by tier and level, changed a first run by under 0.1% and cost nights up to 0.7%. So its bytes stay where they were, in one or two rounds fewer.
+
+Not built:
+
+- Push in one message with a round of sketches. The host's answer adds rows, so they would have to be numbered a third time, for 330 bytes.
+- Shorter digests and envelopes: about 25 bytes a round, for a weaker check.
+- Fewer bare acks. The office's ack waits 40 ms for the answer, but `--link` holds the answer that long before the kernel sees it. A real link should let more acks
+  ride, so the benchmark errs against us. We left that alone, since it would change the measure and not the product. The owner's ack cannot wait for the next round.
+
 ## Naming postings
 
 The design named a posting by list generation and place. Exact counts in the census let both ends

@@ -20,7 +20,7 @@ public record Layout(int shards, int listedPerShard, int sampleEvery, int hashBi
   private static final long EASY_POSTINGS_PER_SHARD = 64_000_000;
   private static final long MOST_POSTINGS_PER_SHARD = 256_000_000;
 
-  /** Past this, shards grow before they multiply: each costs every office some 4 KB a night. */
+  /** Past this, shards grow before they multiply: each costs every office some 2 KB a night. */
   private static final int MANY_SHARDS = 100;
 
   private static final int BYTES_PER_TOKEN = 8;

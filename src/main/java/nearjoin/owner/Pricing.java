@@ -14,7 +14,7 @@ import nearjoin.protocol.Stride;
 record Pricing(int offices, long records) {
   private static final int MOST_FOR_A_BOLD_GUESS = 1500;
   private static final int MOST_FOR_ANY_GUESS = 8000;
-  private static final int MOST_FOR_TWO_RUNGS = 150;
+  private static final int MOST_FOR_TWO_RUNGS = 600;
   private static final int MOST_FOR_THE_TOP = 15;
 
   /** With this bias, about one posting in seven needs more than the guess. */

@@ -1,7 +1,8 @@
 /**
  * An owner's side of the filters. {@link nearjoin.owner.ShardJoin} reads top to bottom as the
- * protocol: {@link nearjoin.owner.Census}, {@link nearjoin.owner.Push}, {@link
- * nearjoin.owner.Climb}, {@link nearjoin.owner.LongRecords} and {@link nearjoin.owner.Proposals}.
+ * protocol: {@link nearjoin.owner.Census}, {@link nearjoin.owner.FirstRound}, {@link
+ * nearjoin.owner.Push}, {@link nearjoin.owner.Climb}, {@link nearjoin.owner.LongRecords} and {@link
+ * nearjoin.owner.Proposals}.
  *
  * <p>What an owner learns is kept from night to night as one stream of {@link
  * nearjoin.owner.TokenList}s in key order. That file is a cache: without it, the owner asks for the
