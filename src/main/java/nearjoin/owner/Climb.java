@@ -94,9 +94,9 @@ final class Climb {
 
   private Round climb(Round before, Stride stride, Cores cores) throws InterruptedException {
     boolean isLast = stride.equals(Stride.TO_THE_TOP);
-    // No round follows the last, so nobody may wait in it, and it saves the names a round.
-    Round round = cores.compute(() -> select(before, isLast ? survivors : lagging));
-    IntStream toName = isLast ? rowsInDoubt().filter(this::mayBeShort) : IntStream.empty();
+    // This round should be the last, so nobody waits in it, and it brings the names too.
+    Round round = cores.compute(() -> select(before, isLast));
+    IntStream toName = isLast ? rowsInDoubt().filter(this::isWorthNaming) : IntStream.empty();
     Naming naming = cores.compute(() -> new Naming(conversation, rows, toName));
     List<RangeDecoder> named = round.exchange(stride, naming.ranks());
     cores.run(
@@ -107,13 +107,12 @@ final class Climb {
     return round;
   }
 
-  private Round select(Round before, Survivors wanted) {
+  private Round select(Round before, boolean isLast) {
     Round round = before.next();
     for (int list : climbing) {
-      for (int row : wanted.of(list)) {
-        if (rows.level(row) < Ladder.TOP) {
-          round.ask(rows.office(row), row);
-        }
+      int[] asked = isLast ? worthAsking(survivors.of(list), survivors.of(list)) : lagging.of(list);
+      for (int row : asked) {
+        round.ask(rows.office(row), row);
       }
     }
     round.select(before, rows);
@@ -136,32 +135,41 @@ final class Climb {
     int[] doubted = doubts.all();
     survivors.set(list, doubted);
     levels[list] = (byte) doubts.level();
-    boolean climbsOn =
-        doubts.level() < Ladder.TOP && hasShortRecord(doubted) && !areLikelyMatches(doubted, list);
-    int[] laggards =
-        climbsOn
-            ? Handles.where(doubts.lagging(), row -> rows.level(row) < Ladder.TOP)
-            : new int[0];
+    boolean hasStopped = doubts.level() == Ladder.TOP || areLikelyMatches(doubted, list);
+    int[] laggards = hasStopped ? new int[0] : worthAsking(doubts.lagging(), doubted);
     lagging.set(list, laggards);
     return laggards.length;
   }
 
-  /** Pairs of the others are left to {@link LongRecords}, which refutes them in fewer bits. */
+  /**
+   * Pairs of long records are left to {@link LongRecords}, which refutes them in fewer bits. So
+   * sketches are asked for only where a record in doubt is known to be short.
+   */
+  private int[] worthAsking(int[] wanted, int[] doubted) {
+    int enough = hasShortRecord(doubted) ? Ladder.TOP : Ladder.SIZE;
+    return Handles.where(wanted, row -> rows.level(row) < enough);
+  }
+
   private boolean hasShortRecord(int[] doubted) {
     for (int row : doubted) {
-      if (mayBeShort(row)) {
+      if (isShort(row)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean mayBeShort(int row) {
-    return rows.level(row) < Ladder.SIZE || WideSketch.width(bounds, rows.size(row)) == 0;
+  private boolean isShort(int row) {
+    return rows.level(row) >= Ladder.SIZE && WideSketch.width(bounds, rows.size(row)) == 0;
+  }
+
+  private boolean isWorthNaming(int row) {
+    return (rows.level(row) < Ladder.SIZE || isShort(row)) && !names.containsKey(row);
   }
 
   private boolean areLikelyMatches(int[] doubted, int list) {
-    return rows.end(list) - rows.start(list) <= SHORT_LIST
+    return doubted.length > 0
+        && rows.end(list) - rows.start(list) <= SHORT_LIST
         && PostingList.canTellLikelyMatches(levels[list])
         && new PostingList(bounds, levels[list], rows, doubted).holdsOnlyLikelyMatches();
   }

@@ -12,7 +12,7 @@ import nearjoin.filters.WideSketch;
  * <p>The lead foretells well where a posting will be refuted: two more positions of slack take one
  * more level. So a posting that gives its lead can go straight on to that guess.
  *
- * @param rungs the levels that every posting climbs at least
+ * @param rungs the levels that a posting climbs at least, unless it turns out to be a long record's
  * @param bias twice the level that is guessed for a lead of 0, or {@link #NO_GUESS}
  */
 public record Stride(int rungs, int bias) {
@@ -26,12 +26,14 @@ public record Stride(int rungs, int bias) {
   /** The size, which may be unknown yet, never decides whether the size is revealed. */
   public int target(int from, Posting posting, Bounds bounds) {
     int least = Math.min(Ladder.TOP, from + rungs);
-    if (from != Ladder.COUNTED || bias == NO_GUESS) {
+    if (from >= Ladder.SIZE || bias == NO_GUESS) {
       return least;
     }
-    int guess = Math.min(HIGHEST_GUESS, (posting.lead() + bias) >> 1);
+    int guess = from == Ladder.COUNTED ? Math.min(HIGHEST_GUESS, (posting.lead() + bias) >> 1) : 0;
+    int level = Math.max(least, guess);
     // A long record's wide sketch will do better than any level.
-    boolean isWasted = guess > Ladder.SIZE && WideSketch.width(bounds, posting.size()) > 0;
-    return Math.max(least, isWasted ? Ladder.SIZE : guess);
+    return level > Ladder.SIZE && WideSketch.width(bounds, posting.size()) > 0
+        ? Ladder.SIZE
+        : level;
   }
 }
