@@ -61,10 +61,10 @@ postings with slack to spare. [Renewal](nights.md) comes too late for that night
 |---|---|---|---|---|
 | The scan | 21 | 377 | | 50,000 |
 | Multi-index hashing, with cells of 16 to 32 | 20 | 254 | | |
-| **Cells of 64 or so, fetched ahead and screened by the same vector loop** | 17 | 130 | 1,085 | 6,000 |
+| **Cells of 64 or so, fetched ahead and screened by the same vector loop** | 17 | 101 | 1,085 | 7,000 |
 
 By the count of comparisons the first index should have won tenfold. But each cell costs two cache misses, as much as scanning hundreds of sketches. So `SketchIndex`
-serves only bands of 16,384 or more, and only the searches for which it estimates less than the scan. Time then grows with about the power 1.5, and the list takes
+serves only bands of 16,384 or more, and only the searches for which it estimates less than the scan. Time then grows with about the power 1.7, and the list takes
 twice the heap. With a radius of 10 in 64 bits, as hosts have, it cannot win.
 
 A binary search without branches, for the lengths within reach, made no difference that we could measure.
