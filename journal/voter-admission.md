@@ -60,6 +60,9 @@ They had two causes. Until the removal is committed, an election needs a majorit
 
 Asking only for what it has applied is unsafe: that may lie before the newcomer's entry, and a candidate with the list of three would win on two votes. `RaftLinkTest` has that case.
 
+"A removal always starts from an even number" was at first untrue. A half-done replacement could be ended with two other voters' names, and the log then went from a, b, c to a, c, d in one change.
+Ratis is not safe there either: a leader that is elected during a change drops the old list at once. Now whoever stays is added first, and `RatisServer` refuses a change of more than one voter.
+
 ## When the log goes back all the same
 
 A single voter on an old disk, or a lost majority, is beyond any floor. Losing the newest runs is then unavoidable, but reading the join's code showed worse: it files

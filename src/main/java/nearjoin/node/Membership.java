@@ -133,7 +133,10 @@ final class Membership {
     seat.log().append(new Entry.SetVoter(change.joining(), true));
     tell(List.of(change.joining()));
     Set<String> voters = new TreeSet<>(seat.voters());
-    if (!seat.log().voters().contains(change.joining())) {
+    Set<String> staying = new TreeSet<>(voters);
+    staying.remove(change.leaving());
+    // After a half-done replacement, the one whom the log lacks need not be the one named now.
+    if (!seat.log().voters().containsAll(staying)) {
       seat.log().setVoters(voters);
     }
     awaitCaughtUp(change.joining());
@@ -141,8 +144,7 @@ final class Membership {
       seat.log().handOverTo(change.joining());
       throw new NearjoinException(ErrorCode.NOT_LEADER, seat.self() + " has handed over the lead.");
     }
-    voters.remove(change.leaving());
-    seat.log().setVoters(voters);
+    seat.log().setVoters(staying);
     seat.log().append(new Entry.SetVoter(change.leaving(), false));
     tell(List.of(change.leaving()));
     return NOTHING;

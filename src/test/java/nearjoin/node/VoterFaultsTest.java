@@ -172,15 +172,7 @@ class VoterFaultsTest {
   @Test
   void aReplacementWhoseNewcomerDiesIsUndoneBeforeAnotherBegins() throws Exception {
     try (TestCluster cluster = published()) {
-      cluster.network.intercept(
-          (caller, _, route) ->
-              caller.equals("d") && route.phase().equals("run-log") ? LOSE_REQUEST : DELIVER);
-      await(
-          "d has a seat that it cannot take",
-          () -> {
-            assertFails(ErrorCode.NOT_READY, "", () -> cluster.control("a").replaceVoter("c", "d"));
-            return voters(cluster).contains("d");
-          });
+      stallReplacement(cluster);
       cluster.stop("d");
       assertThatThrownBy(() -> replace(cluster, "a", "c", "e")).hasMessageContaining("half done");
 
@@ -188,6 +180,18 @@ class VoterFaultsTest {
       replace(cluster, "a", "c", "e");
       assertThat(voters(cluster)).containsExactly("a", "b", "e");
       assertLatest(cluster, "e", 1);
+    }
+  }
+
+  @Test
+  void aHalfDoneReplacementThatIsEndedWithOtherNamesStillAddsBeforeItRemoves() throws Exception {
+    try (TestCluster cluster = published()) {
+      stallReplacement(cluster);
+      cluster.network.intercept((_, _, _) -> DELIVER);
+
+      replace(cluster, "a", "b", "c");
+      assertThat(voters(cluster)).containsExactly("a", "c", "d");
+      assertLatest(cluster, "d", 1);
     }
   }
 
@@ -259,6 +263,18 @@ class VoterFaultsTest {
   private static boolean putVerdict(TestCluster cluster, String voter) throws InterruptedException {
     cluster.control(voter).putVerdict("pair", "duplicate");
     return true;
+  }
+
+  private static void stallReplacement(TestCluster cluster) throws Exception {
+    cluster.network.intercept(
+        (caller, _, route) ->
+            caller.equals("d") && route.phase().equals("run-log") ? LOSE_REQUEST : DELIVER);
+    await(
+        "d has a seat that it cannot take",
+        () -> {
+          assertFails(ErrorCode.NOT_READY, "", () -> cluster.control("a").replaceVoter("c", "d"));
+          return voters(cluster).contains("d");
+        });
   }
 
   private static void replace(TestCluster cluster, String via, String leaving, String joining)

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import org.apache.ratis.conf.RaftProperties;
@@ -140,6 +141,7 @@ final class RatisServer implements AutoCloseable {
   }
 
   void setVoters(Collection<String> voters) throws InterruptedException {
+    requireOneStepTo(voters);
     SetConfigurationRequest request =
         new SetConfigurationRequest(
             client, server.getId(), GROUP, CallId.getAndIncrement(), peers(voters));
@@ -166,6 +168,23 @@ final class RatisServer implements AutoCloseable {
       server.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Every majority of the old list must meet every majority of the new. {@link
+   * OwnSeat#leastForVote} relies on that, and so does Ratis: a leader that is elected during a
+   * change drops the old list at once.
+   */
+  private void requireOneStepTo(Collection<String> next) {
+    List<String> now = voters();
+    long changes =
+        Stream.concat(now.stream(), next.stream())
+            .filter(voter -> now.contains(voter) != next.contains(voter))
+            .count();
+    if (changes > 1) {
+      throw new NearjoinException(
+          ErrorCode.INTERNAL, "Voters change one at a time, not from " + now + " to " + next + ".");
     }
   }
 
