@@ -28,6 +28,7 @@ final class VoterPost implements AutoCloseable {
   private final Switchboard forAnyone;
   private final Chore chore;
   private volatile @Nullable Voter voter;
+  private volatile @Nullable String whyHalted;
 
   VoterPost(NodeParts parts, KnownRoster roster, TrafficMeter meter, Join join) {
     this.parts = parts;
@@ -73,15 +74,20 @@ final class VoterPost implements AutoCloseable {
   private boolean tend() throws InterruptedException {
     Voter running = voter;
     if (running == null) {
-      if (hasSeat()) {
+      if (hasSeat() && whyHalted == null) {
         undisturbed(this::start);
       }
     } else if (!hasSeat() || !running.log().alive()) {
+      whyHalted = running.log().whyHalted().orElse(null);
       undisturbed(this::stop);
     } else if (running.log().read(LogState::founded)) {
       roster.adopt(running.log().read(LogState::roster));
     } else if (running.log().leads()) {
       running.log().append(founding());
+    }
+    if (whyHalted != null) {
+      // As the chore's trouble, it is logged once.
+      throw new NearjoinException(ErrorCode.NOT_READY, whyHalted);
     }
     return voter == null && !hasSeat();
   }
@@ -138,6 +144,8 @@ final class VoterPost implements AutoCloseable {
   }
 
   private String whyAbsent() {
-    return Optional.ofNullable(chore.trouble()).orElse(parts.office() + " is opening the run log.");
+    return Optional.ofNullable(whyHalted)
+        .or(() -> Optional.ofNullable(chore.trouble()))
+        .orElse(parts.office() + " is opening the run log.");
   }
 }

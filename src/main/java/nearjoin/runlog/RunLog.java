@@ -42,8 +42,11 @@ public interface RunLog extends AutoCloseable {
   /** The leader as far as this voter knows. Throws {@code NOT_READY} if it knows none. */
   String requireLeader();
 
-  /** False once the log has stopped by itself, as after a disk failure. It must be reopened. */
+  /** False once the log has stopped by itself, as after a disk failure. It must be closed. */
   boolean alive();
+
+  /** Why the log is not alive, if reopening it would not help: it has met an unreadable entry. */
+  Optional<String> whyHalted();
 
   /** Why this voter cannot answer yet; empty once it has caught up since it started. */
   Optional<String> obstacle();

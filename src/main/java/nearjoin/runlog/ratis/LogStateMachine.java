@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -47,6 +48,7 @@ final class LogStateMachine extends BaseStateMachine {
   private LogState state = new LogState();
   private volatile @Nullable RaftStorageDirectory folders;
   private volatile boolean logFailed;
+  private volatile @Nullable String whyHalted;
   private volatile @Nullable Thread loader;
   private volatile long lastEntryIndex = -1;
 
@@ -66,6 +68,11 @@ final class LogStateMachine extends BaseStateMachine {
 
   boolean hasLogFailed() {
     return logFailed;
+  }
+
+  /** Present from the first entry that cannot be read. The state stays as it was before that. */
+  Optional<String> whyHalted() {
+    return Optional.ofNullable(whyHalted);
   }
 
   synchronized <T> T read(Function<LogState, T> reader) {
@@ -105,14 +112,34 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
-    // An entry that cannot be read is not a refusal: it must stop this voter.
-    Entry entry =
-        Documents.decode(logged.getStateMachineLogEntry().getLogData().toByteArray(), Entry.class);
-    Receipt receipt = apply(entry, new LogPosition(logged.getTerm(), logged.getIndex()));
-    lastEntryIndex = logged.getIndex();
+    LogPosition place = new LogPosition(logged.getTerm(), logged.getIndex());
+    Receipt receipt =
+        decodeOrHalt(logged)
+            .map(entry -> apply(entry, place))
+            // This code tells the sender that the entry may take effect on other voters.
+            .orElseGet(() -> new Receipt(place, ErrorCode.NOT_LEADER, whyHalted().orElseThrow()));
+    if (whyHalted == null) {
+      lastEntryIndex = logged.getIndex();
+    }
     notifyTermIndexUpdated(logged.getTerm(), logged.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Documents.encode(receipt))));
+  }
+
+  /** Must not throw: a Ratis that is closing would wait for ever for the entry to be applied. */
+  private Optional<Entry> decodeOrHalt(LogEntryProto logged) {
+    if (whyHalted != null) {
+      return Optional.empty();
+    }
+    try {
+      byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
+      return Optional.of(Documents.decode(bytes, Entry.class));
+    } catch (RuntimeException e) {
+      whyHalted =
+          "It cannot read entry %d of the run log, which a later release may have written. Start this node with the newest release in the cluster. (%s)"
+              .formatted(logged.getIndex(), e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private Receipt apply(Entry entry, LogPosition place) {
@@ -129,15 +156,19 @@ final class LogStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized void notifyTermIndexUpdated(long term, long index) {
-    super.notifyTermIndexUpdated(term, index);
-    notifyAll();
+    if (whyHalted == null) {
+      super.notifyTermIndexUpdated(term, index);
+      notifyAll();
+    }
   }
 
   @Override
   public synchronized void notifyConfigurationChanged(
       long term, long index, RaftConfigurationProto voters) {
-    LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
-    state.noteVotersEntry(entry.setConfigurationEntry(voters).build().toByteArray());
+    if (whyHalted == null) {
+      LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
+      state.noteVotersEntry(entry.setConfigurationEntry(voters).build().toByteArray());
+    }
   }
 
   @Override

@@ -31,7 +31,7 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
 
   /** After a failed write, a Ratis follower stays up, but stores nothing more. */
   boolean alive() {
-    return division.getInfo().isAlive() && !machine.hasLogFailed();
+    return division.getInfo().isAlive() && !machine.hasLogFailed() && machine.whyHalted().isEmpty();
   }
 
   /** Ratis syncs no folder: neither those that it makes, nor a snapshot's that it renames. */

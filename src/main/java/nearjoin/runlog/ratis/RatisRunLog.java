@@ -78,6 +78,9 @@ public final class RatisRunLog implements RunLog {
               machine,
               timing.leaderWait());
     } catch (IOException | RuntimeException e) {
+      if (e instanceof NearjoinException known && known.code() == ErrorCode.UNSUPPORTED_VERSION) {
+        throw known;
+      }
       String remedy = replicated && disk.setAside() ? " It is set aside, to catch up anew." : "";
       throw new NearjoinException(
           ErrorCode.DAMAGED,
@@ -140,7 +143,15 @@ public final class RatisRunLog implements RunLog {
   }
 
   @Override
+  public Optional<String> whyHalted() {
+    return machine.whyHalted();
+  }
+
+  @Override
   public Optional<String> obstacle() {
+    if (whyHalted().isPresent()) {
+      return whyHalted();
+    }
     return caughtUp && read(LogState::founded)
         ? Optional.empty()
         : Optional.ofNullable(catchUp.trouble()).or(() -> Optional.of("It waits for a leader."));
@@ -228,10 +239,12 @@ public final class RatisRunLog implements RunLog {
             .max(Comparator.comparingLong(voter -> voter.getValue().term()))
             .map(Map.Entry::getKey);
     if (leader.isEmpty() && doubt.isPresent()) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY,
-          "Its disk may be old, there is no leader, and %s. Bring the other voters back; if they are lost for good, trust this voter."
-              .formatted(doubt.get()));
+      String why =
+          standings.values().stream().allMatch(Standing::looksNew)
+              ? "It waits for all voters to start: %s.".formatted(doubt.get())
+              : "Its disk may be old, there is no leader, and %s. Bring the other voters back; if they are lost for good, trust this voter."
+                  .formatted(doubt.get());
+      throw new NearjoinException(ErrorCode.NOT_READY, why);
     }
     return leader;
   }

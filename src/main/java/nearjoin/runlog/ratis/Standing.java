@@ -17,4 +17,10 @@ record Standing(
     List<String> voters,
     boolean leads,
     boolean lostLog,
-    boolean sidelined) {}
+    boolean sidelined) {
+
+  /** Whether its disk shows no sign of an earlier log. */
+  boolean looksNew() {
+    return last.equals(LogPosition.NONE) && !lostLog;
+  }
+}
