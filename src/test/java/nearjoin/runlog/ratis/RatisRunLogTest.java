@@ -21,7 +21,6 @@ import nearjoin.node.SideBySide;
 import nearjoin.node.TestCluster;
 import nearjoin.runlog.Entry;
 import nearjoin.runlog.Fanout;
-import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,8 +36,8 @@ class RatisRunLogTest extends RealVoters {
 
   @Test
   void anEmptyDiskCatchesUpFromASnapshotThatOutlastsARestart() throws Exception {
-    // Enough for two snapshots, so that the log's start is purged.
-    int entries = 2 * LogSizes.DEFAULT.entriesBetweenSnapshots() + 100;
+    // Enough that the log's start is purged, and that the snapshot travels in several chunks.
+    int entries = 2148;
     for (int from = 0; from < entries; from += 100) {
       List<String> keys =
           IntStream.range(from, Math.min(entries, from + 100)).mapToObj(i -> "key" + i).toList();
@@ -48,7 +47,8 @@ class RatisRunLogTest extends RealVoters {
     start("c", "empty");
     assertThat(verdictsAt("c")).hasSize(entries);
     assertThat(files("empty"))
-        .anyMatch(file -> file.getFileName().toString().startsWith("snapshot"));
+        .filteredOn(file -> file.getFileName().toString().startsWith("snapshot"))
+        .anyMatch(file -> file.toFile().length() > 2 * RatisSettings.MAX_ENTRY_BYTES);
     assertThat(files("empty"))
         .noneMatch(file -> file.getFileName().toString().matches("log_(inprogress_)?0.*"));
 
