@@ -20,6 +20,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Sixty nights](nights.md) | Shed dead postings, and renew the order only for what that saves; heartbeats rest when idle |
 | [Owner state and the pair loop](owner-state-and-the-pair-loop.md) | One stream in key order, a loop that vectorises, and an index for the longest lists |
 | [A night's time](a-nights-time.md) | An index in two layers, and saved postings that sleep unless a new one can reach them |
+| [Single writes during a run](writes-during-a-run.md) | Keep rows off the disk, and trickle the other working files |
 | [A thousand nodes](scale.md) | Where the time goes, and what we got wrong about size |
 | [Verification and blocks](verification-and-blocks.md) | Power sums and a digest, instead of shipped records |
 

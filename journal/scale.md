@@ -49,7 +49,7 @@ An owner used to start one shard for each 384 MB of heap, whatever its size. It 
 
 We expected that keeping the owners' rows from being written out would also cure slow writes. It did not. With twelve offices of 4 million records on one disk,
 the slowest 1% took 164 ms on a shared machine and 213 ms on a quiet one, against a target of 20. With three offices and all files in memory it was 15 ms,
-so we still suspect the disk. The cause is not confirmed.
+so we suspected the disk. [That was the cause](writes-during-a-run.md), for the most part.
 
 ## Wrong guesses
 
