@@ -22,7 +22,7 @@ was run; the faults behind seeds 526 and 22095 needed directed tests.
 
 ## What it found
 
-No scenario has given a wrong result, a lost write or a stale read. Nine faults left a healed cluster, or a replacement, stuck, and [more were found later](#aiming-at-replacements-and-snapshots):
+No scenario has given a wrong result, a lost write or a stale read. Ten faults left a healed cluster, or a replacement, stuck, and [more were found later](#aiming-at-replacements-and-snapshots):
 
 | Seed | What happened | Cause | Remedy |
 |---|---|---|---|
@@ -35,6 +35,7 @@ No scenario has given a wrong result, a lost write or a stale read. Nine faults 
 | 22095 | Nobody could be elected after a replacement. | One voter had missed it, and another's rolled-back disk forgot it. Only the new voter met their floor, and Ratis refuses a candidate that its own log does not name. | The floor casts that vote; see [voter admission](voter-admission.md). |
 | 40112, with a voter replaced every night | A former voter could not be given a seat again. | A Ratis leader that is elected during a removal keeps its sender to the removed voter, and fails an assertion when it is added. | That leader steps down. A first fix looked for two senders, but the second is never added. |
 | 24389 | Nobody was elected for a minute, after the newcomer took the lead, began to remove the leaving voter, and had its disk rolled back. | Two of four voters had logs whose newest configuration leaves them out, and Ratis casts no vote after a start on such a log. Four more tries of the seed passed, but nodes started on its folders stuck again. An old roster and a loop of restarts were wrong guesses. | The floor casts that vote too. The same folders then elected a leader. |
+| 146 and 119, once each | A new voter never caught up. | The leader's first purge fell between Ratis's check for a snapshot and its retried read of entry 0. Its sender to the new voter died, and Ratis replaces senders only to seated voters. An idle leader then finds nobody lagging and seats the voter (146); a busy one never looks at the change again (119). | A leader without a sender to such a voter gives up the lead. The first fix covered only the idle leader, and seed 119 failed on it. `AdditionTest` has both. |
 
 The first three were found while the join was still the plain protocol.
 

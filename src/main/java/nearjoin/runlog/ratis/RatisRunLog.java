@@ -88,7 +88,7 @@ public final class RatisRunLog implements RunLog {
           e);
     }
     STANDING.serve(transport, (_, _) -> server.standing(disk.wasSetAside()));
-    SUBMIT.serve(transport, (_, entry) -> commit(entry));
+    SUBMIT.serve(transport, this::commitFor);
     catchUp = new Chore(transport.self() + " catches up", timing, this::tryToCatchUp);
     catchUp.start();
   }
@@ -202,6 +202,11 @@ public final class RatisRunLog implements RunLog {
       throw new NearjoinException(receipt.refusal(), receipt.reason());
     }
     return receipt.place();
+  }
+
+  private LogPosition commitFor(String voter, Entry entry) throws InterruptedException {
+    server.giveUpLeadIfNeglecting(voter);
+    return commit(entry);
   }
 
   private LogPosition submitTo(String leader, Entry entry) throws InterruptedException {

@@ -17,6 +17,7 @@ import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -149,12 +150,20 @@ final class RatisServer implements AutoCloseable {
       await(() -> server.setConfigurationAsync(request));
     } catch (NearjoinException e) {
       // A Ratis leader that is elected during a removal keeps its sender to the removed voter, and
-      // fails an assertion when that voter is added again. Only a new term clears that.
-      if (e.getCause() instanceof ExecutionException failure
-          && failure.getCause() instanceof IllegalStateException) {
+      // fails an assertion when that voter is added again.
+      boolean hasStaleSender =
+          e.getCause() instanceof ExecutionException failure
+              && failure.getCause() instanceof IllegalStateException;
+      if (hasStaleSender || voters.stream().anyMatch(this::neglects)) {
         giveUpLead(null);
       }
       throw e;
+    }
+  }
+
+  void giveUpLeadIfNeglecting(String voter) throws InterruptedException {
+    if (voters().contains(voter) && neglects(voter)) {
+      giveUpLead(null);
     }
   }
 
@@ -186,6 +195,20 @@ final class RatisServer implements AutoCloseable {
       throw new NearjoinException(
           ErrorCode.INTERNAL, "Voters change one at a time, not from " + now + " to " + next + ".");
     }
+  }
+
+  /**
+   * Ratis does not replace a sender that fails before its voter is seated. A busy leader then never
+   * ends the change, and an idle one seats the voter and sends it nothing. Only a new term mends a
+   * leader's senders.
+   */
+  private boolean neglects(String voter) {
+    RoleInfoProto role = division.getInfo().getRoleInfoProto();
+    return role.hasLeaderInfo()
+        && leads()
+        && !voter.equals(server.getId().toString())
+        && role.getLeaderInfo().getFollowerInfoList().stream()
+            .noneMatch(follower -> follower.getId().getId().toStringUtf8().equals(voter));
   }
 
   /** A log that is being closed may look shorter than it is. */
