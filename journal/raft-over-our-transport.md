@@ -63,11 +63,15 @@ That makes purged logs the usual case, so we read Ratis's source for them first.
 | A damaged digest file hid an intact snapshot. | A start writes the digests anew. |
 | After a failed write a follower stays up, with the entry in memory. The leader's second try was acknowledged as a repeat. | A repeat waits for the sync, and a failed write reopens the log. |
 | No folder is synced for a new log file, or a new term. | Ratis calls the state machine's `flush` before every sync of the log, on leader and follower, and waits for it. That syncs the folder. |
+| A leader's snapshot that could not be read threw on Ratis's applying thread. A close under way then waited for ever, while that thread spun. | The voter applies nothing more and reopens its log. That start keeps a snapshot that is too new, and sets a damaged one aside. |
 
 The folder is synced every time. Doing so only when its names change would miss a file that a truncation deleted and made again. On ext4 it took a small synced write from 0.17 to 0.24 ms.
 One order is still Ratis's: it purges before a received snapshot's rename is synced. A file system that reorders the two can leave a gap, and that voter then catches up as on an empty disk.
 
 The first test of the wait for a snapshot's loading held up the loading itself, and passed without the wait: a later step blocked on the same lock. It now keeps the loading thread busy elsewhere.
+
+Two suspicions of a later read were wrong. A file's roll does not skip `flush`, since the writer syncs whenever its next task is not an entry. And a restarted sender's voter still counts towards
+a quorum, as a test showed: the cache that would keep the old sender's progress is never used while the leader is itself a voter.
 
 ## Idle traffic
 

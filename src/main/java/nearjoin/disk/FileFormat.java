@@ -16,8 +16,11 @@ import nearjoin.error.NearjoinException;
  * </pre>
  *
  * The header's own checksum tells a file of another release from a damaged one.
+ *
+ * @param version the one that is written
+ * @param oldestVersion the first that is still read
  */
-public record FileFormat(String name, int version) {
+public record FileFormat(String name, int version, int oldestVersion) {
   public static final int HEADER_BYTES = 40;
   private static final String MAGIC = "nearjoin";
   private static final int VERSION_OFFSET = 32;
@@ -27,6 +30,10 @@ public record FileFormat(String name, int version) {
     if (!name.matches("[!-~]([ -~]{0,22}[!-~])?")) {
       throw new IllegalArgumentException("A format's name is 1 to 24 ASCII characters: " + name);
     }
+  }
+
+  public FileFormat(String name, int version) {
+    this(name, version, version);
   }
 
   public byte[] header() {
@@ -48,7 +55,7 @@ public record FileFormat(String name, int version) {
           file, "expected the format '" + name + "', found '" + foundName + "'");
     }
     int found = fields.getInt(VERSION_OFFSET);
-    if (found != version) {
+    if (found < oldestVersion || found > version) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
           "%s is too %s: it has version %d of the format '%s', and this release reads version %d."

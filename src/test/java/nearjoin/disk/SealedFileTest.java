@@ -64,6 +64,16 @@ class SealedFileTest {
   }
 
   @Test
+  void readsAnEarlierVersionOnlyIfTheFormatSaysSo() {
+    file(Disk.REAL).write(bytes(1));
+    Path path = file(Disk.REAL).path();
+    assertThat(new SealedFile(Disk.REAL, path, new FileFormat("test file", 3, 2)).read())
+        .isEqualTo(bytes(1));
+    SealedFile later = new SealedFile(Disk.REAL, path, new FileFormat("test file", 4, 3));
+    assertFails(ErrorCode.UNSUPPORTED_VERSION, "too old", later::read);
+  }
+
+  @Test
   void aCrashAtAnyStepLeavesTheOldContentOrTheNew() {
     for (int seed = 0; seed < 100; seed++) {
       FaultyDisk disk = new FaultyDisk(seed);

@@ -49,6 +49,10 @@ final class LogStateMachine extends BaseStateMachine {
   private volatile @Nullable RaftStorageDirectory folders;
   private volatile boolean logFailed;
   private volatile @Nullable String whyHalted;
+
+  /** Set once an entry or a snapshot could not be read. Nothing after it is applied. */
+  private volatile @Nullable String whyStuck;
+
   private volatile @Nullable Thread loader;
   private volatile long lastEntryIndex = -1;
 
@@ -117,8 +121,8 @@ final class LogStateMachine extends BaseStateMachine {
         decodeOrHalt(logged)
             .map(entry -> apply(entry, place))
             // This code tells the sender that the entry may take effect on other voters.
-            .orElseGet(() -> new Receipt(place, ErrorCode.NOT_LEADER, whyHalted().orElseThrow()));
-    if (whyHalted == null) {
+            .orElseGet(() -> new Receipt(place, ErrorCode.NOT_LEADER, String.valueOf(whyStuck)));
+    if (whyStuck == null) {
       lastEntryIndex = logged.getIndex();
     }
     notifyTermIndexUpdated(logged.getTerm(), logged.getIndex());
@@ -128,7 +132,7 @@ final class LogStateMachine extends BaseStateMachine {
 
   /** Must not throw: a Ratis that is closing would wait for ever for the entry to be applied. */
   private Optional<Entry> decodeOrHalt(LogEntryProto logged) {
-    if (whyHalted != null) {
+    if (whyStuck != null) {
       return Optional.empty();
     }
     try {
@@ -138,6 +142,7 @@ final class LogStateMachine extends BaseStateMachine {
       whyHalted =
           "It cannot read entry %d of the run log, which a later release may have written. Start this node with the newest release in the cluster. (%s)"
               .formatted(logged.getIndex(), e.getMessage());
+      whyStuck = whyHalted;
       return Optional.empty();
     }
   }
@@ -156,7 +161,7 @@ final class LogStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized void notifyTermIndexUpdated(long term, long index) {
-    if (whyHalted == null) {
+    if (whyStuck == null) {
       super.notifyTermIndexUpdated(term, index);
       notifyAll();
     }
@@ -165,7 +170,7 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public synchronized void notifyConfigurationChanged(
       long term, long index, RaftConfigurationProto voters) {
-    if (whyHalted == null) {
+    if (whyStuck == null) {
       LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
       state.noteVotersEntry(entry.setConfigurationEntry(voters).build().toByteArray());
     }
@@ -197,7 +202,7 @@ final class LogStateMachine extends BaseStateMachine {
     super.initialize(server, group, raftStorage);
     storage.init(raftStorage);
     folders = raftStorage.getStorageDir();
-    reinitialize();
+    getLifeCycle().startAndTransition(this::load);
   }
 
   /** Ratis pauses the machine to install a leader's snapshot, then reinitializes it. */
@@ -209,10 +214,21 @@ final class LogStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Must not throw, like {@link #decodeOrHalt}. The next start tells too new from damaged. */
   @Override
   public synchronized void reinitialize() {
     loader = Thread.currentThread();
     getLifeCycle().transition(LifeCycle.State.STARTING);
+    try {
+      load();
+    } catch (RuntimeException e) {
+      whyStuck = "It cannot read the leader's snapshot: " + e.getMessage();
+      logFailed = true;
+    }
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  private synchronized void load() {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
       state = new SnapshotFile(disk, snapshot.getFile().getPath()).read();
@@ -220,7 +236,6 @@ final class LogStateMachine extends BaseStateMachine {
       setLastAppliedTermIndex(snapshot.getTermIndex());
       notifyAll();
     }
-    getLifeCycle().transition(LifeCycle.State.RUNNING);
   }
 
   /** Ratis calls this on the thread that applies entries. */

@@ -13,9 +13,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 
 /** A {@link LogState} on disk. */
 record SnapshotFile(Disk disk, Path path) {
-  private static final FileFormat FORMAT = new FileFormat("run-log-snapshot", 1);
+  private static final FileFormat FORMAT = new FileFormat("run-log-snapshot", 2, 1);
 
-  /** Ratis's entry that last named the voters. The first release's snapshots lack it. */
+  /** Ratis's entry that last named the voters. Version 2 added it. */
   static Optional<LogEntryProto> votersEntry(LogState state) {
     return state.votersEntry().map(SnapshotFile::parse);
   }

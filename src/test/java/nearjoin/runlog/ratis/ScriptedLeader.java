@@ -74,8 +74,14 @@ abstract class ScriptedLeader {
   void sendSnapshot(long term, long index, LogState state, LogEntryProto.Builder leadersVoters)
       throws IOException {
     Path file = folder.resolve("snapshot");
-    new SealedFile(Disk.REAL, file, new FileFormat("run-log-snapshot", 1))
+    int version = state.votersEntry().isPresent() ? 2 : 1;
+    new SealedFile(Disk.REAL, file, new FileFormat("run-log-snapshot", version))
         .write(Documents.encode(state));
+    sendSnapshot(term, index, file, leadersVoters);
+  }
+
+  void sendSnapshot(long term, long index, Path file, LogEntryProto.Builder leadersVoters)
+      throws IOException {
     FileChunkProto.Builder content =
         FileChunkProto.newBuilder()
             .setFilename("sm/snapshot.%d_%d".formatted(term, index))

@@ -4,11 +4,13 @@ import static nearjoin.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import nearjoin.disk.Disk;
 import nearjoin.disk.FileFormat;
@@ -19,6 +21,8 @@ import nearjoin.runlog.Entry;
 import nearjoin.runlog.LogSizes;
 import nearjoin.runlog.LogState;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
@@ -76,14 +80,61 @@ class UnreadableEntryTest extends ScriptedLeader {
       cluster.stop(office);
       Path snapshots =
           files("sm").stream().filter(file -> file.startsWith(log)).findAny().orElseThrow();
-      new SealedFile(
-              Disk.REAL, snapshots.resolve("snapshot.1_1"), new FileFormat("run-log-snapshot", 2))
-          .write(TOO_NEW);
+      writeLaterSnapshot(snapshots.resolve("snapshot.1_1"));
 
       cluster.start(office);
       await("it says why", () -> cluster.node(office).problem().orElse("").contains("too new"));
     }
     assertThat(files("")).noneMatch(file -> file.toString().contains(".damaged"));
+  }
+
+  @Test
+  void aVoterThatIsSentSuchASnapshotWhileClosingClosesAndSaysWhyAtItsNextStart() throws Exception {
+    RatisServer server = follower();
+    Thread closer = Thread.ofPlatform().daemon().unstarted(server::close);
+    append(0, 1);
+    Future<Boolean> answered;
+    try (GatedDisk.Gate loading = disk.holdAt("sm")) {
+      answered = inBackground(() -> sendLaterSnapshot(10));
+      loading.awaitArrival();
+      closer.start();
+      await("Ratis waits for the snapshot to be loaded", UnreadableEntryTest::ratisIsClosing);
+    }
+
+    assertThat(closer.join(Duration.ofSeconds(20))).isTrue();
+    assertThat(answered).failsWithin(TIMING.patience());
+    assertThatThrownBy(this::follower).hasMessageContaining("too new");
+  }
+
+  @Test
+  void aVoterThatIsSentSuchASnapshotAppliesNothingAfterIt() throws Exception {
+    LogStateMachine machine = new LogStateMachine(disk);
+    try (RatisServer server =
+        server("b", List.of("a", "b", "c"), link(network.join("b")), machine)) {
+      assertThatThrownBy(() -> sendLaterSnapshot(10)).isInstanceOf(IOException.class);
+      assertThat(server.alive()).isFalse();
+      LogEntryProto next = holding(11, Documents.encode(new Entry.PutVerdict("key", "same")));
+      var _ =
+          machine.applyTransaction(
+              TransactionContext.newBuilder()
+                  .setStateMachine(machine)
+                  .setServerRole(RaftPeerRole.FOLLOWER)
+                  .setLogEntry(next)
+                  .build());
+    }
+    assertThat(machine.read(LogState::verdicts)).isEmpty();
+    assertThat(machine.lastEntryIndex()).isNegative();
+  }
+
+  private boolean sendLaterSnapshot(long index) throws IOException {
+    Path file = folder.resolve("snapshot");
+    writeLaterSnapshot(file);
+    sendSnapshot(TERM, index, file, votersAt(0, "a", "b", "c"));
+    return true;
+  }
+
+  private static void writeLaterSnapshot(Path file) {
+    new SealedFile(Disk.REAL, file, new FileFormat("run-log-snapshot", 3)).write(TOO_NEW);
   }
 
   private void logAsALaterRelease(String office, Path log) throws Exception {
