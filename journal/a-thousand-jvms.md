@@ -31,3 +31,7 @@ it is complete. A class cache made at build time took `--help` from 0.69 s to 0.
 
 Following the deployment page in three network namespaces, as an unprivileged user with an empty environment, found that the launcher
 needed `HOME`. It also showed the JDK's HTTPS server waiting 5 s for a reverse lookup of each client; the page now says so.
+
+## Commits
+
+The first row is `871cd5f`. The free ratios alone were never committed: they came with the trimmer, in `e461161`.

@@ -21,3 +21,7 @@ changes nothing, the cure is always to mend the line and send the whole file aga
 
 The guess was that fsync would dominate. The profile gave about three quarters of the samples to reading and parsing JSON and a quarter to the
 store's writer, with each idle while the other worked. Batches shrank to 256 KB so that a client's 1 MB requests overlap the two as well.
+
+## Commits
+
+The design that parses and syncs in turn is `cd93d10`, and `6fed34c` replaced it. All-or-nothing was never committed.

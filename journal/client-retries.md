@@ -33,3 +33,7 @@ The JDK's server writes the final HTTP chunk when a response body is closed, and
 A partial list of pairs would then look whole. Handlers therefore get a stream whose `close` does nothing; only a normal return ends the body.
 The server's source showed one more trap: it cuts the connection when a handler throws an `Exception`, but leaves it open on an `Error`.
 On the other side, the JDK client's body stream has no read timeout, so the client subscribes to the body itself.
+
+## Commits
+
+The losing options have no figures and no commits.

@@ -21,3 +21,7 @@ stand-in HTTPS server in the same process. Over HTTPS a look-up went from betwee
 
 We assumed that the JVM refuses a cache once a jar has changed. JDK 25.0.3 does not: with a one-class jar replaced, it ran the old class. A checkout is safe,
 as each build has its own folder, but a release can be unpacked over an older one. So the launcher passes over a cache that is older than any jar's change time.
+
+## Commits
+
+The first row is `ef26c44`, and the chosen one `a1c73b6`. The serial collector and the rehearsal against a scratch cluster were never committed.

@@ -55,7 +55,7 @@ with the old kernel (`SubsetJoinTest`) caught it at once, though every count was
 | 500,000 | 240 s, on a busier day | 9.1 to 10.2 s | 14 s, likewise | 7.0 s |
 | 50,000 with `-Ddrift=11`, `14`, `25` | | 3.3, 3.3, 2.7 s | | 1.1, 1.4, 1.1 s |
 
-The times include compiling the delta and a cold JVM. With heavy drift two members share about a difference, nothing is gained, and the old kernel runs.
+"Before" is `e06bc5b`, and "after" `cb2fa02`. The times include compiling the delta and a cold JVM. With heavy drift two members share about a difference, nothing is gained, and the old kernel runs.
 
 A night already counted only pairs with a new or dead member. What it still pays is a few passes over all members: renumbering their tokens, and sorting
 them into twins for the lost, the gained and the gone pairs. Counting only the differences that a changed member has made no measurable gain there.

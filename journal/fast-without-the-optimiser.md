@@ -67,3 +67,8 @@ behind the run's working files, or behind other users of that one disk, which th
 
 Lower priority for computing threads was not built: on Linux a new thread
 inherits it, and without privileges cannot give it back, so it would spread to the threads that serve writes.
+
+## Commits
+
+The code before these changes is `a1c73b6`; they are `de8363b`, `dda1e7f`, `b6fe0e2` and `5f33a0e`. Wider inlining, `nice` and ZGC were never committed.
+Compiling in the foreground came back by itself in `0a7806f`.

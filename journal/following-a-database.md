@@ -40,3 +40,7 @@ measuring memory: its query fails at row 5,000, and the repeated id in row 2 mus
 | No change | 152 s | 292 MB | ids only |
 
 In stack samples about half of the comparison is look-ups in the temporary database. A hash table would remove most of that, but grow with the rows.
+
+## Commits
+
+The chosen design is `bdeeb27`. The others were never built, so have none.

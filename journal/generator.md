@@ -34,3 +34,7 @@ it makes compress-and-ship a harder rival. Unique tokens came out at 1.8 a recor
 ## What it leaves out
 
 Real new records would mostly carry today's date, an unseen token that is at once very common. Here that happens only from a `drift` day on.
+
+## Commits
+
+Only the chosen text was committed (`9298f7e`). The other two were not, nor was a random stream for each office.

@@ -24,3 +24,7 @@ Trigrams are a weak filter. Those 20,000 records have few distinct prefix tokens
 That took 22 s on four cores, and 12 s once a division had left the loop. Bytes are now linear, but time is still quadratic on such data.
 
 At a threshold of 0.5, 100,000 land records have 810,000 true pairs, by their boilerplate. Those crowds are real, and go into blocks: 86% of the data.
+
+## Commits
+
+The ladder alone is `b9508bf`, and `68c61b3` added the wide sketch. The other two options were never built.

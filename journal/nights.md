@@ -138,3 +138,8 @@ We took that for the whole cause, and it was half. With [smaller files and earli
 
 What still grows in the run log is the reports, of which 1,000 are kept. The work folders jump by about 85 on single nights: five in the first half, and eight and a renewal in the second.
 That is the size of the largest office's index, so we take them for the nights on which it sheds, and shares nothing with its base. Dropping the base once a run is published should end that; we have not tried it. The check is as it was.
+
+## Commits
+
+The needless renewals are in `9aaba4b`. Renewal at a third dead, and the rule on wasted bytes, last stand in `958b82a`; `d65685d` replaced both.
+Heartbeats without a lull are `2cedf24`. Renewal at a sixteenth, shorter heartbeats, a longer timeout and the lull that rested during runs were never committed.

@@ -43,3 +43,7 @@ would be instant, but it never expands a block, and so would not test the expans
 
 When the tokeniser took XXH3, the oracle's second hash was XXH3 already. Its digests shrank to 64 bits, and its tables clustered: 296 s instead of 63 for the
 stand-in. The benchmark then reported us 2.7 times as fast as the alternative, which was too good to leave unexplained. The second hash now has a seed of its own.
+
+## Commits
+
+The dictionary with a cache for each thread is `e4efdec`, and `2a207bd` replaced it. The two hashes were one from `5f33a0e` until `e6e67a2`. A probe record by record was never committed.

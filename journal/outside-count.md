@@ -36,3 +36,7 @@ The first plan was to time the alternative with the codec that gives the fewest 
 
 On 32 cores and 100 Mbit/s, `zstd -9` compresses and ships in a third of the time of `xz -9`. So bytes are compared with the smallest codec, and time with the fastest.
 For the same reason, the time that the oracle spends generating its input is subtracted.
+
+## Commits
+
+Only the chosen count was committed (`1b4b87d`).

@@ -67,6 +67,8 @@ By the count of comparisons the first index should have won tenfold. But each ce
 serves only bands of 16,384 or more, and only the searches for which it estimates less than the scan. Time then grows with about the power 1.7, and the list takes
 twice the heap. With a radius of 10 in 64 bits, as hosts have, it cannot win.
 
+The scan alone is `b08f41d`, and the index `5b2bb24`. The small cells were never committed.
+
 A binary search without branches, for the lengths within reach, made no difference that we could measure.
 
 Not built: sorting the questions by cell as well, so that both sides stay in the cache; and moving a new common word to the end of the order before it is indexed,

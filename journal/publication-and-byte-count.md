@@ -33,3 +33,7 @@ The plan now lists earlier leaders, and they are always treated as estimated.
 
 They are deflated JSON, not hand-written codes: about 430 bytes an office for a whole run (cutoff 230, count 160, log 40), against a budget of 10 KB for a night
 without changes. A binary form might save 300 of those, at the price of a codec for each of some thirty types.
+
+## Commits
+
+The count that missed an earlier leader is `ef1c033`, and `49e535c` mended it. Files named by run, the other three counts and binary control messages were never committed.

@@ -40,3 +40,7 @@ Three samples were saved again in 140 ways, as spreadsheets, editors and people 
 | A zero byte was blamed on the encoding | It has its own message |
 | Trailing spaces in a `.deletes` file | They count, since an id may have them. The report of ids not found says so |
 | Other spellings of dates and amounts give other tokens | Kept: values count as written, and `01/02/2024` cannot be read without a guess |
+
+## Commits
+
+One parsing thread is `2f66337`, and fixed 4 MB batches `a7306fe`. The header rule with the hole last stands in `74d9f39`. Sending as the file is read was never committed.

@@ -84,9 +84,11 @@ The best bias is 7 or 8 at 5 million records and 8 at 20 million, and one step o
 conversation, even a timid guess cost 3% more in headers and sketches, so there is none. The limits of 1,500 and 8,000 between the two are by arithmetic.
 
 On real processes the proxy's night fell from 3.24 to 2.18 MB (seed 6001) and from 3.27 to 2.20 MB (6002). But the first version tripled a night of `qgram:3`, from 91 to 294 KB:
-one old posting of unknown size made its whole list of long records climb. A list now gives sketches only once a record in doubt is known to be short, and that night moves 88 KB.
+one old posting of unknown size made its whole list of long records climb. Since `c3e945f` a list gives sketches only once a record in doubt is known to be short, and that night moves 88 KB.
 
 Finer contexts for sizes and selections, by tier and level, changed a first run by under 0.1% and cost nights up to 0.7%. So its bytes stay where they were, in one or two rounds fewer.
+
+The schedule of a level a round last stands in `87227fb`, and `143c54c` replaced it. The two schedules with one level for all were never committed.
 
 Not built:
 

@@ -44,3 +44,7 @@ The plain protocol was built first all the same, as the measure for the rest: se
 | An owner's state | A cache that any node can rebuild. | Replicating it: it can be recomputed, and copies cost bytes every night. |
 | An office's records | Synced to a store and a mirror in the office. | Replicas in other offices: that ships all the data over the thin links. |
 | Publication | Files synced on a majority of voters, a balanced ledger, then one Raft entry that swaps a pointer. | Owners that publish their own parts: a reader could mix two runs. |
+
+## Commits
+
+Plain postings are `e11b3d2`, and the chosen protocol `9a75026`. The byte model is not in the repository, and none of the other rejected options was committed.

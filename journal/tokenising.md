@@ -33,3 +33,7 @@ Not built: scanning the stored JSON bytes directly. It could save up to that 1.3
 
 NFKD sorts each run of combining marks in quadratic time. One record of 130,000 marks in the wrong order took 15 s to tokenise, and would have
 held up every run that read it. Records with over 255 marks in a row are now refused when they are written.
+
+## Commits
+
+komihash is in `a808b1f`, and `5f33a0e` changed it to XXH3. The other hashes, and a separate ASCII tokeniser, were never committed.

@@ -54,3 +54,7 @@ certificates without extensions, a root named `nj`, and one write for each fligh
 `--link` delays messages, not packets: a sleep before each flight that would cross the link. A delay line under TLS would need a
 queue and a thread for each connection, and still not show TCP's slow start. The delay is added by each sender, as with netem, so
 `40ms` means an 80 ms round trip. Of the two readings, that is the one which does not flatter.
+
+## Commits
+
+The table's rows are `d8dbcdd`, `5799cbd`, `cd2112e`, `29dc400` and `161ef60`, in that order. The token bucket and the heartbeats were never committed.

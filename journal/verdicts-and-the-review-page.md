@@ -43,3 +43,7 @@ the test would have hidden that. The comparison now stays while its pair does, a
 late answers that could undo a newer view, a look-up's redirect and the notices of newer runs. Both are now dropped.
 
 With 1.9 billion pairs on eight node processes, five views each loaded in 0.13 to 0.30 s in Chromium, from a blank tab to both records or the last chart shown.
+
+## Commits
+
+Only the chosen key was committed (`bb93858`). The page that dropped notes last stands in `29dc400`, and the one that rebuilt its comparison in `463389a`.

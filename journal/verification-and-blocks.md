@@ -23,11 +23,14 @@ removed equals the locator's degree, which makes the lower and upper bounds meet
 
 ## Where candidates meet
 
-The design sent candidates to the smaller record's home. We send them to the leader, which merges all
-shards and hands connected pairs to a judge. Blocks need one site anyway, the leader has the base
-run's blocks, and pairs inside a block are dropped before anyone verifies them. This costs 0.4 bytes a
-record on the leader's link, and its heap holds all of a run's new pairs. That is the first limit that a
-registry-sized first run would meet; see the projection in docs/benchmarks.md.
+The design sent candidates to the smaller record's home. We first sent them to the leader, which merged all
+shards and handed connected pairs to a judge. Blocks need one site anyway, the leader has the base
+run's blocks, and pairs inside a block were dropped before anyone verified them. This cost 0.4 bytes a
+record on the leader's link, which was most of [the stand-in's last 45 seconds](scale.md#the-second-attempt-210-s).
+
+About five shards propose each match, and every proposal crossed that link twice. Since `b4a0284` owners keep their pairs, and each judge
+fetches those whose lower name hashes to it. The leader gets only groups and matches. The price is that an owner which restarts before
+the judges have asked must do its shard again.
 
 ## Blocks
 
@@ -37,3 +40,7 @@ once it has ten neighbours, and only such crowded postings are grouped.
 Owners do not remember groups. A night that touches a cluster names all its members again, in each of
 its lists: 1.8 MB for two clusters of 50,000, whatever the size of the data. Remembering would need a
 block to keep the names of dead members, so that an old group could still be found. We chose the simpler rule.
+
+## Commits
+
+Shipped records are the [first version](first-version.md), `3af8e66`. Sorted hashes were only estimated. Candidates that meet at the leader last stand in `1b47a4d`.

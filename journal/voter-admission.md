@@ -68,3 +68,8 @@ Ratis is not safe there either: a leader that is elected during a change drops t
 A single voter on an old disk, or a lost majority, is beyond any floor. Losing the newest runs is then unavoidable, but reading the join's code showed worse: it files
 its work under the run's number, and a number handed out twice could meet work on other records. So each office syncs the number, identity and position of its last cutoff.
 It gives the same position to the same run, and refuses another run whose number is not higher; that run fails, and the log skips ahead. It costs one small synced file an office a run.
+
+## Commits
+
+The losing options of both tables were never committed. The first floor, where trust meant none, is `6ce36aa`. The unstored vote is in `1bc3a50`, and waiting for every voter of the roster in `3c98731`;
+`36cab9e` replaced both. The leaving voter's two faults last stand in `b4a0284`, and the change of two voters at once in `ee4bbe9`.

@@ -52,3 +52,8 @@ With three, no node takes much more than its share, as on a machine of its own, 
 - **A lower priority for the join's threads.** A pause cannot begin until they have been scheduled: the slowest tenth of pauses waited 22 ms for that, against 9.
 - **ZGC.** It missed too, for the same wait, and took about a tenth longer. The heap limits were not measured with it.
 - **A share of the cores for each local node by default.** The run took 12% to 25% longer with equal offices, and a large office or a lone owner would lose more.
+
+## Commits
+
+Rows that are written out and then mapped last stand in `aca4407`. The three changes are `b08590b`, `9322134` and `8a8eb51`.
+The stamps, the lower priorities, ZGC and the other sizes of piece and rest were never committed.
