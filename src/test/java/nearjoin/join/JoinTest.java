@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.disk.Folders;
@@ -130,6 +131,37 @@ class JoinTest {
           .isLessThanOrEqualTo(night == 0 ? 30 : 2);
     }
     assertThat(rig.notes).containsEntry("mode", "changes only");
+  }
+
+  /**
+   * Only their sizes and names are of use, since wide sketches refute them. That takes 1 KB here,
+   * and parity bits on the ladder would make it 15.
+   */
+  @Test
+  void aNightAsksLongRecordsForNoLadderSketches() throws InterruptedException {
+    start(OFFICES, 1, Layout.FULL_HASH_BITS);
+    AtomicLong answeredBytes = new AtomicLong();
+    for (String office : OFFICES) {
+      rig.tamper(
+          office,
+          JoinRoutes.SKETCHES,
+          answer -> {
+            answeredBytes.addAndGet(answer.length);
+            return answer;
+          });
+    }
+    Random random = new Random(1);
+    for (int records : List.of(1000, 15)) {
+      for (int i = 0; i < records; i++) {
+        IntStream words = random.ints(0, 600).distinct().limit(150 + random.nextInt(100));
+        sets.put(OFFICES.get(i % 5), records + "-" + i, words.mapToObj(w -> "w" + w).toList());
+      }
+      sets.flush();
+      answeredBytes.set(0);
+      rig.run(settings);
+    }
+    assertThat(rig.notes).containsEntry("mode", "changes only");
+    assertThat(answeredBytes.get()).isBetween(1L, 3000L);
   }
 
   /** In a record this short the parcel number is the whole prefix, so its key alone must do. */
