@@ -13,44 +13,28 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import nearjoin.codec.ByteReader;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
-import nearjoin.order.Layout;
-import nearjoin.order.TokenOrder;
-import nearjoin.owner.CountTask;
 import nearjoin.owner.ShardJoin;
-import nearjoin.owner.ShardTask;
 import nearjoin.protocol.Candidates;
 import nearjoin.protocol.JoinParts;
 import nearjoin.protocol.JoinRoutes;
-import nearjoin.protocol.OfficePlan;
 import nearjoin.protocol.Offices;
 import nearjoin.protocol.Together;
-import nearjoin.store.Position;
-import nearjoin.verify.JudgeTask;
-import nearjoin.verify.Rulings;
 import nearjoin.verify.Share;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks that a leader gives this node, and keeps their output for any later leader, and a
+ * Takes the tasks that a leader gives this node, and keeps their output for any later leader, and a
  * shard's candidates for the judges.
  */
 final class TaskServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(TaskServer.class.getName());
   private static final int PAGE_BYTES = 4 << 20;
-  private static final long HEAP_PER_TASK = 384 << 20;
-  private static final int TASKS_AT_ONCE =
-      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_TASK, 1, 16);
-
-  private interface Work<T> {
-    T run() throws IOException, InterruptedException;
-  }
 
   private final class Task {
     final Offices offices = new Offices(node.transport(), node.tuning());
@@ -61,17 +45,19 @@ final class TaskServer implements AutoCloseable {
     volatile ShardJoin.@Nullable Outcome shard;
 
     Task(String leader, TaskRequest request) {
-      output = threads.submit(() -> run(leader, request, this));
+      output =
+          threads.submit(() -> worker.run(leader, request, offices, outcome -> shard = outcome));
     }
   }
 
   private final JoinParts node;
+  private final Worker worker;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<TaskRequest.Id, Task> tasks = new ConcurrentHashMap<>();
-  private final Semaphore room = new Semaphore(TASKS_AT_ONCE);
 
   TaskServer(JoinParts node) {
     this.node = node;
+    this.worker = new Worker(node);
     node.transport().serve(JoinRoutes.TASK, this::answer);
     node.transport().serve(JoinRoutes.CANDIDATES, (_, request) -> candidates(request));
     threads.execute(this::dropAbandonedTasks);
@@ -124,42 +110,6 @@ final class TaskServer implements AutoCloseable {
             .map(ShardJoin.Outcome::candidates)
             .findAny();
     return node.cores().compute(() -> share.answer(found));
-  }
-
-  private byte[] run(String leader, TaskRequest request, Task task)
-      throws IOException, InterruptedException {
-    Offices offices = task.offices;
-    ByteReader in = new ByteReader(request.instruction());
-    return switch (request.id().kind()) {
-      case COUNT -> withRoom(1, () -> CountTask.read(in).run(offices, node.cores()));
-      case JUDGE ->
-          withRoom(1, () -> Rulings.encode(JudgeTask.read(in).run(offices, node.cores())));
-      case SHARD -> {
-        ShardJoin.Outcome shard = join(ShardTask.read(in), leader, request.id().attempt(), offices);
-        task.shard = shard;
-        yield shard.report().encode();
-      }
-    };
-  }
-
-  private ShardJoin.Outcome join(ShardTask task, String leader, int attempt, Offices offices)
-      throws IOException, InterruptedException {
-    TokenOrder order = node.orders().get(task.orderDigest(), leader, leader);
-    List<Position> cutoffs = task.offices().stream().map(OfficePlan::cutoff).toList();
-    return withRoom(
-        Layout.weight(cutoffs, order.settings().threshold(), order.shards()),
-        () -> new ShardJoin(node, task, order).run(offices, attempt));
-  }
-
-  /** A large shard counts as several tasks, so that those under way fit the heap together. */
-  private <T> T withRoom(long weight, Work<T> work) throws IOException, InterruptedException {
-    int permits = Math.clamp(weight, 1, TASKS_AT_ONCE);
-    room.acquire(permits);
-    try {
-      return work.run();
-    } finally {
-      room.release(permits);
-    }
   }
 
   private static boolean replaces(TaskRequest.Id newer, TaskRequest.Id older) {

@@ -5,7 +5,8 @@
  *
  * <p>The leader hands out tasks and never drives an office through the rounds itself. A task is a
  * pure function of the logged cutoffs, so any node can do it again, and a new leader collects the
- * ones that are already finished.
+ * ones that are already finished. At an owner, {@link nearjoin.join.TaskServer} keeps track of them
+ * and {@link nearjoin.join.Worker} does them.
  *
  * <p>{@link nearjoin.join.PrefixJoin} is the way in. It makes a {@link nearjoin.join.PassPlan}, and
  * a further one if saved state turns out to be lost or wrong. While an office has yet to give its
