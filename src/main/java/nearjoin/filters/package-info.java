@@ -6,8 +6,9 @@
  * may be. {@link nearjoin.filters.Sketch} and {@link nearjoin.filters.Ladder} say what a posting
  * reveals, a few bits at a time, and {@link nearjoin.filters.WideSketch} what a long record does.
  * {@link nearjoin.filters.PostingList} applies the bounds to one token's postings, {@link
- * nearjoin.filters.Sieve} finds those that stay in doubt, and {@link nearjoin.filters.Grouping}
- * turns the survivors into candidates. {@link nearjoin.filters.PowerSums} then finds what two
- * near-identical sets differ in.
+ * nearjoin.filters.Sieve} finds those that stay in doubt ({@link nearjoin.filters.UnevenSieve},
+ * where they have revealed unequal amounts), and {@link nearjoin.filters.Grouping} turns the
+ * survivors into candidates. {@link nearjoin.filters.PowerSums} then finds what two near-identical
+ * sets differ in.
  */
 package nearjoin.filters;
