@@ -392,6 +392,40 @@ class JoinTest {
     assertThat(struck).isTrue();
   }
 
+  /** The first run has postings enough to climb one level a round. The night takes strides. */
+  @Test
+  void anOfficeThatRestartsBeforeEveryRoundLosesNoPair() throws InterruptedException {
+    List<String> offices = List.of("a", "b", "c");
+    rig =
+        new JoinRig(
+            folder, new Tuning(Duration.ofMillis(200), 6000, Layout.FULL_HASH_BITS), offices);
+    sets = new Sets(rig, 1);
+    List<Route> rounds = List.of(JoinRoutes.LEADS, JoinRoutes.SKETCHES, JoinRoutes.NAMES);
+    List<Route> struck = new CopyOnWriteArrayList<>();
+    rig.network.intercept(
+        (_, to, route) -> {
+          if (to.equals("b") && rounds.contains(route)) {
+            struck.add(route);
+            rig.restart(to);
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    Random random = new Random(1);
+    List<String> last = List.of();
+    for (int id = 0; id < 1320; id++) {
+      Stream<String> fresh = random.ints(0, 4000).mapToObj(word -> "w" + word);
+      last = Stream.concat(last.stream().skip(id % 4 == 0 ? 9 : 100), fresh).limit(100).toList();
+      sets.put(offices.get(id % 3), String.valueOf(id), last);
+    }
+    assertThat(runExactly()).hasSizeGreaterThan(300);
+    assertThat(Collections.frequency(struck, JoinRoutes.SKETCHES)).isGreaterThan(6);
+
+    struck.clear();
+    sets.put("b", "late", last);
+    runExactly();
+    assertThat(struck).contains(JoinRoutes.SKETCHES).doesNotContain(JoinRoutes.NAMES);
+  }
+
   private void start(List<String> offices, int seed, int hashBits) {
     rig = new JoinRig(folder, new Tuning(Duration.ofMillis(200), 25, hashBits), offices);
     sets = new Sets(rig, seed);
