@@ -72,6 +72,7 @@ The first test of the wait for a snapshot's loading held up the loading itself, 
 
 Two suspicions of a later read were wrong. A file's roll does not skip `flush`, since the writer syncs whenever its next task is not an entry. And a restarted sender's voter still counts towards
 a quorum, as a test showed: the cache that would keep the old sender's progress is never used while the leader is itself a voter.
+That read did find that a leader gave up its lead whenever a new voter never answered: Ratis had dropped that sender itself, along with the change.
 
 ## Idle traffic
 

@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -149,12 +150,14 @@ final class RatisServer implements AutoCloseable {
     try {
       await(() -> server.setConfigurationAsync(request));
     } catch (NearjoinException e) {
+      Throwable cause = e.getCause() instanceof ExecutionException run ? run.getCause() : null;
       // A Ratis leader that is elected during a removal keeps its sender to the removed voter, and
       // fails an assertion when that voter is added again.
-      boolean hasStaleSender =
-          e.getCause() instanceof ExecutionException failure
-              && failure.getCause() instanceof IllegalStateException;
-      if (hasStaleSender || voters.stream().anyMatch(this::neglects)) {
+      boolean hasStaleSender = cause instanceof IllegalStateException;
+      // Once Ratis has given up on a silent newcomer, it owes that one no sender.
+      Collection<String> owed =
+          cause instanceof ReconfigurationTimeoutException ? voters() : voters;
+      if (hasStaleSender || owed.stream().anyMatch(this::neglects)) {
         giveUpLead(null);
       }
       throw e;
@@ -162,7 +165,12 @@ final class RatisServer implements AutoCloseable {
   }
 
   void giveUpLeadIfNeglecting(String voter) throws InterruptedException {
-    if (voters().contains(voter) && neglects(voter)) {
+    boolean neglected;
+    // Ratis's own lock, under which it drops a leaving voter's sender and then its seat.
+    synchronized (division) {
+      neglected = voters().contains(voter) && neglects(voter);
+    }
+    if (neglected) {
       giveUpLead(null);
     }
   }
@@ -203,7 +211,11 @@ final class RatisServer implements AutoCloseable {
    * leader's senders.
    */
   private boolean neglects(String voter) {
-    RoleInfoProto role = division.getInfo().getRoleInfoProto();
+    RoleInfoProto role;
+    // Without its lock, Ratis fails an assertion here if the term ends meanwhile.
+    synchronized (division) {
+      role = division.getInfo().getRoleInfoProto();
+    }
     return role.hasLeaderInfo()
         && leads()
         && !voter.equals(server.getId().toString())
