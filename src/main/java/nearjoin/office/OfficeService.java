@@ -30,6 +30,7 @@ public final class OfficeService implements AutoCloseable {
     this.node = node;
     node.transport().serve(JoinRoutes.SAMPLE, new Sampler(node));
     serveShard(JoinRoutes.CENSUS, ShardSession::census);
+    serveShard(JoinRoutes.GUESTS, ShardSession::revealGuests);
     serveShard(JoinRoutes.PUSH, ShardSession::host);
     serveShard(JoinRoutes.LEADS, ShardSession::climb);
     serveShard(JoinRoutes.SKETCHES, ShardSession::climb);

@@ -99,6 +99,13 @@ final class ShardSession {
     answer.bytes(bits).raw(errand.isEmpty() ? new byte[0] : extra);
   }
 
+  void revealGuests(ByteReader request, ByteWriter answer) {
+    Tally tally = new Tally();
+    byte[] guests = guests(Ranks.read(request.bytes(), postings.size()), tally);
+    tally.write(answer);
+    answer.bytes(guests);
+  }
+
   void name(ByteReader request, ByteWriter answer) {
     Tally tally = new Tally();
     byte[] names = names(Ranks.read(request.bytes(), postings.size()), tally);

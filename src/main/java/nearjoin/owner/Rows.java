@@ -164,6 +164,10 @@ final class Rows implements Postings {
       room = new Pages(files, file, (WORDS * Long.BYTES) << PAGE_BITS);
     }
 
+    void reserve(long rows) throws IOException {
+      room.reserve(rows >> PAGE_BITS);
+    }
+
     void startList(int listKey) {
       key = listKey;
       starts.add(count);

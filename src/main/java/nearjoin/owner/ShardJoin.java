@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.IntStream;
+import nearjoin.codec.RangeDecoder;
 import nearjoin.disk.Folders;
 import nearjoin.error.ErrorCode;
 import nearjoin.error.NearjoinException;
@@ -13,8 +14,11 @@ import nearjoin.order.TokenOrder;
 import nearjoin.protocol.Candidates;
 import nearjoin.protocol.Cores;
 import nearjoin.protocol.JoinParts;
+import nearjoin.protocol.JoinRoutes;
 import nearjoin.protocol.Offices;
+import nearjoin.protocol.Ranks;
 import nearjoin.protocol.Selection;
+import nearjoin.protocol.Stride;
 import nearjoin.protocol.Together;
 import nearjoin.scratch.MappedFiles;
 
@@ -55,8 +59,8 @@ public final class ShardJoin {
       Pricing pricing = Pricing.of(task.offices());
       Round first = new Round(Selection.FIRST_ROUND, conversation);
       Push push = cores.compute(() -> plan(conversation, census, first));
-      push.run(first.exchange(pricing.first(first.selected()), push.guestRanks()), edition);
-      Climb climb = climb(conversation, push, first, pricing, base, mapped);
+      Rows tonight = gather(conversation, push, first, pricing.first(first.selected()), mapped);
+      Climb climb = climb(conversation, tonight, first, pricing, base, mapped);
       Rows rows = climb.rows();
 
       WideTable table =
@@ -113,32 +117,50 @@ public final class ShardJoin {
     return push;
   }
 
+  /** Runs the first round and the push, and lays out a row for each posting that they bring. */
+  private Rows gather(
+      Conversation conversation, Push push, Round first, Stride stride, MappedFiles mapped)
+      throws IOException, InterruptedException {
+    Cores cores = node.cores();
+    long selected = first.selected();
+    try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("tonight"))) {
+      if (selected > node.tuning().postingsInALongRound() * conversation.officeCount()) {
+        // A long round keeps only the link busy. With the guests fetched ahead, hosts work
+        // meanwhile.
+        List<RangeDecoder> guests = conversation.askAbout(JoinRoutes.GUESTS, push.guestRanks());
+        Together.all(
+            () -> first.exchange(stride, conversation.forEachOffice(Ranks::new)),
+            () -> push.run(guests, edition),
+            () -> cores.run(() -> rows.reserve(selected)));
+      } else {
+        push.run(first.exchange(stride, push.guestRanks()), edition);
+      }
+      return cores.compute(
+          () -> {
+            draft.forEachOpen(new RowLoader(rows, push, first)::load);
+            Rows tonight = rows.finish();
+            first.absorb(tonight, order.bounds());
+            return tonight;
+          });
+    }
+  }
+
   /** Tonight's leads come first, since they decide which saved postings must wake and climb too. */
   private Climb climb(
       Conversation conversation,
-      Push push,
+      Rows tonight,
       Round first,
       Pricing pricing,
       BaseState base,
       MappedFiles mapped)
       throws InterruptedException {
     Cores cores = node.cores();
-    Rows tonight = cores.compute(() -> loadRows(push, first, mapped));
-    cores.run(() -> first.absorb(tonight, order.bounds()));
     // Waking gives the rows new numbers, so the round that named them is written anew.
     Round renumbered = base.isMissing() ? first : new Round(Selection.FIRST_ROUND, conversation);
     Rows rows = base.isMissing() ? tonight : cores.compute(() -> wake(tonight, renumbered, mapped));
     Climb climb = new Climb(conversation, rows, order.bounds());
     climb.run(renumbered, pricing, cores);
     return climb;
-  }
-
-  private Rows loadRows(Push push, Round firstRound, MappedFiles mapped) throws IOException {
-    try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("tonight"))) {
-      RowLoader loader = new RowLoader(rows, push, firstRound);
-      draft.forEachOpen(loader::load);
-      return rows.finish();
-    }
   }
 
   private Rows wake(Rows tonight, Round leads, MappedFiles mapped) throws IOException {

@@ -8,6 +8,7 @@ public final class JoinRoutes {
   public static final Route SAMPLE = new Route(65, "sample");
   public static final Route ORDER = new Route(66, "order");
   public static final Route CENSUS = new Route(67, "census");
+  public static final Route GUESTS = new Route(68, "push");
   public static final Route PUSH = new Route(69, "push");
   public static final Route LEADS = new Route(70, "headers");
   public static final Route SKETCHES = new Route(71, "sketches");

@@ -32,6 +32,11 @@ public final class Together {
     T run() throws InterruptedException;
   }
 
+  /** A step of its own kind, with no result. */
+  public interface Job {
+    void run() throws InterruptedException;
+  }
+
   public record Both<A, B>(A first, B second) {}
 
   private Together() {}
@@ -42,6 +47,10 @@ public final class Together {
     List<B> other = new ArrayList<>();
     map(2, index -> index == 0 ? one.add(first.run()) : other.add(second.run()));
     return new Both<>(one.getFirst(), other.getFirst());
+  }
+
+  public static void all(Job... jobs) throws InterruptedException {
+    forEach(jobs.length, index -> jobs[index].run());
   }
 
   public static void forEach(int count, Action action) throws InterruptedException {

@@ -14,6 +14,11 @@ public record Tuning(Duration tick, int recordsPerShard, int hashBits) {
   public static final Tuning DEFAULT =
       new Tuning(Duration.ofSeconds(1), 6000, Layout.FULL_HASH_BITS);
 
+  /** How many postings of an average office, in one round, make a further request negligible. */
+  public long postingsInALongRound() {
+    return 3L * recordsPerShard;
+  }
+
   /** How long an office may take over an answer before it is asked again. */
   public Duration officePatience() {
     return tick.multipliedBy(120);

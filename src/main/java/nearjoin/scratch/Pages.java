@@ -12,6 +12,8 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * Room off the heap for an array that changes in every round and is then thrown away. It stays off
@@ -24,10 +26,12 @@ import java.nio.file.Path;
 public final class Pages implements AutoCloseable {
   private static final int MEMORY_TO_ONE_ARRAY = 32;
   private static final int ZEROS_BYTES = 1 << 18;
+  private static final int KERNEL_PAGE_BYTES = 4096;
 
   private final MappedFiles owner;
   private final FileChannel file;
   private final int pageBytes;
+  private final Queue<ByteBuffer> reserved = new ArrayDeque<>();
   private long memoryLeftBytes;
 
   /** The pages outlive this object, and end with their owner. */
@@ -44,13 +48,28 @@ public final class Pages implements AutoCloseable {
 
   /** One more page of zeros, in this machine's byte order. */
   public ByteBuffer add() throws IOException {
-    memoryLeftBytes -= pageBytes;
-    return memoryLeftBytes >= 0 ? map(MapMode.PRIVATE, 0) : map(MapMode.READ_WRITE, appendZeros());
+    return reserved.isEmpty() ? newPage() : reserved.remove();
+  }
+
+  /** Has the kernel supply the memory of these pages now, since their first touch is slow. */
+  public void reserve(long pages) throws IOException {
+    while (reserved.size() < pages && memoryLeftBytes >= pageBytes) {
+      ByteBuffer page = newPage();
+      for (int at = 0; at < pageBytes; at += KERNEL_PAGE_BYTES) {
+        page.put(at, (byte) 0);
+      }
+      reserved.add(page);
+    }
   }
 
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private ByteBuffer newPage() throws IOException {
+    memoryLeftBytes -= pageBytes;
+    return memoryLeftBytes >= 0 ? map(MapMode.PRIVATE, 0) : map(MapMode.READ_WRITE, appendZeros());
   }
 
   private ByteBuffer map(MapMode mode, long offset) throws IOException {

@@ -362,6 +362,7 @@ class JoinTest {
     return List.of(
         JoinRoutes.SAMPLE,
         JoinRoutes.CENSUS,
+        JoinRoutes.GUESTS,
         JoinRoutes.PUSH,
         JoinRoutes.LEADS,
         JoinRoutes.SKETCHES,
