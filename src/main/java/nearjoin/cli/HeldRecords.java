@@ -9,6 +9,6 @@ record HeldRecords(String office, int incarnation, long sequence, long records) 
   }
 
   String inWords() {
-    return Units.count(records) + " records of " + office + ", up to write " + sequence;
+    return Units.count(records, "record") + " of " + office + ", up to write " + sequence;
   }
 }

@@ -8,19 +8,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagesTest {
   private static final int PAGE_BYTES = 5 << 16;
 
-  @Test
-  void pagesAreApartAndOnlyThoseBeyondTheMemoryReachTheFile(@TempDir Path folder)
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 9})
+  void pagesAreApartAndOnlyThoseBeyondTheMemoryReachTheFile(int reserved, @TempDir Path folder)
       throws IOException {
     Path file = folder.resolve("pages");
     try (MappedFiles mapped = new MappedFiles()) {
       List<ByteBuffer> added = new ArrayList<>();
       try (Pages pages = new Pages(mapped, file, PAGE_BYTES, 3L * PAGE_BYTES)) {
+        pages.reserve(reserved);
         for (int page = 0; page < 5; page++) {
           added.add(pages.add());
           assertThat(added.getLast()).isEqualTo(ByteBuffer.allocate(PAGE_BYTES));
