@@ -125,12 +125,8 @@ public final class ShardJoin {
     long selected = first.selected();
     try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("tonight"))) {
       if (selected > node.tuning().postingsInALongRound() * conversation.officeCount()) {
-        // A long round keeps only the link busy. With the guests fetched ahead, hosts work
-        // meanwhile.
-        List<RangeDecoder> guests = conversation.askAbout(JoinRoutes.GUESTS, push.guestRanks());
         Together.all(
-            () -> first.exchange(stride, conversation.forEachOffice(Ranks::new)),
-            () -> push.run(guests, edition),
+            () -> pushDuring(first, stride, push, conversation),
             () -> cores.run(() -> rows.reserve(selected)));
       } else {
         push.run(first.exchange(stride, push.guestRanks()), edition);
@@ -143,6 +139,15 @@ public final class ShardJoin {
             return tonight;
           });
     }
+  }
+
+  /** A long round keeps only the link busy. With the guests fetched ahead, hosts work meanwhile. */
+  private void pushDuring(Round first, Stride stride, Push push, Conversation conversation)
+      throws InterruptedException {
+    List<RangeDecoder> guests = conversation.askAbout(JoinRoutes.GUESTS, push.guestRanks());
+    Together.all(
+        () -> first.exchange(stride, conversation.forEachOffice(Ranks::new)),
+        () -> push.run(guests, edition));
   }
 
   /** Tonight's leads come first, since they decide which saved postings must wake and climb too. */
