@@ -28,7 +28,6 @@ import nearjoin.wire.ForwardingTransport;
 import nearjoin.wire.Route;
 import nearjoin.wire.Transport;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +60,7 @@ class ConversationFuzzTest {
   static Stream<Route> shardRoutes() {
     return Stream.of(
         JoinRoutes.CENSUS,
+        JoinRoutes.GUESTS,
         JoinRoutes.PUSH,
         JoinRoutes.LEADS,
         JoinRoutes.SKETCHES,
@@ -77,9 +77,12 @@ class ConversationFuzzTest {
         JoinRoutes.IDS);
   }
 
-  @BeforeEach
-  void runOnce() throws InterruptedException {
-    rig = new JoinRig(folder, new Tuning(PATIENCE, 6000, Layout.FULL_HASH_BITS), OFFICES);
+  private void runWith(Route route) throws InterruptedException {
+    // Guests have a request of their own only in a long round. Both sizes give one shard.
+    boolean longRound = route.equals(JoinRoutes.GUESTS);
+    int recordsPerShard = longRound ? 100 : 6000;
+    rig =
+        new JoinRig(folder, new Tuning(PATIENCE, recordsPerShard, Layout.FULL_HASH_BITS), OFFICES);
     OFFICES.forEach(office -> rig.restart(office, new Tap(rig.network.join(office))));
     caller = rig.network.join("caller");
     Sets sets = new Sets(rig, 1);
@@ -88,8 +91,15 @@ class ConversationFuzzTest {
     sets.put("b", "guest", List.of("town"));
     sets.put("a", "long", words(0, 400));
     sets.put("b", "long", words(20, 420));
+    for (int twin = 1; longRound && twin <= 15; twin++) {
+      for (String office : OFFICES) {
+        sets.put(office, "twin" + twin, words(1000 * twin, 1000 * twin + 120));
+      }
+    }
     sets.flush();
     rig.run(MatchSettings.DEFAULT);
+    assertThat(rig.notes).containsEntry("shards", "1");
+    assertThat(first).containsKey(route);
   }
 
   @AfterEach
@@ -100,7 +110,8 @@ class ConversationFuzzTest {
   /** The envelope stays whole: one of a later run would have all further requests refused. */
   @ParameterizedTest
   @MethodSource("shardRoutes")
-  void anOfficeAnswersOrRefusesAnOwner(Route route) {
+  void anOfficeAnswersOrRefusesAnOwner(Route route) throws InterruptedException {
+    runWith(route);
     Exchange valid = first.get(route);
     ByteReader in = new ByteReader(valid.request());
     byte[] envelope = Envelope.read(in).write().toBytes();
@@ -117,7 +128,8 @@ class ConversationFuzzTest {
 
   @ParameterizedTest
   @MethodSource("otherRoutes")
-  void anOfficeAnswersOrRefusesAnInquiry(Route route) {
+  void anOfficeAnswersOrRefusesAnInquiry(Route route) throws InterruptedException {
+    runWith(route);
     Exchange valid = first.get(route);
     Fuzz.ON_DISK
         .withTrials(100)
@@ -126,7 +138,8 @@ class ConversationFuzzTest {
 
   @ParameterizedTest
   @MethodSource("shardRoutes")
-  void anOwnerFinishesOrFailsItsShard(Route route) {
+  void anOwnerFinishesOrFailsItsShard(Route route) throws InterruptedException {
+    runWith(route);
     AtomicInteger attempts = new AtomicInteger();
     Exchange task = shardTask;
     Fuzz.ON_DISK
