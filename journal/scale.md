@@ -36,7 +36,37 @@ the leader's link: shards' reports come in, judges' batches go out, and two copi
 - More shards would shorten the owners' links, but cost the bytes that keep us under half of the alternative's.
 - Sending the result to one voter first would save 5 s, by moving the other copy out of the count.
 
-Sending candidates from owners straight to judges would avoid that link, and help the registry most. Not built.
+## The third attempt: 200 s
+
+Shards propose each match about five times: 340,000 proposals for 66,500 pairs at 5 million records. All of them crossed the leader's link twice.
+Since `b4a0284` judges fetch them from the owners, and the leader's bytes fell from 47 to 37 MB. Lean offices also compile in the foreground (`0a7806f`), for a fifteenth less CPU.
+
+We then sampled the machine's load and the owners' links every three seconds, in a run of 200 s (`e4952de`):
+
+| Step | Seconds | Bound by |
+|---|---|---|
+| Cutoffs, handshakes, sample, order | 26 | CPU |
+| Indexing and census | 42 | CPU |
+| Headers | 18 | The owners' links; 30 cores idle |
+| Push, laying out rows, first comparisons | 20 | CPU; the links idle |
+| Sketches | 55 | The owners' links, for 47 s of it |
+| Names, verification, ids | 25 | The leader's link for half |
+| Publication | 14 | The leader's link, for two copies of 5.9 MB |
+
+The third and fourth rows can overlap, if the guests come first in a request of their own (`8cc00c4`; without it, `b91c7b9`). From the census's end to the first sketches
+then took 40 and 39 s instead of 44, on a machine that was a sixth slower in the unchanged steps. It costs 6 MB, or 0.35%, which puts the run on the line of half the alternative's bytes.
+We kept it: at the registry's size hosts compute for far longer, and the request costs the same.
+
+The same code took 211 and 200 s in two runs, so the machine's moods are as large as these gains. The target needs 188 s.
+
+| Not built | Would save | Why not |
+|---|---|---|
+| Sixteen shards instead of 13 | About 13 s | About 1% more bytes, and a night of over 0.2% |
+| Voters pass halves of the result to each other | 3 s | A second way of copying, in the code that makes results durable |
+| Judges get their tasks before blocks are gathered | 2.5 s | The leader cannot tell when a task has arrived |
+| Power sums sized to the candidate | 0.04% of the data | Another round |
+
+Sixteen owners instead of 24, so that eight more offices run lean, saved 5 minutes of CPU in one run, and no time that we could see.
 
 ## Fewer, larger shards at the registry's size
 
@@ -53,6 +83,8 @@ so we suspected the disk. [That was the cause](writes-during-a-run.md), for the 
 
 ## Wrong guesses
 
+- We had the kernel supply the rows' memory while hosts worked, since first touches had cost each owner 4 s. Among a thousand busy processes that thread hardly ran,
+  and finished last. It now starts with the guests' request.
 - We planned shards by bytes alone. With 5,000 records an office that gives two shards for 1,000 offices, and their two links set the time: 154 s
   for 5 million records. The plan does not know the links' rates.
 - We took 128 buckets to be plenty. They are for 70 tokens. From about 250, unrelated records survive the whole ladder, look like a crowd, and are
