@@ -16,7 +16,9 @@ use_program() {
 cache_classes() {
   rm -f "$1/classes.aot"
   use_program "$1"
-  "$JAVA_HOME/bin/java" "${options[@]}" "-XX:AOTCacheOutput=$1/pending.aot" \
+  # The rehearsal has a cluster of its own, which the admin's settings would not fit.
+  env -u NEARJOIN_URL -u NEARJOIN_CREDENTIAL_FILE -u NEARJOIN_CA \
+    "$JAVA_HOME/bin/java" "${options[@]}" "-XX:AOTCacheOutput=$1/pending.aot" \
     nearjoin.cli.Rehearsal >/dev/null &&
     chmod a+r "$1/pending.aot" && mv "$1/pending.aot" "$1/classes.aot"
 }
