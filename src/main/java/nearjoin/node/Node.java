@@ -44,6 +44,7 @@ public final class Node implements AutoCloseable {
     meter = new TrafficMeter(office(), parts.traffic());
     store =
         own(RecordStore.open(parts.disk(), office(), List.of(parts.storeFolder(), parts.mirror())));
+    own(new CarrierGuard(CarrierGuard.STALL));
     Switchboard forMembers =
         new Switchboard(
             parts.transport(),
