@@ -100,6 +100,37 @@ At 73bbe8e, seeds 120,001 to 130,000 of the plain simulation all passed: no brok
 the other skewed ones that had failed, those on the skewed copies. They ran on sixteen one-core virtual machines, five scenarios at a time in a JVM with C1 only, for 39 minutes.
 Four slow machines were stopped once others had run the rest of their seeds, so the demand that every frequent step is struck was not checked for their share.
 
+## The third check
+
+The documented run of `ProcessFaultsTest` has one shard, and its checker shares the product's authors. So a second driver was written outside the project, on the HTTP API and the commands
+alone. Its answer is a plain prefix join over all versions, which was compared with brute force on 2,000 to 20,000 of them. It strikes by the run's phase: links of 40 ms keep `verify`
+open long enough to kill, pause or wipe an owner before the judges have its pairs. In 36 of its 52 complete runs the phase went back from `verify`, after such a strike or a leader's death.
+
+| Driver | Seed | Commit | Processes | Shards | Faults | Edits | Complete runs | Most pairs | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| `ProcessFaultsTest` | 42002 | 0d9985e | 100 | 1 | 48 | 79,844 | 4 | 1,432,962 | 0 |
+| | 42005 | 0e0d172 | 100 | 1 | 48 | 67,668 | 4 | 1,117,799 | 0 |
+| The second | 42001 | 0d9985e | 10 | 5 | 26 | 374,832 | 9 | 532,754 | 0 |
+| | 42003 | 0d9985e | 100 | 4 | 25 | 2,749,374 | 9 | 1,981,911 | 0 |
+| | 42004 | 0e0d172 | 12 | 4 | 29 | 371,601 | 11 | 337,458 | 0 |
+| | 42006 | b4610d1 | 100 | 4 | 25 | 2,768,557 | 9 | 1,790,426 | 0 |
+| | 42007 | b4610d1 | 10 | 3 | 19 | 246,612 | 7 | 102,606 | 0 |
+| | 42010 | 3f863ef | 100 | 4 | 19 | 2,688,269 | 7 | 1,793,023 | 0 |
+
+In each row one more run failed at its deadline. The second driver's record also held 1,487 reads of `--new` or `--gone`, 576 of earlier runs, 6,064 of partners, 1,388 verdicts and withdrawals,
+10 restores after the loss of both disks, and 6 replacements of a voter. It has no partitions. Simulation seeds 42,101 to 42,500 passed at 3f863ef.
+
+Seed 42007 first showed thousands of broken promises. Its script wrote 238 corrections that changed nothing, and the judge counted a sequence number for each, against
+[storage.md](../docs/storage.md). With that mended, the same record was clean. It is the only seed in which corrected records still matched, and so the only one that saw verdicts lapse.
+
+| Change to the tests | Verdict |
+|---|---|
+| `CheckerBitesTest` cuts candidates out of a judge's share | As strict: they are still lost between the sender's tally and the judge's. |
+| `JoinTest`'s restarts, since strides | Weaker, though no line said so. Small tests no longer climbed one level a round, and short records' names had moved into a round that no strike was sure to meet. A new test restarts an office before every round of both kinds. With the earlier selections left out of late retries, it fails and the eleven older cases pass. |
+| The guests' route left two lists | Right while the route was gone. When it came back, `ConversationFuzzTest` lacked it, and now has it again. |
+| The empty disk in `RatisRunLogTest` | As many entries, and it now demands a snapshot of several chunks. |
+| `VoterFaultsTest`, and tests that run side by side | As strict: the same seeds, limits and assertions. |
+
 ## What a death costs
 
 `./nearjoin bench --records 1000000 --offices 20 --days 0 --no-baselines --seed N`, alone and with `--kill owner` or `--kill leader` and `--strike-after 16s --strike-for 15s`,
