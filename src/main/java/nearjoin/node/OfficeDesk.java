@@ -78,7 +78,10 @@ final class OfficeDesk {
   /** The news may be that this office has joined or retired, or that its loss was accepted. */
   private Nothing adopt(Roster offered) throws InterruptedException {
     roster.adopt(offered);
-    if (gate.obstacle().isPresent() || !offered.hasMember(office)) {
+    // A joining voter's first check-in waits for the caller to add it, so it stays in the
+    // background.
+    boolean awaitsOwnSeat = roster.get().hasVoter(office) && !gate.hasRefused();
+    if (!awaitsOwnSeat && (gate.obstacle().isPresent() || !offered.hasMember(office))) {
       try {
         gate.checkIn();
       } catch (NearjoinException e) {

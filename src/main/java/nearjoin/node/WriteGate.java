@@ -61,6 +61,10 @@ final class WriteGate implements AutoCloseable {
     return Optional.ofNullable(refusal);
   }
 
+  boolean hasRefused() {
+    return refusal != null;
+  }
+
   /** Closes the gate, and throws, unless the store's history passes through the position. */
   void requireHistory(@Nullable Position logged) {
     NearjoinException loss = lossAgainst(logged);

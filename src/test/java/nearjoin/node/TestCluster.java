@@ -44,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<String, NodeParts> parts = new ConcurrentSkipListMap<>();
   private final Map<String, Disk> disks = new ConcurrentSkipListMap<>();
+  private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
   private volatile NodeParts.JoinFactory joinFactory =
       Node.join(new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS));
@@ -67,6 +68,11 @@ public final class TestCluster implements AutoCloseable {
 
   public TestCluster joiningWith(NodeParts.JoinFactory factory) {
     joinFactory = factory;
+    return this;
+  }
+
+  public TestCluster withTiming(Timing timing) {
+    this.timing = timing;
     return this;
   }
 
@@ -97,7 +103,7 @@ public final class TestCluster implements AutoCloseable {
             network.traffic(office),
             new Peers(),
             disks.getOrDefault(office, Disk.REAL),
-            TIMING,
+            timing,
             LogSizes.DEFAULT,
             () -> Instant.now().plus(clockShift),
             joinFactory));

@@ -8,6 +8,7 @@ import static nearjoin.wire.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.wire.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +19,16 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
+import nearjoin.coordinator.OfficeCalls;
 import nearjoin.error.ErrorCode;
 import nearjoin.join.Join;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.ResultDelta;
 import nearjoin.runlog.Member;
+import nearjoin.runlog.Roster;
 import nearjoin.runlog.RunReport;
+import nearjoin.runlog.Timing;
+import nearjoin.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +38,24 @@ class VoterFaultsTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 
   @TempDir Path folder;
+
+  /** As a joining voter is after a restart: it has no quorum until that caller has added it. */
+  @Test
+  void aVoterWithoutAQuorumTakesARosterWithoutWaitingForOne() throws Exception {
+    Timing patient = new Timing(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).withTiming(patient)) {
+      cluster.start("a");
+      await(
+          "a has opened its log",
+          () -> !cluster.node("a").problem().orElseThrow().contains("opening"));
+      Transport leader = cluster.network.join("b");
+      Roster roster = Roster.founding(cluster.parts("a").founders());
+
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(30),
+          () -> OfficeCalls.ROSTER.ask(leader, "a", roster, patient.patience()));
+    }
+  }
 
   @Test
   void aNewLeaderResumesFromTheLoggedCutoffsDecisionsAndFiles() throws Exception {
