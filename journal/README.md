@@ -61,7 +61,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Oracle](oracle.md) | An independent join, list by list |
 | [Outside count](outside-count.md) | The kernel counts the bytes |
 | [Fault checking](fault-checking.md) | The verdict comes from what clients saw |
-| [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, and the systemd unit |
+| [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
 | [Fuzzing and the suite](fuzzing-and-the-suite.md) | Fuzz live nodes too; overlap only the tests that wait |
 | [A thousand JVMs](a-thousand-jvms.md) | Lean nodes give their heap back |
 | [Fast without the optimiser](fast-without-the-optimiser.md) | Write the hot loops for C1, and give owners fewer cores |
