@@ -56,7 +56,7 @@ That check-in now stays in the background (58fc4b9), and eleven interrupted repl
 
 Seen, and not changed:
 
-- A cut while a snapshot is written leaves its `.pending` file behind, here 20 KB.
+- A cut while a snapshot is written left its `.pending` file behind, here 20 KB. The next start now deletes it.
 - A joining voter once logged "No voter has an intact copy of the file". No read failed the checker. Probably it was still at an old entry, whose run retention had dropped: seven runs lasted seconds here.
 
 ## Thirty offices in three sites

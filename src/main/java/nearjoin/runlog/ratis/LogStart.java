@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import nearjoin.disk.Disk;
+import nearjoin.disk.Folders;
+import nearjoin.disk.SealedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
@@ -48,6 +50,7 @@ final class LogStart {
       Path snapshotFolder = storage.getStorageDir().getStateMachineDir().toPath();
       settleSwap(snapshotFolder, disk);
       renewDigests(snapshotFolder, disk);
+      Folders.sweep(snapshotFolder, name -> name.endsWith(SealedFile.PENDING_SUFFIX));
       SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
       snapshots.init(storage);
       SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();

@@ -144,6 +144,14 @@ class SnapshotInstallerTest extends ScriptedLeader {
   }
 
   @Test
+  void aSnapshotThatWasHalfWrittenIsClearedAway() throws Exception {
+    follower().close();
+    Path pending = Files.writeString(files("sm").getFirst().resolve("snapshot.1_9.pending"), "cut");
+    follower().close();
+    assertThat(pending).doesNotExist();
+  }
+
+  @Test
   void aVotersOwnSnapshotOutlastsTheLossOfTheSmallFilesBesideIt() throws Exception {
     int last = 3 * LogSizes.DEFAULT.entriesBetweenSnapshots();
     try (RatisServer _ = follower()) {
