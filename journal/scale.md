@@ -57,7 +57,8 @@ The third and fourth rows can overlap, if the guests come first in a request of 
 then took 40 and 39 s instead of 44, on a machine that was a sixth slower in the unchanged steps. It costs 6 MB, or 0.35%, which puts the run on the line of half the alternative's bytes.
 We kept it: at the registry's size hosts compute for far longer, and the request costs the same.
 
-The same code took 211 and 200 s in two runs, so the machine's moods are as large as these gains. The target needs 188 s.
+The same code took 211 and 200 s in two runs, so the machine's moods are as large as these gains. The target needs about 190 s. The final code took 213 s, in an hour when `xz` ran at two thirds of its earlier speed.
+In alternation on a slower machine it took 248 and 240 s, against 279, 256 and 269 for `63bc880`, and 1% more bytes.
 
 | Not built | Would save | Why not |
 |---|---|---|

@@ -47,6 +47,8 @@ The trials stopped before the oracle's check. Those marked * restarted the nodes
 What remains is the processor. With eight cores a node, 96 threads compute on 32 cores, and syncs are slow even while the disk is idle.
 With three, no node takes much more than its share, as on a machine of its own, and the figure is at the target, with no margin.
 
+On `3f863ef`, without the stamps and with the oracle's check, another machine gave 62 ms with the defaults and 33 with three cores. So the target is still missed, by less than the 213 ms before.
+
 ## Rejected
 
 - **A lower priority for the join's threads.** A pause cannot begin until they have been scheduled: the slowest tenth of pauses waited 22 ms for that, against 9.
