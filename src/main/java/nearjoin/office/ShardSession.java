@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import nearjoin.codec.ByteReader;
 import nearjoin.codec.ByteWriter;
@@ -100,17 +101,11 @@ final class ShardSession {
   }
 
   void revealGuests(ByteReader request, ByteWriter answer) {
-    Tally tally = new Tally();
-    byte[] guests = guests(Ranks.read(request.bytes(), postings.size()), tally);
-    tally.write(answer);
-    answer.bytes(guests);
+    runErrand(this::guests, request, answer);
   }
 
   void name(ByteReader request, ByteWriter answer) {
-    Tally tally = new Tally();
-    byte[] names = names(Ranks.read(request.bytes(), postings.size()), tally);
-    tally.write(answer);
-    answer.bytes(names);
+    runErrand(this::names, request, answer);
   }
 
   /** The wide sketches of the records behind these postings. */
@@ -123,6 +118,15 @@ final class ShardSession {
         each -> Arrays.stream(each.wideSketch().words()).forEach(w -> words.fixed(w, Long.BYTES)));
     tally.write(answer);
     answer.raw(words.toBytes());
+  }
+
+  /** For an errand that has a request of its own, instead of riding with a round. */
+  private void runErrand(
+      BiFunction<BitSet, Tally, byte[]> errand, ByteReader request, ByteWriter answer) {
+    Tally tally = new Tally();
+    byte[] found = errand.apply(Ranks.read(request.bytes(), postings.size()), tally);
+    tally.write(answer);
+    answer.bytes(found);
   }
 
   private byte[] guests(BitSet ranks, Tally tally) {
