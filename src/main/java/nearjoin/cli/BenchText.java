@@ -5,17 +5,17 @@ import static nearjoin.cli.Units.count;
 import static nearjoin.cli.Units.seconds;
 
 import java.util.Locale;
-import nearjoin.bench.BenchReport;
-import nearjoin.bench.BenchReport.Alternative;
-import nearjoin.bench.BenchReport.Compressed;
-import nearjoin.bench.BenchReport.Measured;
-import nearjoin.bench.BenchReport.Night;
-import nearjoin.bench.BenchReport.NodeLoad;
-import nearjoin.bench.BenchReport.Outside;
-import nearjoin.bench.BenchReport.Peer;
-import nearjoin.bench.BenchReport.Resources;
-import nearjoin.bench.Check;
-import nearjoin.workload.WorkloadSpec;
+import nearjoin.lab.bench.BenchReport;
+import nearjoin.lab.bench.BenchReport.Alternative;
+import nearjoin.lab.bench.BenchReport.Compressed;
+import nearjoin.lab.bench.BenchReport.Measured;
+import nearjoin.lab.bench.BenchReport.Night;
+import nearjoin.lab.bench.BenchReport.NodeLoad;
+import nearjoin.lab.bench.BenchReport.Outside;
+import nearjoin.lab.bench.BenchReport.Peer;
+import nearjoin.lab.bench.BenchReport.Resources;
+import nearjoin.lab.bench.Check;
+import nearjoin.lab.workload.WorkloadSpec;
 
 /** A benchmark's report, for people. */
 final class BenchText {

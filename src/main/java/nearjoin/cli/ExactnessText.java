@@ -1,6 +1,6 @@
 package nearjoin.cli;
 
-import nearjoin.oracle.Exactness;
+import nearjoin.lab.oracle.Exactness;
 
 /** A check against the oracle, for people. */
 final class ExactnessText {

@@ -1,6 +1,6 @@
 package nearjoin.cli;
 
-import nearjoin.error.ErrorCode;
+import nearjoin.common.error.ErrorCode;
 
 /** What a command tells the shell. The numbers are stable. */
 final class ExitCode {

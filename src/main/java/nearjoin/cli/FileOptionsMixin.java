@@ -2,9 +2,9 @@ package nearjoin.cli;
 
 import java.nio.charset.Charset;
 import java.util.List;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.ingest.FileOptions;
+import nearjoin.client.ingest.FileOptions;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,6 @@
 package nearjoin.cli;
 
-import nearjoin.store.Position;
+import nearjoin.records.store.Position;
 
 /** What a backup or a restored store holds, as {@code backup} and {@code restore} report it. */
 record HeldRecords(String office, int incarnation, long sequence, long records) {

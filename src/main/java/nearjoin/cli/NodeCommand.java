@@ -1,11 +1,11 @@
 package nearjoin.cli;
 
 import java.nio.file.Path;
-import nearjoin.api.Api;
-import nearjoin.api.ApiServer;
 import nearjoin.config.NodeConfig;
-import nearjoin.local.HeapTrimmer;
-import nearjoin.node.Node;
+import nearjoin.lab.local.HeapTrimmer;
+import nearjoin.server.api.Api;
+import nearjoin.server.api.ApiServer;
+import nearjoin.server.node.Node;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

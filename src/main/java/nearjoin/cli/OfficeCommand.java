@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
-import nearjoin.config.Founding;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.local.LocalCluster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
+import nearjoin.lab.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -104,7 +104,7 @@ final class OfficeCommand {
               .orElseThrow(
                   () ->
                       new NearjoinException(ErrorCode.BAD_INPUT, "Give its --address and --api."));
-      Founding.Member added = local.add(office);
+      BootstrapConfig.Member added = local.add(office);
       JsonNode members =
           join(client, new Joining(added.address().toString(), added.api(), added.ownerFit()));
       local.up(List.of(office), true, terminal::progress);

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.util.List;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.json.Json;
-import nearjoin.tokens.ValidRecord;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import nearjoin.records.tokens.ValidRecord;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

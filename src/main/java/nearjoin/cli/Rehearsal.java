@@ -13,19 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import nearjoin.access.Credential;
-import nearjoin.access.CredentialFile;
-import nearjoin.access.Role;
-import nearjoin.api.Access;
-import nearjoin.api.ApiServer;
-import nearjoin.api.Response;
-import nearjoin.api.Router;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.disk.PrivateFiles;
 import nearjoin.config.ClusterAccess;
-import nearjoin.disk.Folders;
-import nearjoin.disk.PrivateFiles;
-import nearjoin.pki.Authority;
-import nearjoin.pki.KeyFiles;
-import nearjoin.pki.TlsContexts;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
+import nearjoin.net.pki.Authority;
+import nearjoin.net.pki.KeyFiles;
+import nearjoin.net.pki.TlsContexts;
+import nearjoin.server.api.Access;
+import nearjoin.server.api.ApiServer;
+import nearjoin.server.api.Response;
+import nearjoin.server.api.Router;
 
 /**
  * Runs the short commands once, over HTTPS, against a stand-in node that has nothing to tell. The

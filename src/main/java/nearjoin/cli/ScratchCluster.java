@@ -8,9 +8,9 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import nearjoin.disk.Folders;
-import nearjoin.local.LocalCluster;
-import nearjoin.local.LocalPlan;
+import nearjoin.common.disk.Folders;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.lab.local.LocalPlan;
 
 /** A local cluster in a temporary folder. Closing it, or Ctrl-C, leaves no process and no file. */
 final class ScratchCluster implements AutoCloseable {

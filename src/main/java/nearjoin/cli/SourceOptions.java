@@ -3,11 +3,11 @@ package nearjoin.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.sync.Database;
-import nearjoin.sync.Source;
-import nearjoin.tokens.ValidRecord;
+import nearjoin.client.sync.Database;
+import nearjoin.client.sync.Source;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

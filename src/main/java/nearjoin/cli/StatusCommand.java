@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
-import nearjoin.local.LocalCluster;
+import nearjoin.lab.local.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

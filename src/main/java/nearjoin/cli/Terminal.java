@@ -8,9 +8,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.regex.Pattern;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.json.Json;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 
 /** A command's standard streams. Text printed by line cannot steer the terminal. */
 final class Terminal {

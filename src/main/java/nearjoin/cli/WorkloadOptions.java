@@ -1,10 +1,10 @@
 package nearjoin.cli;
 
 import java.util.List;
-import nearjoin.workload.DayKind;
-import nearjoin.workload.Profile;
-import nearjoin.workload.Workload;
-import nearjoin.workload.WorkloadSpec;
+import nearjoin.lab.workload.DayKind;
+import nearjoin.lab.workload.Profile;
+import nearjoin.lab.workload.Workload;
+import nearjoin.lab.workload.WorkloadSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -11,10 +11,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ClusterAccess;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.pki.TlsContexts;
+import nearjoin.net.pki.TlsContexts;
 import org.jspecify.annotations.Nullable;
 
 /** The way into a cluster: each office for its records, and the voters for everything else. */

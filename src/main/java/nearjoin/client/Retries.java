@@ -1,7 +1,7 @@
 package nearjoin.client;
 
 import java.time.Duration;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,11 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Consumer;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.json.Json;
-import nearjoin.tokens.MatchSettings;
-import nearjoin.tokens.Threshold;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and watches runs. A run is the JSON object that {@code nearjoin run --json} prints. */

@@ -8,11 +8,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import nearjoin.access.CredentialFile;
-import nearjoin.error.NearjoinException;
-import nearjoin.pki.Certificates;
-import nearjoin.pki.Identity;
-import nearjoin.pki.KeyFiles;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.Identity;
+import nearjoin.net.pki.KeyFiles;
 
 /**
  * All that can be found wrong with a configuration without starting the node or reaching a peer.
@@ -75,7 +75,7 @@ public record ConfigCheck(String office, List<String> problems, List<String> war
   }
 
   private void founding(NodeConfig config) {
-    Founding founding = Founding.read(config.founding());
+    BootstrapConfig founding = BootstrapConfig.read(config.founding());
     if (founding.members().stream().noneMatch(member -> member.office().equals(office))) {
       warnings.add(office + " is no founding member, so it needs: nearjoin office join");
     }

@@ -26,13 +26,13 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import nearjoin.disk.PrivateFiles;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
-import nearjoin.tokens.Threshold;
-import nearjoin.wire.Address;
-import nearjoin.wire.Link;
-import nearjoin.wire.Rate;
+import nearjoin.common.disk.PrivateFiles;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Address;
+import nearjoin.net.transport.Link;
+import nearjoin.net.transport.Rate;
+import nearjoin.records.tokens.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes a record as a versioned JSON file, with paths relative to the file. */

@@ -3,16 +3,16 @@ package nearjoin.config;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import nearjoin.pki.Certificates;
-import nearjoin.pki.Identity;
-import nearjoin.pki.KeyFiles;
-import nearjoin.wire.Address;
-import nearjoin.wire.Link;
-import nearjoin.wire.Peers;
-import nearjoin.wire.Rate;
-import nearjoin.wire.Shaper;
-import nearjoin.wire.TlsTransport;
-import nearjoin.wire.Traffic;
+import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.Identity;
+import nearjoin.net.pki.KeyFiles;
+import nearjoin.net.transport.Address;
+import nearjoin.net.transport.Link;
+import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.Rate;
+import nearjoin.net.transport.Shaper;
+import nearjoin.net.transport.TlsTransport;
+import nearjoin.net.transport.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param data the folder of the node's records and all its other state
  * @param mirror the folder of the records' second copy, meant for another disk
- * @param founding the cluster's {@link Founding} file
+ * @param founding the cluster's {@link BootstrapConfig} file
  * @param listen where other nodes connect
  * @param authority the certificate of the authority that signs nodes' certificates
  * @param identity the node's certificate, which must name {@code office}, and its key

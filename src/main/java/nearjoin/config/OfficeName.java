@@ -1,8 +1,8 @@
 package nearjoin.config;
 
 import java.util.regex.Pattern;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** An office's name is safe as a file name, in a certificate and on a command line. */
 public final class OfficeName {

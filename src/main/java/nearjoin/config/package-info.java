@@ -1,6 +1,6 @@
 /**
  * The files that operators write: a node's {@link nearjoin.config.NodeConfig}, the {@link
- * nearjoin.config.Founding} that all nodes share, and a client's {@link
+ * nearjoin.config.BootstrapConfig} that all nodes share, and a client's {@link
  * nearjoin.config.ClusterAccess}.
  *
  * <p>Each is JSON with a version. Paths in a file are relative to the file's folder, so a folder

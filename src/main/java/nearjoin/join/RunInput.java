@@ -2,9 +2,9 @@ package nearjoin.join;
 
 import java.util.List;
 import java.util.SortedMap;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.Blocks;
-import nearjoin.store.Position;
-import nearjoin.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
 /**

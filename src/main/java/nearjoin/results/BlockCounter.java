@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import nearjoin.tokens.Threshold;
+import nearjoin.records.tokens.Threshold;
 
 /**
  * Keeps a running count of some of a block's cross-office pairs, without listing them.
  *
  * <p>It counts all pairs, then takes away each office's own. Offices therefore never keep {@link
- * Twins} apart, and 50,000 exact copies cost as little as one.
+ * EquivalenceClasses} apart, and 50,000 exact copies cost as little as one.
  */
 final class BlockCounter {
   private static final int CLASSES_WORTH_SUBSETS = 1000;
@@ -61,11 +61,12 @@ final class BlockCounter {
     if (members.length < 2 || Arrays.stream(members).noneMatch(focus)) {
       return;
     }
-    List<Twins> classes =
-        Twins.among(block.sets(), members, focus, at -> records.checksum(block.records()[at]));
+    List<EquivalenceClasses> classes =
+        EquivalenceClasses.among(
+            block.sets(), members, focus, at -> records.checksum(block.records()[at]));
     TwinCounts counts = between(classes);
     for (int at = 0; at < classes.size(); at++) {
-      Twins twins = classes.get(at);
+      EquivalenceClasses twins = classes.get(at);
       int inner = twins.addInnerPairs(block.sets().pivot().size(), threshold, counts.totals());
       int each = sign * (counts.partners()[at] + inner);
       twins.members().forEach(member -> partners[member] += each);
@@ -76,8 +77,8 @@ final class BlockCounter {
   /**
    * Counts by subsets if many are in focus, unless they share so much that it would save little.
    */
-  private TwinCounts between(List<Twins> classes) {
-    long inFocus = classes.stream().filter(Twins::inFocus).count();
+  private TwinCounts between(List<EquivalenceClasses> classes) {
+    long inFocus = classes.stream().filter(EquivalenceClasses::inFocus).count();
     if (inFocus >= CLASSES_WORTH_SUBSETS) {
       SubsetJoin subsets = new SubsetJoin(block.sets(), classes, threshold);
       long allPairs = inFocus * classes.size() - inFocus * inFocus / 2;

@@ -2,7 +2,7 @@ package nearjoin.results;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import nearjoin.tokens.Threshold;
+import nearjoin.records.tokens.Threshold;
 
 /** Lists a block's pairs, with exact scores. It reuses one row, so it serves one thread. */
 final class BlockExpander {

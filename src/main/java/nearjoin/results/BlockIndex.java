@@ -1,6 +1,6 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.BitSet;

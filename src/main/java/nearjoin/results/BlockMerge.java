@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import nearjoin.tokens.Threshold;
+import nearjoin.records.tokens.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /**

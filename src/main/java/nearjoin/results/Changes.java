@@ -3,10 +3,10 @@ package nearjoin.results;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Columns.Name;
-import nearjoin.tokens.Threshold;
 
 /**
  * A {@link ResultDelta} restated against one base result, in the form that travels: every record is

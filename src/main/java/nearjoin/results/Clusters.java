@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** A result's clusters, numbered from 1: fresh ones first, and then the largest first. */
 public final class Clusters {

@@ -1,6 +1,6 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
@@ -17,11 +17,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
-import nearjoin.codec.Hashes;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.apache.commons.io.IOUtils;
 
 /**

@@ -1,6 +1,6 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 /** A block as a result holds it. */
 record CountedBlock(Block block, BlockCounts counts) {

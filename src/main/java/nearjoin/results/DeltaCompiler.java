@@ -5,9 +5,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
-import nearjoin.tokens.Threshold;
 
 /** Turns a delta into {@link Changes}. The order in which a delta gives things has no effect. */
 final class DeltaCompiler {

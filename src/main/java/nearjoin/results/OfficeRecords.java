@@ -1,7 +1,7 @@
 package nearjoin.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import com.carrotsearch.hppc.ByteArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;

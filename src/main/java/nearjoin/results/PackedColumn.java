@@ -3,9 +3,9 @@ package nearjoin.results;
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.List;
-import nearjoin.codec.ByteWriter;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** One of the {@link Columns}, compressed while it is written, so that it is never held plain. */
 final class PackedColumn {

@@ -1,13 +1,13 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Columns.Name;
-import nearjoin.tokens.Threshold;
 
 /**
  * The listed pairs of a result, sorted by their first record and then by their second. They take

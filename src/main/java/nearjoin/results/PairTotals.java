@@ -3,8 +3,8 @@ package nearjoin.results;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 
 /** The count, {@link PairChecksum} and score histogram of some pairs. Totals add and subtract. */
 final class PairTotals {

@@ -1,12 +1,12 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.Columns.Name;
 
 /**

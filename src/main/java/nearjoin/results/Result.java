@@ -8,9 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import nearjoin.codec.ByteReader;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Columns.Name;
-import nearjoin.tokens.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /** The pairs of one run. It never changes, and any number of threads may read it. */

@@ -1,6 +1,6 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
 import java.util.BitSet;

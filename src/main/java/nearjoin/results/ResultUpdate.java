@@ -3,12 +3,12 @@ package nearjoin.results;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Columns.Name;
-import nearjoin.tokens.Threshold;
 
 /**
  * A new result, and the few bytes from which any holder of its base can rebuild it.

@@ -3,7 +3,7 @@ package nearjoin.results;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import nearjoin.tokens.Threshold;
+import nearjoin.records.tokens.Threshold;
 
 /**
  * Sums the terms of a {@link SubsetJoin}. A step of depth 0 stands for pairs of one score. A deeper

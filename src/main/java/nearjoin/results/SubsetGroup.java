@@ -15,9 +15,9 @@ import java.util.Map;
  * The classes of twins that all have some subset of differences.
  *
  * @param members those in focus first
- * @param commonBits how many bits of {@link Bundle.Shape#common} have been given out
+ * @param commonBits how many bits of {@link MemberGroup.Shape#common} have been given out
  */
-record SubsetGroup(List<Bundle> members, int commonBits) {
+record SubsetGroup(List<MemberGroup> members, int commonBits) {
   /** Splitting by a difference that more than one in this many has would gain too little. */
   private static final int COMMON_ONE_IN = 8;
 
@@ -25,12 +25,12 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
   private static final int COMPARISONS_PER_COPY = 6;
 
   /** Ranks differences with the rarest first, so that the largest parts have the least left. */
-  static SubsetGroup of(List<Twins> classes) {
+  static SubsetGroup of(List<EquivalenceClasses> classes) {
     IntIntHashMap frequencies = new IntIntHashMap();
     classes.forEach(twins -> twins.shared().forEach(it -> frequencies.addTo(it, 1)));
     IntIntHashMap ranks = OverlapRows.ranksOfShared(frequencies);
-    List<Bundle> members = new ArrayList<>();
-    for (Twins twins : classes) {
+    List<MemberGroup> members = new ArrayList<>();
+    for (EquivalenceClasses twins : classes) {
       int[] rest =
           twins
               .shared()
@@ -38,8 +38,9 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
               .map(it -> ranks.size() - ranks.get(it))
               .sorted()
               .toArray();
-      Bundle.Shape shape = new Bundle.Shape(twins.inFocus(), twins.size(), twins.missing(), 0);
-      members.add(Bundle.of(shape, members.size(), twins.count(), twins.checksums(), rest));
+      MemberGroup.Shape shape =
+          new MemberGroup.Shape(twins.inFocus(), twins.size(), twins.missing(), 0);
+      members.add(MemberGroup.of(shape, members.size(), twins.count(), twins.checksums(), rest));
     }
     return new SubsetGroup(members, 0);
   }
@@ -53,7 +54,7 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
     return new Split(this);
   }
 
-  private static long pairsAmong(List<Bundle> bundles) {
+  private static long pairsAmong(List<MemberGroup> bundles) {
     long inFocus =
         NumberColumn.firstAtLeast(
             1, bundles.size(), at -> bundles.get(at).shape().inFocus() ? 0 : 1);
@@ -62,20 +63,20 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
 
   /** A group by shape, and in overlapping parts: one for each difference that some pair shares. */
   static final class Split {
-    private record Part(int difference, List<Bundle> members) {}
+    private record Part(int difference, List<MemberGroup> members) {}
 
     private final IntLongHashMap bitOfCommon = new IntLongHashMap();
     private final int commonBits;
-    private final List<List<Bundle>> shapes;
+    private final List<List<MemberGroup>> shapes;
     private final List<Part> parts = new ArrayList<>();
 
     private Split(SubsetGroup group) {
       IntIntHashMap frequencies = frequencies(group.members);
       commonBits = chooseCommon(group, frequencies);
-      Map<Bundle.Shape, List<Bundle>> byShape = new LinkedHashMap<>();
-      IntObjectHashMap<List<Bundle>> byDifference = new IntObjectHashMap<>();
-      for (Bundle member : group.members) {
-        Bundle reduced = reduced(member, frequencies);
+      Map<MemberGroup.Shape, List<MemberGroup>> byShape = new LinkedHashMap<>();
+      IntObjectHashMap<List<MemberGroup>> byDifference = new IntObjectHashMap<>();
+      for (MemberGroup member : group.members) {
+        MemberGroup reduced = reduced(member, frequencies);
         byShape.computeIfAbsent(reduced.shape(), _ -> new ArrayList<>()).add(reduced);
         for (int difference : reduced.rest()) {
           if (!byDifference.containsKey(difference)) {
@@ -85,13 +86,13 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
         }
       }
       shapes = List.copyOf(byShape.values());
-      for (IntObjectCursor<List<Bundle>> part : byDifference) {
+      for (IntObjectCursor<List<MemberGroup>> part : byDifference) {
         parts.add(new Part(part.key, part.value));
       }
     }
 
     /** Those in focus first. */
-    List<List<Bundle>> shapes() {
+    List<List<MemberGroup>> shapes() {
       return shapes;
     }
 
@@ -102,8 +103,8 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
     /** The members that have one difference, each with only those that rank after it. */
     SubsetGroup part(int number) {
       Part part = parts.get(number);
-      List<Bundle> members = new ArrayList<>(part.members.size());
-      for (Bundle member : part.members) {
+      List<MemberGroup> members = new ArrayList<>(part.members.size());
+      for (MemberGroup member : part.members) {
         int[] rest = member.rest();
         int from = Arrays.binarySearch(rest, part.difference) + 1;
         members.add(member.with(0, Arrays.copyOfRange(rest, from, rest.length)));
@@ -121,9 +122,9 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
     }
 
     /** Of the differences that a member in focus has, since no other pair is wanted. */
-    private static IntIntHashMap frequencies(List<Bundle> members) {
+    private static IntIntHashMap frequencies(List<MemberGroup> members) {
       IntIntHashMap frequencies = new IntIntHashMap();
-      for (Bundle member : members) {
+      for (MemberGroup member : members) {
         for (int difference : member.rest()) {
           if (member.shape().inFocus() || frequencies.containsKey(difference)) {
             frequencies.addTo(difference, 1);
@@ -144,7 +145,7 @@ record SubsetGroup(List<Bundle> members, int commonBits) {
     }
 
     /** Moves the common differences into the shape, and drops those that no pair shares. */
-    private Bundle reduced(Bundle member, IntIntHashMap frequencies) {
+    private MemberGroup reduced(MemberGroup member, IntIntHashMap frequencies) {
       int[] rest = new int[member.rest().length];
       int kept = 0;
       long common = 0;

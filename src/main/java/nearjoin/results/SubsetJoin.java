@@ -3,7 +3,7 @@ package nearjoin.results;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import nearjoin.tokens.Threshold;
+import nearjoin.records.tokens.Threshold;
 
 /**
  * Finds what {@link TwinJoin} finds without comparing all pairs, by inclusion and exclusion.
@@ -30,7 +30,7 @@ final class SubsetJoin {
   private final Threshold threshold;
   private final SubsetGroup.Split whole;
 
-  SubsetJoin(TokenSets sets, List<Twins> classes, Threshold threshold) {
+  SubsetJoin(TokenSets sets, List<EquivalenceClasses> classes, Threshold threshold) {
     this.classes = classes.size();
     this.threshold = threshold;
     pivotSize = sets.pivot().size();
@@ -68,7 +68,7 @@ final class SubsetJoin {
     private void count(SubsetGroup group, int depth) {
       SubsetGroup.Split split = group.pairs() > FEW_PAIRS ? group.split() : null;
       if (split == null || split.comparisons() >= group.pairs()) {
-        List<Bundle> members = group.members();
+        List<MemberGroup> members = group.members();
         int[] found = compareAll(members, depth);
         for (int at = 0; at < found.length; at++) {
           partners[members.get(at).twins()] += found[at];
@@ -82,16 +82,16 @@ final class SubsetJoin {
     }
 
     /** Adds the first term for all pairs: those between two shapes, and those within one. */
-    private void compareShapes(List<List<Bundle>> shapes, int depth) {
-      List<Bundle> sums = shapes.stream().map(Bundle::sumOf).toList();
+    private void compareShapes(List<List<MemberGroup>> shapes, int depth) {
+      List<MemberGroup> sums = shapes.stream().map(MemberGroup::sumOf).toList();
       int[] found = compareAll(sums, depth);
       for (int at = 0; at < found.length; at++) {
-        Bundle sum = sums.get(at);
+        MemberGroup sum = sums.get(at);
         ScoreSteps.Step inner = stepOf(sum, sum, depth);
         int matches = sum.shape().inFocus() ? inner.matches() : 0;
         long countBefore = 0;
         long checksumsBefore = 0;
-        for (Bundle member : shapes.get(at)) {
+        for (MemberGroup member : shapes.get(at)) {
           partners[member.twins()] += found[at] + matches * (sum.count() - member.count());
           if (sum.shape().inFocus()) {
             inner.add(countBefore * member.count(), checksumsBefore * member.checksums());
@@ -103,12 +103,12 @@ final class SubsetJoin {
     }
 
     /** Returns the partners that this gives each member of each bundle. */
-    private int[] compareAll(List<Bundle> bundles, int depth) {
+    private int[] compareAll(List<MemberGroup> bundles, int depth) {
       int[] found = new int[bundles.size()];
       for (int row = 0; row < found.length && bundles.get(row).shape().inFocus(); row++) {
-        Bundle a = bundles.get(row);
+        MemberGroup a = bundles.get(row);
         for (int column = row + 1; column < found.length; column++) {
-          Bundle b = bundles.get(column);
+          MemberGroup b = bundles.get(column);
           ScoreSteps.Step step = stepOf(a, b, depth);
           step.add((long) a.count() * b.count(), a.checksums() * b.checksums());
           found[row] += step.matches() * b.count();
@@ -118,7 +118,7 @@ final class SubsetJoin {
       return found;
     }
 
-    private ScoreSteps.Step stepOf(Bundle a, Bundle b, int depth) {
+    private ScoreSteps.Step stepOf(MemberGroup a, MemberGroup b, int depth) {
       int overlap = pivotSize - a.shape().missing() - b.shape().missing() + a.sharedWith(b);
       return steps.get(depth, overlap, a.shape().size() + b.shape().size());
     }

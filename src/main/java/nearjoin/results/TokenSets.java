@@ -1,6 +1,6 @@
 package nearjoin.results;
 
-import static nearjoin.codec.ByteReader.malformed;
+import static nearjoin.common.codec.ByteReader.malformed;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.ByteWriter;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.Columns.Name;
 
 /**

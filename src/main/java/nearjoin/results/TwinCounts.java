@@ -3,7 +3,7 @@ package nearjoin.results;
 import java.util.Arrays;
 
 /**
- * The pairs found between classes of {@link Twins}.
+ * The pairs found between classes of {@link EquivalenceClasses}.
  *
  * @param partners by class, how many of those pairs each of its members is in
  */

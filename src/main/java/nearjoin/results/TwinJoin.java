@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import nearjoin.tokens.Threshold;
+import nearjoin.records.tokens.Threshold;
 
 /**
  * Compares each class of twins that is in focus with every later class, on all cores. That is
@@ -13,7 +13,7 @@ import nearjoin.tokens.Threshold;
 final class TwinJoin {
   private static final long COMPARISONS_WORTH_A_THREAD = 2_000_000;
 
-  private final List<Twins> classes;
+  private final List<EquivalenceClasses> classes;
   private final Threshold threshold;
   private final OverlapRows rows;
   private final int[] counts;
@@ -23,17 +23,21 @@ final class TwinJoin {
   /** For each class, where the run of classes with its size ends. */
   private final int[] runEnds;
 
-  TwinJoin(TokenSets sets, List<Twins> classes, Threshold threshold) {
+  TwinJoin(TokenSets sets, List<EquivalenceClasses> classes, Threshold threshold) {
     this.classes = classes;
     this.threshold = threshold;
     BitSet focus = new BitSet();
-    classes.stream().filter(Twins::inFocus).forEach(twins -> focus.set(twins.representative()));
+    classes.stream()
+        .filter(EquivalenceClasses::inFocus)
+        .forEach(twins -> focus.set(twins.representative()));
     rows =
         new OverlapRows(
-            sets, classes.stream().mapToInt(Twins::representative).toArray(), focus::get);
-    counts = classes.stream().mapToInt(Twins::count).toArray();
-    checksums = classes.stream().mapToLong(Twins::checksums).toArray();
-    sizes = classes.stream().mapToInt(Twins::size).toArray();
+            sets,
+            classes.stream().mapToInt(EquivalenceClasses::representative).toArray(),
+            focus::get);
+    counts = classes.stream().mapToInt(EquivalenceClasses::count).toArray();
+    checksums = classes.stream().mapToLong(EquivalenceClasses::checksums).toArray();
+    sizes = classes.stream().mapToInt(EquivalenceClasses::size).toArray();
     runEnds = new int[sizes.length];
     for (int at = sizes.length - 1; at >= 0; at--) {
       runEnds[at] = at + 1 < sizes.length && sizes[at + 1] == sizes[at] ? runEnds[at + 1] : at + 1;
@@ -41,7 +45,7 @@ final class TwinJoin {
   }
 
   TwinCounts run() {
-    int inFocus = (int) classes.stream().filter(Twins::inFocus).count();
+    int inFocus = (int) classes.stream().filter(EquivalenceClasses::inFocus).count();
     long comparisons = (long) inFocus * classes.size();
     int stripes =
         Math.clamp(

@@ -2,6 +2,7 @@ package nearjoin.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.Dependency;
@@ -17,18 +18,9 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-  /** Every package, from the bottom up. Each may use only those before it. */
+  /** The top level, from the bottom up. Each may use only those before it. */
   private static final List<String> PACKAGES =
-      List.of(
-          """
-          error json codec disk tokens
-          store access pki wire config results
-          scratch filters order protocol office owner verify join
-          runlog coordinator node review api
-          client ingest sync workload oracle local bench cli
-          """
-              .strip()
-              .split("\\s+"));
+      List.of("common records net config results join cluster server client lab cli".split(" "));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -51,10 +43,15 @@ class ArchitectureTest {
   }
 
   @Test
+  void noPackagesFormACycle() {
+    slices().matching("nearjoin.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void filtersDoNoInputOrOutput() {
     noClasses()
         .that()
-        .resideInAPackage("nearjoin.filters..")
+        .resideInAPackage("nearjoin.join.postings.filters..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
@@ -63,10 +60,9 @@ class ArchitectureTest {
             "java.nio.channels..",
             "java.nio.file..",
             "java.time..",
-            "nearjoin.disk..",
-            "nearjoin.store..",
-            "nearjoin.wire..")
-        .allowEmptyShould(true)
+            "nearjoin.common.disk..",
+            "nearjoin.records.store..",
+            "nearjoin.net.transport..")
         .check(CLASSES);
   }
 
@@ -74,11 +70,15 @@ class ArchitectureTest {
   void clientsKnowNodesOnlyThroughTheirApi() {
     noClasses()
         .that()
-        .resideInAnyPackage("nearjoin.client..", "nearjoin.ingest..", "nearjoin.sync..")
+        .resideInAnyPackage(
+            "nearjoin.client..", "nearjoin.client.ingest..", "nearjoin.client.sync..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "nearjoin.store..", "nearjoin.runlog..", "nearjoin.node..", "nearjoin.api..")
+            "nearjoin.records.store..",
+            "nearjoin.cluster.log..",
+            "nearjoin.server.node..",
+            "nearjoin.server.api..")
         .check(CLASSES);
   }
 
@@ -98,7 +98,7 @@ class ArchitectureTest {
   void theManualListsThePackagesInOrderAndNamesRealClasses() throws IOException {
     String manual = Files.readString(Path.of("docs/architecture.md"));
     assertThat(matches("(?m)^\\| `([a-z]+)` \\|", manual)).isEqualTo(PACKAGES);
-    assertThat(matches("`([a-z]+\\.[A-Z]\\w+)`", manual))
+    assertThat(matches("`((?:[a-z]+\\.)+[A-Z]\\w+)`", manual))
         .isNotEmpty()
         .allMatch(name -> CLASSES.contain("nearjoin." + name));
   }

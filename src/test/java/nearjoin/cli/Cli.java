@@ -8,7 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import nearjoin.json.Json;
+import nearjoin.common.json.Json;
 
 /** Runs commands as a shell would, but in this JVM. */
 public final class Cli {

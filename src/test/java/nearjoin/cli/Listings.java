@@ -3,7 +3,7 @@ package nearjoin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import nearjoin.oracle.Pair;
+import nearjoin.lab.oracle.Pair;
 
 /** Reads what {@code pairs} prints for generated records, whose ids need no quotes. */
 public final class Listings {

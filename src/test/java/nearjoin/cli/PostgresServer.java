@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import nearjoin.local.Ports;
+import nearjoin.lab.local.Ports;
 
 /** A real PostgreSQL on a free loopback port, which asks for a password. */
 record PostgresServer(Path programs, Path folder, int port) {

@@ -24,23 +24,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import nearjoin.access.CredentialFile;
-import nearjoin.api.Api;
-import nearjoin.api.ApiServer;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.json.Json;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ClusterAccess;
-import nearjoin.config.Founding;
 import nearjoin.config.NodeConfig;
-import nearjoin.disk.Disk;
-import nearjoin.json.Json;
-import nearjoin.local.LocalCluster;
-import nearjoin.node.Node;
-import nearjoin.node.NodeParts;
-import nearjoin.node.TestCluster;
-import nearjoin.protocol.Tuning;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Peers;
 import nearjoin.results.Blocks;
-import nearjoin.runlog.LogSizes;
-import nearjoin.wire.MemoryNetwork;
-import nearjoin.wire.Peers;
+import nearjoin.server.api.Api;
+import nearjoin.server.api.ApiServer;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.NodeContext;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,9 +86,9 @@ class ReleasedFilesTest {
         new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString()).start();
     assertThat(tar.waitFor()).as(new String(tar.getErrorStream().readAllBytes(), UTF_8)).isZero();
     // Otherwise one good copy would hide that the other does not open.
-    lose(NodeParts.storeFolder(config(WITHOUT_STORE).data()));
+    lose(NodeContext.storeFolder(config(WITHOUT_STORE).data()));
     lose(config(WITHOUT_MIRROR).mirror());
-    lose(NodeParts.storeFolder(config(FROM_BACKUP).data()));
+    lose(NodeContext.storeFolder(config(FROM_BACKUP).data()));
     lose(config(FROM_BACKUP).mirror());
     Cli.run("restore", FROM_BACKUP, folder.resolve(FROM_BACKUP + ".backup"), "--cluster", folder)
         .succeeded();
@@ -171,8 +171,8 @@ class ReleasedFilesTest {
     Tuning usual = Tuning.DEFAULT;
     Node node =
         new Node(
-            new NodeParts(
-                Founding.read(config.founding()),
+            new NodeContext(
+                BootstrapConfig.read(config.founding()),
                 config.data(),
                 config.mirror(),
                 network.join(config.office()),

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import nearjoin.access.Credential;
-import nearjoin.access.CredentialFile;
-import nearjoin.access.Role;
-import nearjoin.codec.Fuzz;
+import nearjoin.common.codec.Fuzz;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,11 +31,12 @@ class ConfigFuzzTest {
 
   @Test
   void founding() {
-    Path file = folder.resolve(Founding.FILE_NAME);
+    Path file = folder.resolve(BootstrapConfig.FILE_NAME);
     String more = "\"tokeniser\": \"qgram:3\", \"fields\": [\"owner\"]";
     FUZZ.checkJson(
         ConfigTest.FOUNDING.replace("\"members\"", more + ", \"members\"").getBytes(UTF_8),
-        bytes -> assertThat(Founding.read(Files.write(file, bytes)).matchSettings()).isNotNull());
+        bytes ->
+            assertThat(BootstrapConfig.read(Files.write(file, bytes)).matchSettings()).isNotNull());
   }
 
   @Test

@@ -1,6 +1,6 @@
 package nearjoin.config;
 
-import static nearjoin.disk.Failures.assertFails;
+import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,13 +9,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
-import nearjoin.access.Credential;
-import nearjoin.access.CredentialFile;
-import nearjoin.access.Role;
-import nearjoin.error.ErrorCode;
-import nearjoin.pki.Authority;
-import nearjoin.wire.Link;
-import nearjoin.wire.Rate;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
+import nearjoin.net.pki.Authority;
+import nearjoin.net.transport.Link;
+import nearjoin.net.transport.Rate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +54,7 @@ class ConfigTest {
     NodeConfig config = read(NODE);
     assertThat(config.data()).isEqualTo(folder.resolve("data"));
     assertThat(config.rateCap()).isEqualTo(new Rate(2500));
-    assertThat(Founding.read(config.founding()).threshold()).hasToString("0.85");
+    assertThat(BootstrapConfig.read(config.founding()).threshold()).hasToString("0.85");
 
     Path copy = folder.resolve("elsewhere/node.json");
     config.write(copy);

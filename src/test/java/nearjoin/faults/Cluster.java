@@ -2,7 +2,7 @@ package nearjoin.faults;
 
 import java.nio.file.Path;
 import java.util.List;
-import nearjoin.config.Founding;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.history.Service;
 
 /** A cluster whose machines, links and disks a test controls. */
@@ -34,5 +34,5 @@ public interface Cluster {
   List<String> offices();
 
   /** Starts a node for one more office, which has yet to join, and says where it is. */
-  Founding.Member add(String office) throws InterruptedException;
+  BootstrapConfig.Member add(String office) throws InterruptedException;
 }

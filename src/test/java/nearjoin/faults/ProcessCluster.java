@@ -9,13 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import nearjoin.config.Founding;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
-import nearjoin.error.NearjoinException;
 import nearjoin.history.Service;
-import nearjoin.local.LocalCluster;
-import nearjoin.local.LocalPlan;
-import nearjoin.wire.Address;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.lab.local.LocalPlan;
+import nearjoin.net.transport.Address;
 
 /** The shipped program, one process a node, with a relay in front of each. */
 final class ProcessCluster implements Cluster, AutoCloseable {
@@ -36,8 +36,9 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     local = LocalCluster.create(folder, plan.hosts(hosts));
     service = new HttpService(folder);
     Path foundingFile = config(offices().getFirst()).founding();
-    Founding direct = Founding.read(foundingFile);
-    Founding.of(direct.matchSettings(), direct.members().stream().map(this::behindRelay).toList())
+    BootstrapConfig direct = BootstrapConfig.read(foundingFile);
+    BootstrapConfig.of(
+            direct.matchSettings(), direct.members().stream().map(this::behindRelay).toList())
         .write(foundingFile);
   }
 
@@ -118,8 +119,8 @@ final class ProcessCluster implements Cluster, AutoCloseable {
 
   /** It shares the last office's host, so a partition treats the two as one site. */
   @Override
-  public Founding.Member add(String office) {
-    Founding.Member member = behindRelay(local.add(office));
+  public BootstrapConfig.Member add(String office) {
+    BootstrapConfig.Member member = behindRelay(local.add(office));
     start(office);
     return member;
   }
@@ -133,10 +134,11 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     }
   }
 
-  private Founding.Member behindRelay(Founding.Member node) {
+  private BootstrapConfig.Member behindRelay(BootstrapConfig.Member node) {
     try {
       Address relay = new Address(node.address().host(), relays.open(node.address().resolve()));
-      return new Founding.Member(node.office(), relay, node.api(), node.voter(), node.ownerFit());
+      return new BootstrapConfig.Member(
+          node.office(), relay, node.api(), node.voter(), node.ownerFit());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -8,7 +8,7 @@ import java.util.List;
 import nearjoin.config.NodeConfig.Timeouts;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
-import nearjoin.local.LocalPlan;
+import nearjoin.lab.local.LocalPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import nearjoin.config.Founding;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.history.Checker;
 import nearjoin.history.Clients;
 import nearjoin.history.Edit;
@@ -141,7 +141,7 @@ public final class Scenario {
     int choice = random.nextInt(7);
     if (choice == 0 || plainOffices.isEmpty()) {
       String office = officeName(cluster.offices().size());
-      Founding.Member node = cluster.add(office);
+      BootstrapConfig.Member node = cluster.add(office);
       order(
           "join " + office,
           () -> service.join(office, node.address().toString(), node.api().toString()));

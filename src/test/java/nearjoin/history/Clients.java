@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import nearjoin.error.NearjoinException;
+import nearjoin.common.error.NearjoinException;
 
 /** Writers, readers and an operator who ask again until they are answered, and record it all. */
 public final class Clients implements AutoCloseable {

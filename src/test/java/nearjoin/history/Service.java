@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A cluster as a client sees it. A call that throws {@link nearjoin.error.NearjoinException} may or
- * may not have acted.
+ * A cluster as a client sees it. A call that throws {@link nearjoin.common.error.NearjoinException}
+ * may or may not have acted.
  */
 public interface Service {
   /** One pass through a result, from its first pair to its last. */

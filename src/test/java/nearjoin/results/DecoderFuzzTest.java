@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import nearjoin.codec.Fuzz;
-import nearjoin.error.NearjoinException;
-import nearjoin.tokens.Threshold;
+import nearjoin.common.codec.Fuzz;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 
 /** Damaged bytes give an error or the right result: never a crash, a hang or another result. */

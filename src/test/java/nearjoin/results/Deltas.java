@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
-import nearjoin.tokens.Threshold;
 
 /** Deltas of a chosen shape and size, for tests and benchmarks. */
 public final class Deltas {

@@ -118,7 +118,8 @@ class NightsTest {
     lost.keySet().removeAll(after.keySet());
     assertThat(collect(result, new PairDifference(result, base)::forEach)).isEqualTo(gained);
     assertThat(collect(base, new PairDifference(base, result)::forEach)).isEqualTo(lost);
-    assertThat(Turnover.between(base, result)).isEqualTo(new Turnover(gained.size(), lost.size()));
+    assertThat(PairDiffCounts.between(base, result))
+        .isEqualTo(new PairDiffCounts(gained.size(), lost.size()));
   }
 
   private static Set<Set<Name>> connectedGroups(Set<List<Name>> pairs) {

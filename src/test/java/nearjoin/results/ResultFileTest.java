@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HexFormat;
-import nearjoin.disk.Failures;
-import nearjoin.error.ErrorCode;
+import nearjoin.common.disk.Failures;
+import nearjoin.common.error.ErrorCode;
 import org.junit.jupiter.api.Test;
 
 class ResultFileTest {

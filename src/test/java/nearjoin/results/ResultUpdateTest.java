@@ -9,9 +9,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
-import nearjoin.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 
 class ResultUpdateTest {

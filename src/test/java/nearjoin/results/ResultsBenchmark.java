@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
-import nearjoin.tokens.Threshold;
 
 /**
  * Times a storm result from first run to reader. The arguments are the number of listed pairs, and
@@ -70,7 +70,8 @@ final class ResultsBenchmark {
             name + ": voter, with file", () -> ResultFile.encode(ResultUpdate.apply(base, update)));
     Result result = timed(name + ": open the file", () -> ResultFile.decode(file));
     ResultSummary summary = timed(name + ": summary", result::summary);
-    Turnover turnover = timed(name + ": turnover", () -> Turnover.between(base, result));
+    PairDiffCounts turnover =
+        timed(name + ": turnover", () -> PairDiffCounts.between(base, result));
     System.out.printf(
         "%s: %,d pairs (%,d new, %,d gone), update %,d bytes, file %,d bytes%n%n",
         name,

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.Member;
-import nearjoin.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,7 +32,7 @@ class SubsetJoinTest {
             1 + random.nextInt(7),
             1 << random.nextInt(10));
     int oneIn = List.of(1, 1, 3, 40).get(random.nextInt(4));
-    List<Twins> classes = twins(sets, oneIn);
+    List<EquivalenceClasses> classes = twins(sets, oneIn);
     Threshold threshold = new Threshold(5 + random.nextInt(6), 10);
 
     TwinCounts found = new SubsetJoin(sets, classes, threshold).run();
@@ -46,14 +46,14 @@ class SubsetJoinTest {
   @Test
   void familiesThatShareManyDifferencesStillSpareMostComparisons() {
     TokenSets sets = copies(new Random(1), 10_000, 70, 3, 4);
-    List<Twins> classes = twins(sets, 1);
+    List<EquivalenceClasses> classes = twins(sets, 1);
     assertThat(new SubsetJoin(sets, classes, Threshold.DEFAULT).comparisons())
         .isLessThan((long) classes.size() * classes.size() / 4);
   }
 
-  private static List<Twins> twins(TokenSets sets, int oneInFocus) {
+  private static List<EquivalenceClasses> twins(TokenSets sets, int oneInFocus) {
     int[] all = IntStream.range(0, sets.members()).toArray();
-    return Twins.among(
+    return EquivalenceClasses.among(
         sets, all, at -> at % oneInFocus == 0, at -> PairChecksum.ofRecord("", "" + at));
   }
 

@@ -9,20 +9,20 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import nearjoin.codec.ByteReader;
-import nearjoin.codec.CountedKeys;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.CountedKeys;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Violation;
-import nearjoin.order.FrequencyTable;
-import nearjoin.order.Layout;
-import nearjoin.order.SettingsCode;
-import nearjoin.order.TokenOrder;
-import nearjoin.protocol.JoinRoutes;
+import nearjoin.join.postings.messages.JoinRoutes;
+import nearjoin.join.postings.order.FrequencyTable;
+import nearjoin.join.postings.order.Layout;
+import nearjoin.join.postings.order.SettingsCode;
+import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.net.transport.ForwardingTransport;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.simulation.Mutant.Cut;
-import nearjoin.tokens.MatchSettings;
-import nearjoin.wire.ForwardingTransport;
-import nearjoin.wire.Route;
-import nearjoin.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -39,8 +39,10 @@ class CheckerBitesTest {
   @Test
   void withoutTheLedgerLostCandidatesPassForACompleteRun() throws Exception {
     Cut lostCandidates =
-        new Cut("nearjoin.verify.Share", "nearjoin.protocol.Candidates$Builder.addPair");
-    Cut ledger = Cut.everywhere("nearjoin.join.Ledger.requireBalanced");
+        new Cut(
+            "nearjoin.join.postings.verify.Share",
+            "nearjoin.join.postings.messages.Candidates$Builder.addPair");
+    Cut ledger = Cut.everywhere("nearjoin.join.postings.CompletenessCheck.requireBalanced");
 
     assertThat(new Mutant(lostCandidates).run(OneNight.class)).contains("ledger disagrees", KEPT);
     assertThat(new Mutant(lostCandidates, ledger).run(OneNight.class))
@@ -49,7 +51,7 @@ class CheckerBitesTest {
 
   @Test
   void withoutTheDigestAnOfficeOnAStaleOrderLosesPairs() throws Exception {
-    Cut digest = Cut.everywhere("nearjoin.order.TokenOrder.requireDigest");
+    Cut digest = Cut.everywhere("nearjoin.join.postings.order.TokenOrder.requireDigest");
 
     assertThat(new StaleOrder().call()).contains("failed", "token order", KEPT);
     assertThat(new Mutant(digest).run(StaleOrder.class)).contains("is complete", "WRONG_RESULT");
@@ -57,7 +59,7 @@ class CheckerBitesTest {
 
   @Test
   void withoutFsyncAPowerCutLosesAcknowledgedWrites() throws Exception {
-    Cut fsync = new Cut("nearjoin.store.LogWriter", "java.nio.channels.FileChannel.force");
+    Cut fsync = new Cut("nearjoin.records.store.LogWriter", "java.nio.channels.FileChannel.force");
 
     assertThat(new PowerCut().call()).contains(KEPT);
     assertThat(new Mutant(fsync).run(PowerCut.class)).contains("LOST_WRITE");

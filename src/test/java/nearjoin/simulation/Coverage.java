@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.faults.Fault;
-import nearjoin.runlog.RunReport;
 
 /** Where faults struck, over many scenarios. */
 final class Coverage {

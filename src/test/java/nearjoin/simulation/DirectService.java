@@ -12,24 +12,24 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.history.Edit;
 import nearjoin.history.Pair;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Service;
-import nearjoin.node.Control;
-import nearjoin.node.Node;
-import nearjoin.node.PinnedResult;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.RecordTable;
-import nearjoin.runlog.Member;
-import nearjoin.runlog.RunReport;
-import nearjoin.runlog.Settings;
-import nearjoin.store.Change;
-import nearjoin.store.RecordStore;
-import nearjoin.tokens.MatchSettings;
-import nearjoin.tokens.Threshold;
-import nearjoin.tokens.ValidRecord;
+import nearjoin.server.node.Control;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.PinnedResult;
 
 /** Calls the nodes as their HTTP API does. */
 final class DirectService implements Service {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
 
 /**
  * A real file system takes a fifth of the simulation's time and adds no fault: {@link
- * nearjoin.disk.FaultyDisk} decides what a power cut loses.
+ * nearjoin.common.disk.FaultyDisk} decides what a power cut loses.
  */
 final class InMemoryIfRoomy implements TempDirFactory {
   private static final Path MEMORY = Path.of("/dev/shm");

@@ -9,18 +9,18 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import nearjoin.config.Founding;
-import nearjoin.disk.FaultyDisk;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.FaultyDisk;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.faults.Cluster;
 import nearjoin.history.Service;
-import nearjoin.order.Layout;
-import nearjoin.protocol.Tuning;
-import nearjoin.runlog.LogSizes;
-import nearjoin.runlog.RunReport;
-import nearjoin.tokens.MatchSettings;
-import nearjoin.wire.Address;
-import nearjoin.wire.MemoryNetwork;
-import nearjoin.wire.Transport;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.join.postings.order.Layout;
+import nearjoin.net.transport.Address;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.tokens.MatchSettings;
 
 /** Real nodes on a network in memory, each with a disk that loses unsynced writes in a crash. */
 final class SimulatedCluster implements Cluster, AutoCloseable {
@@ -30,7 +30,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(15);
 
   private final Path root;
-  private final Founding founding;
+  private final BootstrapConfig founding;
   private final MemoryNetwork network;
   private final Random random;
   private final Map<String, SimulatedNode> nodes = new ConcurrentSkipListMap<>();
@@ -48,10 +48,12 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
     List<String> voters = offices.subList(0, voterCount);
     service = new DirectService(this, voters);
     founding =
-        Founding.of(
+        BootstrapConfig.of(
             MatchSettings.DEFAULT,
             offices.stream()
-                .map(o -> new Founding.Member(o, NO_ADDRESS, NO_API, voters.contains(o), true))
+                .map(
+                    o ->
+                        new BootstrapConfig.Member(o, NO_ADDRESS, NO_API, voters.contains(o), true))
                 .toList());
   }
 
@@ -100,9 +102,9 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   }
 
   @Override
-  public Founding.Member add(String office) {
+  public BootstrapConfig.Member add(String office) {
     start(office);
-    return new Founding.Member(office, NO_ADDRESS, NO_API, false, true);
+    return new BootstrapConfig.Member(office, NO_ADDRESS, NO_API, false, true);
   }
 
   @Override

@@ -5,19 +5,19 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import nearjoin.config.Founding;
-import nearjoin.disk.FaultyDisk;
-import nearjoin.error.ErrorCode;
-import nearjoin.error.NearjoinException;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Timing;
+import nearjoin.common.disk.FaultyDisk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.faults.Folders;
-import nearjoin.node.Node;
-import nearjoin.node.NodeParts;
-import nearjoin.protocol.Tuning;
-import nearjoin.runlog.LogSizes;
-import nearjoin.runlog.Timing;
-import nearjoin.wire.MemoryNetwork;
-import nearjoin.wire.Peers;
-import nearjoin.wire.Transport;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.Transport;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.NodeContext;
 
 /** One life of a node, from its start to a power cut. */
 final class SimulatedNode {
@@ -29,12 +29,12 @@ final class SimulatedNode {
 
   private final MemoryNetwork network;
   private final FaultyDisk disk;
-  private final NodeParts parts;
+  private final NodeContext parts;
   private final CompletableFuture<Node> node = new CompletableFuture<>();
   private volatile CompletableFuture<Void> exited = new CompletableFuture<>();
 
   SimulatedNode(
-      Founding founding,
+      BootstrapConfig founding,
       Path data,
       Path mirror,
       MemoryNetwork network,
@@ -45,7 +45,7 @@ final class SimulatedNode {
     this.network = network;
     this.disk = disk;
     parts =
-        new NodeParts(
+        new NodeContext(
             founding,
             data,
             mirror,

@@ -3,12 +3,12 @@ package nearjoin.simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import nearjoin.cluster.log.LogSizes;
 import nearjoin.faults.Nemesis;
 import nearjoin.faults.Scenario;
 import nearjoin.history.Clients;
-import nearjoin.order.Layout;
-import nearjoin.runlog.LogSizes;
-import nearjoin.wire.MemoryNetwork.Faults;
+import nearjoin.join.postings.order.Layout;
+import nearjoin.net.transport.MemoryNetwork.Faults;
 
 /** One seed's cluster and scenario. */
 final class Simulation {

@@ -1,9 +1,9 @@
 package nearjoin.simulation;
 
 import java.time.Duration;
-import nearjoin.wire.ForwardingTransport;
-import nearjoin.wire.Route;
-import nearjoin.wire.Transport;
+import nearjoin.net.transport.ForwardingTransport;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
 
 /** Makes a step of each request as it leaves, and of each answer once the work for it is done. */
 record WatchedTransport(Transport inner, Steps steps) implements ForwardingTransport {

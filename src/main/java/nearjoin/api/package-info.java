@@ -1,6 +1,0 @@
-/**
- * A node's HTTP API. {@link nearjoin.api.Router} maps a method and path to the access that it needs
- * and a handler; {@link nearjoin.api.ApiServer} runs it on the JDK's server, within fixed limits.
- * The endpoints are thin: they translate between JSON and the node.
- */
-package nearjoin.api;

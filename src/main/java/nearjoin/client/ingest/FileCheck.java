@@ -1,0 +1,71 @@
+package nearjoin.client.ingest;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.concurrent.atomic.LongAdder;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+
+/** The first pass over an office's files. It counts, and finds faults and repeated ids. */
+final class FileCheck implements OfficeFiles.Listener {
+  private final OfficeFiles files;
+  private final boolean lastRepeatWins;
+  private final LongAdder progress;
+  private final Findings faults = new Findings();
+  private final Findings notes = new Findings();
+
+  /**
+   * By the id's hash, to keep 4 million ids in 100 MB. Two of those collide once in 2 million
+   * files, which gives a false report and loses nothing.
+   */
+  private final LongIntHashMap firstLines = new LongIntHashMap();
+
+  private long records;
+  private long deletions;
+
+  /** What the pass found. */
+  record Result(long records, long deletions, Findings faults, Findings notes) {}
+
+  FileCheck(OfficeFiles files, boolean lastRepeatWins, LongAdder progress) {
+    this.files = files;
+    this.lastRepeatWins = lastRepeatWins;
+    this.progress = progress;
+  }
+
+  Result result() {
+    return new Result(records, deletions, faults, notes);
+  }
+
+  @Override
+  public void record(ValidRecord record, long line) {
+    records++;
+    progress.increment();
+    long hash = Hashing.komihash5_0().hashCharsToLong(record.id());
+    if (!firstLines.putIfAbsent(hash, (int) line)) {
+      String repeat =
+          "%s:%d: The id '%s' is on line %d too."
+              .formatted(files.records(), line, record.id(), firstLines.get(hash));
+      if (lastRepeatWins) {
+        notes.add(repeat + " The later one is kept.");
+      } else {
+        faults.add(repeat + " To keep the later one, add --last-wins.");
+      }
+    }
+  }
+
+  @Override
+  public void deletion(String id) {
+    deletions++;
+    progress.increment();
+  }
+
+  @Override
+  public void fault(NearjoinException fault) {
+    faults.add(String.valueOf(fault.getMessage()));
+  }
+
+  @Override
+  public void note(String note) {
+    notes.add(note);
+  }
+}

@@ -1,0 +1,103 @@
+package nearjoin.client.ingest;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.OfficeClient;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** Loads a folder, several offices at a time. One office's failure does not stop the others. */
+public final class Loader {
+  private static final int OFFICES_AT_ONCE = 16;
+
+  private final ClusterClient cluster;
+  private final FileOptions options;
+  private final LongAdder checked = new LongAdder();
+  private final LongAdder saved = new LongAdder();
+
+  public Loader(ClusterClient cluster, FileOptions options) {
+    this.cluster = cluster;
+    this.options = options;
+  }
+
+  /** How many records and deletions have been read and found valid so far. */
+  public long checked() {
+    return checked.sum();
+  }
+
+  /** How many records and deletions have been acknowledged so far. */
+  public long saved() {
+    return saved.sum();
+  }
+
+  /** Throws only if the folder as a whole is refused, and then nothing was saved. */
+  public List<OfficeLoad> load(RecordFolder folder) throws InterruptedException {
+    List<Callable<OfficeLoad>> tasks = new ArrayList<>();
+    folder.requireNoneLeftOut(cluster.offices());
+    for (var entry : folder.offices().entrySet()) {
+      OfficeClient client = clientOf(entry.getKey());
+      tasks.add(() -> loadOffice(entry.getKey(), entry.getValue(), client));
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(OFFICES_AT_ONCE)) {
+      List<OfficeLoad> loads = new ArrayList<>();
+      for (Future<OfficeLoad> load : threads.invokeAll(tasks)) {
+        loads.add(load.get());
+      }
+      return loads;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private OfficeClient clientOf(String office) throws InterruptedException {
+    try {
+      return cluster.office(office);
+    } catch (NearjoinException e) {
+      throw new NearjoinException(
+          e.code(),
+          e.getMessage()
+              + " Name each file after its office, or load one with --office. Nothing was saved.");
+    }
+  }
+
+  private OfficeLoad loadOffice(String office, OfficeFiles files, OfficeClient client)
+      throws InterruptedException {
+    FileCheck.Result found = check(files);
+    if (found.faults().count() > 0) {
+      return OfficeLoad.refused(office, found);
+    }
+    try (Uploader uploader = new Uploader(client, saved::add)) {
+      try {
+        files.read(options, uploader);
+        uploader.finish();
+        return OfficeLoad.complete(office, found, uploader.acknowledged());
+      } catch (NearjoinException e) {
+        return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), e);
+      } catch (IOException e) {
+        return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), unreadable(e));
+      }
+    }
+  }
+
+  private FileCheck.Result check(OfficeFiles files) throws InterruptedException {
+    FileCheck check = new FileCheck(files, options.lastRepeatWins(), checked);
+    try {
+      files.visit(options, check);
+    } catch (IOException e) {
+      check.fault(unreadable(e));
+    }
+    return check.result();
+  }
+
+  private static NearjoinException unreadable(IOException cause) {
+    return new NearjoinException(ErrorCode.DISK_FAILED, "A file cannot be read: " + cause, cause);
+  }
+}

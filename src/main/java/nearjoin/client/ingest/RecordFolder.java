@@ -1,0 +1,105 @@
+package nearjoin.client.ingest;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.apache.commons.io.FilenameUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder in which each file's stem names an office.
+ *
+ * @param others what else the folder holds, apart from hidden files
+ */
+public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> others) {
+  private static final Set<String> RECORD_EXTENSIONS = Set.of("jsonl", "ndjson", "csv", "tsv");
+  private static final String EXPECTED = "OFFICE.jsonl, OFFICE.csv or OFFICE.deletes";
+
+  public static RecordFolder scan(Path folder) throws IOException {
+    SortedMap<String, OfficeFiles> offices = new TreeMap<>();
+    List<Path> others = new ArrayList<>();
+    for (Path file : visibleFiles(folder)) {
+      OfficeFiles known = offices.getOrDefault(stem(file), OfficeFiles.NONE);
+      with(known, file)
+          .ifPresentOrElse(files -> offices.put(stem(file), files), () -> others.add(file));
+    }
+    if (offices.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "%s has no file named %s%s."
+              .formatted(
+                  folder, EXPECTED, others.isEmpty() ? "" : ", but it has " + others.getFirst()));
+    }
+    return new RecordFolder(offices, List.copyOf(others));
+  }
+
+  /** One file, which is the given office's, or else that of its stem. */
+  public static RecordFolder ofFile(Path file, @Nullable String office) {
+    OfficeFiles files =
+        with(OfficeFiles.NONE, file)
+            .orElseThrow(
+                () ->
+                    new NearjoinException(
+                        ErrorCode.BAD_INPUT, file + " is not a .jsonl, .csv or .deletes file."));
+    return new RecordFolder(
+        new TreeMap<>(Map.of(office == null ? stem(file) : office, files)), List.of());
+  }
+
+  /** Refuses a file that is named for an office but would not be read, unless another is. */
+  void requireNoneLeftOut(List<String> knownOffices) {
+    for (Path file : others) {
+      if (knownOffices.contains(stem(file)) && !offices.containsKey(stem(file))) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "%s is named for an office, but only %s can be loaded. Nothing was saved."
+                .formatted(file, EXPECTED));
+      }
+    }
+  }
+
+  static String extension(Path file) {
+    return FilenameUtils.getExtension(file.getFileName().toString()).toLowerCase(Locale.ROOT);
+  }
+
+  /** Empty if the file is of no kind that can be loaded. */
+  private static Optional<OfficeFiles> with(OfficeFiles known, Path file) {
+    if (!Files.isRegularFile(file)) {
+      return Optional.empty();
+    }
+    if (RECORD_EXTENSIONS.contains(extension(file))) {
+      return Optional.of(known.withRecords(file));
+    }
+    return extension(file).equals("deletes")
+        ? Optional.of(known.withDeletions(file))
+        : Optional.empty();
+  }
+
+  private static String stem(Path file) {
+    return FilenameUtils.getBaseName(file.getFileName().toString());
+  }
+
+  private static List<Path> visibleFiles(Path folder) throws IOException {
+    if (Files.isRegularFile(folder)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, folder + " is a file. Name the folder that holds " + EXPECTED + ".");
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      // Spreadsheets put a lock file, ~$NAME, beside a file that is open.
+      return files
+          .filter(file -> !file.getFileName().toString().matches("(\\.|~\\$).*"))
+          .sorted()
+          .toList();
+    }
+  }
+}

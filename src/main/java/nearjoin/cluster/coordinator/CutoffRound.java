@@ -1,0 +1,119 @@
+package nearjoin.cluster.coordinator;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
+import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+
+/** Asks every office for its cutoff, and logs the answers in batches. It skips no office. */
+final class CutoffRound {
+  private final VoterContext seat;
+  private final Attempt attempt;
+  private final ProgressBoard board;
+  private final Map<String, Position> unlogged = new ConcurrentHashMap<>();
+
+  CutoffRound(VoterContext seat, Attempt attempt, ProgressBoard board) {
+    this.seat = seat;
+    this.attempt = attempt;
+    this.board = board;
+  }
+
+  void run() throws InterruptedException {
+    Set<String> offices = missing();
+    CountDownLatch unanswered = new CountDownLatch(offices.size());
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        Map<String, Future<?>> asking = new TreeMap<>();
+        for (String office : offices) {
+          asking.put(
+              office,
+              threads.submit(
+                  () -> {
+                    unlogged.put(office, board.insist(office, () -> ask(office)));
+                    unanswered.countDown();
+                    return null;
+                  }));
+        }
+        logAnswers(asking, unanswered);
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private void logAnswers(Map<String, Future<?>> asking, CountDownLatch unanswered)
+      throws InterruptedException {
+    long sinceMillis = seat.clock().millis();
+    while (!asking.isEmpty()) {
+      boolean all =
+          unanswered.await(seat.timing().election().toMillis() / 2, TimeUnit.MILLISECONDS);
+      Map<String, Position> batch = new TreeMap<>(unlogged);
+      if (!batch.isEmpty()) {
+        seat.log().append(new Entry.LogCutoffs(attempt, batch));
+        unlogged.keySet().removeAll(batch.keySet());
+      }
+      // An office also stops being missed when an operator retires it.
+      Set<String> missing = missing();
+      for (String office : Set.copyOf(asking.keySet())) {
+        if (!missing.contains(office)) {
+          Objects.requireNonNull(asking.remove(office)).cancel(true);
+          board.arrived(office);
+        } else if (!all) {
+          board.awaitSilent(office, sinceMillis);
+        }
+      }
+    }
+  }
+
+  private Set<String> missing() {
+    return seat.log().read(state -> state.runs().withoutCutoff(attempt));
+  }
+
+  private Position ask(String office) throws InterruptedException {
+    CutoffRequest request = seat.log().read(state -> request(state, office));
+    Cutoff cutoff =
+        OfficeCalls.CUTOFF.ask(seat.transport(), office, request, seat.timing().patience());
+    if (cutoff.position() == null) {
+      String reason =
+          "The run log has gone back: %s has seen run %d already. Run again, for a higher number."
+              .formatted(office, cutoff.lastRun());
+      Entry.Fail failure = new Entry.Fail(attempt.run(), reason, seat.clock().millis());
+      seat.log().append(new Entry.SkipNumbers(cutoff.lastRun(), failure));
+      throw new NearjoinException(ErrorCode.SUPERSEDED, reason);
+    }
+    Roster roster = seat.log().read(LogState::roster);
+    if (cutoff.rosterVersion() < roster.version()) {
+      OfficeCalls.ROSTER.ask(seat.transport(), office, roster, seat.timing().patience());
+    }
+    return cutoff.position();
+  }
+
+  private CutoffRequest request(LogState state, String office) {
+    Optional<Position> oldestKept =
+        state.runs().kept().stream()
+            .map(run -> run.cutoffs().get(office))
+            .filter(Objects::nonNull)
+            .findFirst();
+    return new CutoffRequest(
+        attempt.run(),
+        state.runs().identity(attempt),
+        state.position(office).orElse(null),
+        oldestKept.orElse(null));
+  }
+}

@@ -1,0 +1,43 @@
+package nearjoin.cluster.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.Entry;
+import nearjoin.join.RunControl;
+
+/** What the run log does for the join of one attempt. */
+record LoggedControl(VoterContext seat, Attempt attempt, ResultStore archive, ProgressBoard board)
+    implements RunControl {
+
+  @Override
+  public Optional<byte[]> decision(String key) {
+    return seat.log().read(state -> state.runs().decision(attempt, key));
+  }
+
+  @Override
+  public void decide(String key, byte[] value) throws InterruptedException {
+    seat.log().append(new Entry.Decide(attempt, key, value));
+  }
+
+  @Override
+  public void saveFile(String name, byte[] content) throws InterruptedException {
+    String digest = archive.addFile(content);
+    new Replication(seat, board).spread(ResultStore.Holding.ofFile(seat.log().applied(), digest));
+    seat.log().append(new Entry.SaveFile(attempt, name, digest));
+  }
+
+  @Override
+  public Optional<byte[]> file(String name) throws InterruptedException {
+    Optional<String> digest = seat.log().read(state -> state.runs().file(attempt, name));
+    return digest.isEmpty()
+        ? Optional.empty()
+        : board.insistUnlessUnreadable(seat.self(), () -> archive.file(digest.get()));
+  }
+
+  @Override
+  public void report(String phase, List<String> owners, Map<String, String> awaited) {
+    board.report(phase, owners, awaited);
+  }
+}

@@ -1,0 +1,40 @@
+package nearjoin.cluster.coordinator;
+
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Roster;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader asks of every office in a run. */
+public final class OfficeCalls {
+  public static final Call<CutoffRequest, Cutoff> CUTOFF =
+      new Call<>(10, "cutoff", CutoffRequest.class, Cutoff.class);
+
+  /** Sent only to an office whose copy is old, or whose standing has changed. */
+  public static final Call<Roster, Nothing> ROSTER =
+      new Call<>(11, "members", Roster.class, Nothing.class);
+
+  public static final Call<TrafficMeter.Question, TrafficMeter.Reading> TRAFFIC =
+      new Call<>(12, "byte-count", TrafficMeter.Question.class, TrafficMeter.Reading.class);
+
+  private OfficeCalls() {}
+
+  /**
+   * Asks for an office's position now.
+   *
+   * @param identity tells this run from another of the same number
+   * @param logged a point through which its history must pass, if any is known
+   * @param oldestKept its cutoff in the oldest kept run; versions dead by then may be dropped
+   */
+  public record CutoffRequest(
+      long run, long identity, @Nullable Position logged, @Nullable Position oldestKept) {}
+
+  /**
+   * An office's answer.
+   *
+   * @param position null if the office has seen another run of this number or a higher one
+   * @param lastRun the highest that it has seen
+   */
+  public record Cutoff(@Nullable Position position, long lastRun, long rosterVersion) {}
+}

@@ -1,0 +1,106 @@
+package nearjoin.cluster.coordinator;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import nearjoin.cluster.coordinator.Progress.Awaited;
+import nearjoin.cluster.log.Retry;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** Keeps track of where one run stands, and of who holds it up since when. */
+final class ProgressBoard {
+  private static final int NAMED_IN_A_REASON = 5;
+
+  private final VoterContext seat;
+  private final long run;
+  private final Map<String, Awaited> awaited = new TreeMap<>();
+  private String phase = "cutoff";
+  private List<String> owners = List.of();
+
+  ProgressBoard(VoterContext seat, long run) {
+    this.seat = seat;
+    this.run = run;
+  }
+
+  synchronized Progress progress() {
+    return new Progress(run, phase, owners, List.copyOf(awaited.values()));
+  }
+
+  synchronized void report(String newPhase, List<String> newOwners, Map<String, String> reasons) {
+    phase = newPhase;
+    owners = List.copyOf(newOwners);
+    awaited.keySet().retainAll(reasons.keySet());
+    reasons.forEach((office, reason) -> await(office, reason, seat.clock().millis()));
+  }
+
+  synchronized void enter(String newPhase) {
+    report(newPhase, owners, Map.of());
+  }
+
+  /** Repeats a request to a node until it succeeds, and names the node as awaited meanwhile. */
+  <T> T insist(String node, Retry.Request<T> request) throws InterruptedException {
+    return insist(node, request, Set.of());
+  }
+
+  /** For reading a file. Waiting does not mend one that passes its checksum and makes no sense. */
+  <T> T insistUnlessUnreadable(String node, Retry.Request<T> request) throws InterruptedException {
+    return insist(node, request, Set.of(ErrorCode.DAMAGED, ErrorCode.UNSUPPORTED_VERSION));
+  }
+
+  private <T> T insist(String node, Retry.Request<T> request, Set<ErrorCode> hopeless)
+      throws InterruptedException {
+    long sinceMillis = seat.clock().millis();
+    for (Duration pause = seat.timing().pause(); ; pause = seat.timing().longerThan(pause)) {
+      try {
+        T answer = request.make();
+        arrived(node);
+        return answer;
+      } catch (NearjoinException e) {
+        if (hopeless.contains(e.code())) {
+          throw e;
+        }
+        await(node, String.valueOf(e.getMessage()), sinceMillis);
+      }
+      Thread.sleep(pause);
+    }
+  }
+
+  /** Names a node that has neither answered nor failed yet. */
+  synchronized void awaitSilent(String node, long sinceMillis) {
+    awaited.putIfAbsent(node, new Awaited(node, "It has not answered.", sinceMillis));
+  }
+
+  synchronized void arrived(String node) {
+    awaited.remove(node);
+  }
+
+  /** The end of a sentence that says where the run stopped. */
+  synchronized String whereStopped() {
+    String named =
+        awaited.values().stream()
+            .limit(NAMED_IN_A_REASON)
+            .map(
+                one ->
+                    " It waited for %s since %s: %s"
+                        .formatted(
+                            one.office(),
+                            Instant.ofEpochSecond(one.sinceMillis() / 1000),
+                            one.reason()))
+            .collect(Collectors.joining());
+    int others = awaited.size() - NAMED_IN_A_REASON;
+    return "in the phase '%s'.%s%s"
+        .formatted(phase, named, others > 0 ? " It waited for " + others + " more." : "");
+  }
+
+  private synchronized void await(String node, String reason, long sinceMillis) {
+    awaited.merge(
+        node,
+        new Awaited(node, reason, sinceMillis),
+        (earlier, _) -> new Awaited(node, reason, earlier.sinceMillis()));
+  }
+}

@@ -1,0 +1,96 @@
+package nearjoin.cluster.coordinator;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import nearjoin.cluster.coordinator.TrafficMeter.Question;
+import nearjoin.cluster.coordinator.TrafficMeter.Reading;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Fanout;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunTraffic;
+
+/** Adds up the nodes' {@link TrafficMeter}s at the end of a run. It waits for no absent node. */
+final class TrafficCount {
+  private static final String PUBLICATION = "publication";
+
+  private final VoterContext seat;
+  private final long run;
+
+  /** An earlier leader may have spent bytes, restarted, and only then been asked for its cutoff. */
+  private final Set<String> doubtful = new TreeSet<>();
+
+  /** Starts the leader's count, unless it is too late for that. */
+  TrafficCount(VoterContext seat, Attempt attempt) {
+    this.seat = seat;
+    run = attempt.run();
+    doubtful.addAll(seat.log().read(state -> state.runs().earlierLeaders(attempt)));
+    if (!report().cutoffs().containsKey(seat.self())) {
+      seat.meter().mark(run);
+    }
+    if (seat.meter().markedRun() != run) {
+      doubtful.add(seat.self());
+    }
+  }
+
+  /**
+   * @param carryBytes the size of what the join adds to the entry that publishes the run
+   */
+  RunTraffic collect(int carryBytes) throws InterruptedException {
+    List<String> voters = seat.voters();
+    Set<String> nodes = new TreeSet<>(report().cutoffs().keySet());
+    nodes.addAll(voters);
+    Map<String, Reading> readings = read(nodes, doubtful);
+    Set<String> unmarked = new TreeSet<>(nodes);
+    unmarked.removeIf(node -> readings.containsKey(node) && readings.get(node).marked());
+    unmarked.addAll(doubtful);
+    if (!doubtful.containsAll(unmarked)) {
+      readings.putAll(read(readings.keySet(), unmarked));
+    }
+    // The entry that holds the count cannot be counted afterwards, so its size is added ahead.
+    long entryBytes = ControlCodec.encode(sum(readings, unmarked, 0)).length + (long) carryBytes;
+    return sum(readings, unmarked, entryBytes * (voters.size() - 1));
+  }
+
+  /** The leader reads its own meter last, so that it counts this round too. */
+  private Map<String, Reading> read(Collection<String> nodes, Set<String> unmarked)
+      throws InterruptedException {
+    String leader = unmarked.contains(seat.self()) ? null : seat.self();
+    Question question = new Question(run, report().base(), leader, unmarked);
+    Map<String, Reading> readings =
+        Fanout.ask(
+                nodes,
+                node ->
+                    OfficeCalls.TRAFFIC.ask(
+                        seat.transport(), node, question, seat.timing().briefPatience()))
+            .answers();
+    readings.put(seat.self(), seat.meter().read(question));
+    return readings;
+  }
+
+  private RunReport report() {
+    return seat.log().read(state -> state.runs().report(run));
+  }
+
+  private static RunTraffic sum(
+      Map<String, Reading> readings, Set<String> unmarked, long publicationBytes) {
+    Map<String, Long> byPhase = new TreeMap<>(Map.of(PUBLICATION, publicationBytes));
+    Map<String, RunTraffic.Link> byNode = new TreeMap<>();
+    readings.forEach(
+        (node, reading) -> {
+          reading.byPhase().forEach((phase, bytes) -> byPhase.merge(phase, bytes, Long::sum));
+          byNode.put(node, reading.link());
+        });
+    return new RunTraffic(
+        byPhase.values().stream().mapToLong(Long::longValue).sum(),
+        byPhase,
+        byNode,
+        readings.values().stream().mapToLong(Reading::failedRunsBytes).sum(),
+        readings.values().stream().mapToLong(Reading::otherBytes).sum(),
+        List.copyOf(unmarked));
+  }
+}

@@ -1,0 +1,120 @@
+package nearjoin.cluster.coordinator;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import nearjoin.cluster.log.RunTraffic;
+import nearjoin.net.transport.Traffic;
+import nearjoin.net.transport.Traffic.Bytes;
+import nearjoin.net.transport.Traffic.Flow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's share of a run's byte count. Both ends see a byte, and exactly one reports it:
+ *
+ * <ul>
+ *   <li>the leader, if it is either end, since it shook hands with an office before that office
+ *       knew of the run;
+ *   <li>else the receiver, if the sender lost its counters by a restart or is down;
+ *   <li>else the sender.
+ * </ul>
+ */
+public final class TrafficMeter {
+  private final String self;
+  private final Traffic traffic;
+  private final NavigableMap<Long, Long> sentAtStart = new TreeMap<>();
+  private final NavigableMap<Long, Long> sentAtEnd = new TreeMap<>();
+  private long markedRun;
+  private Map<Flow, Bytes> mark = Map.of();
+
+  /**
+   * Asks for a node's share.
+   *
+   * @param leader null if the leader itself lost its counters
+   * @param unmarked the nodes that cannot say what they sent
+   */
+  public record Question(long run, long base, @Nullable String leader, Set<String> unmarked) {}
+
+  /**
+   * A node's share.
+   *
+   * @param marked whether the node has been counting since the run began
+   */
+  public record Reading(
+      boolean marked,
+      Map<String, Long> byPhase,
+      RunTraffic.Link link,
+      long failedRunsBytes,
+      long otherBytes) {}
+
+  public TrafficMeter(String self, Traffic traffic) {
+    this.self = self;
+    this.traffic = traffic;
+  }
+
+  /** Notes that the run begins now, unless it began here earlier. */
+  public synchronized void mark(long run) {
+    if (run > markedRun) {
+      markedRun = run;
+      mark = traffic.snapshot();
+      sentAtStart.put(run, mark.values().stream().mapToLong(Bytes::sent).sum());
+    }
+  }
+
+  /** The newest run that has begun here, or 0. */
+  public synchronized long markedRun() {
+    return markedRun;
+  }
+
+  /** What this node has sent since the run began here, or 0 if it has not. */
+  public synchronized long sentIn(long run) {
+    long sent = traffic.total().sent();
+    return sent - sentAtStart.getOrDefault(run, sent);
+  }
+
+  public synchronized Reading read(Question question) {
+    boolean hasMark = markedRun == question.run();
+    boolean marked = hasMark && !question.unmarked().contains(self);
+    Map<String, Long> byPhase = new TreeMap<>();
+    Bytes link = Bytes.NONE;
+    for (Map.Entry<Flow, Bytes> flow : traffic.snapshot().entrySet()) {
+      // A node without a mark started during the run, so all that it has seen belongs to it.
+      Bytes before = hasMark ? mark.getOrDefault(flow.getKey(), Bytes.NONE) : Bytes.NONE;
+      Bytes now = flow.getValue();
+      Bytes moved = new Bytes(now.sent() - before.sent(), now.received() - before.received());
+      link = link.plus(moved);
+      byPhase.merge(
+          flow.getKey().phase(), share(question, marked, flow.getKey().peer(), moved), Long::sum);
+    }
+    byPhase.values().removeIf(bytes -> bytes == 0);
+    return withEarlierTraffic(question, marked, byPhase, link);
+  }
+
+  private long share(Question question, boolean marked, String peer, Bytes moved) {
+    if (self.equals(question.leader())) {
+      return moved.sent() + moved.received();
+    } else if (peer.equals(question.leader())) {
+      return 0;
+    }
+    return (marked ? moved.sent() : 0)
+        + (question.unmarked().contains(peer) ? moved.received() : 0);
+  }
+
+  /** Every run between the base and this one failed. */
+  private Reading withEarlierTraffic(
+      Question question, boolean marked, Map<String, Long> byPhase, Bytes link) {
+    sentAtStart.headMap(question.base(), true).clear();
+    sentAtEnd.headMap(question.base(), false).clear();
+    sentAtEnd.put(question.run(), traffic.total().sent());
+    long failed = 0;
+    long other = 0;
+    if (markedRun == question.run() && !sentAtStart.isEmpty()) {
+      long firstStart = sentAtStart.firstEntry().getValue();
+      failed = sentAtStart.lastEntry().getValue() - firstStart;
+      other = Math.max(0, firstStart - sentAtEnd.getOrDefault(question.base(), 0L));
+    }
+    return new Reading(
+        marked, byPhase, new RunTraffic.Link(link.sent(), link.received()), failed, other);
+  }
+}

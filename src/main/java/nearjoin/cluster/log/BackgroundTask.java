@@ -1,0 +1,94 @@
+package nearjoin.cluster.log;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** A step that a background thread repeats until it is closed. Failures only delay it. */
+public final class BackgroundTask implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(BackgroundTask.class.getName());
+
+  private final Thread thread;
+  private final Semaphore wakings = new Semaphore(0);
+  private volatile @Nullable String trouble;
+
+  /** One turn of a chore. */
+  public interface Step {
+    /** Returns whether nothing is left to do until the chore is woken. */
+    boolean take() throws InterruptedException;
+  }
+
+  public BackgroundTask(String name, Timing timing, Step step) {
+    thread = Thread.ofVirtual().name(name).unstarted(() -> repeat(step, timing));
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Has the step taken again, if it had nothing left to do. */
+  public void wake() {
+    wakings.release();
+  }
+
+  /** Why the last step failed, if it did. */
+  public @Nullable String trouble() {
+    return trouble;
+  }
+
+  @Override
+  public void close() {
+    stop(thread);
+  }
+
+  /** Interrupts a thread and waits for its end, even if the caller is interrupted too. */
+  public static void stop(Thread thread) {
+    boolean interrupted = false;
+    while (thread.isAlive()) {
+      // Again and again, because a library may swallow an interrupt.
+      thread.interrupt();
+      try {
+        thread.join(100);
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void repeat(Step step, Timing timing) {
+    try {
+      Duration pause = timing.pause();
+      while (true) {
+        wakings.drainPermits();
+        if (tryOnce(step)) {
+          wakings.acquire();
+        }
+        pause = trouble == null ? timing.pause() : timing.longerThan(pause);
+        Thread.sleep(pause);
+      }
+    } catch (InterruptedException e) {
+      // Closed.
+    }
+  }
+
+  private boolean tryOnce(Step step) throws InterruptedException {
+    try {
+      boolean done = step.take();
+      trouble = null;
+      return done;
+    } catch (RuntimeException e) {
+      String message = e instanceof NearjoinException ? e.getMessage() : e.toString();
+      if (message != null && !message.equals(trouble)) {
+        Throwable unexpected = e instanceof NearjoinException ? null : e;
+        LOG.log(Level.INFO, Thread.currentThread().getName() + ": " + message, unexpected);
+      }
+      trouble = message;
+      return false;
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package nearjoin.cluster.log;
+
+/**
+ * How soon a snapshot takes the place of the run log's entries.
+ *
+ * @param fileBytes the size at which a new file begins. Only whole files are deleted
+ */
+public record LogSizes(int entriesBetweenSnapshots, int fileBytes) {
+  /** A small cluster's night logs about 20 entries and 2 KB, so its disk is level within weeks. */
+  public static final LogSizes DEFAULT = new LogSizes(256, 16 << 10);
+
+  /** Those that outlast a snapshot, so that a voter which is just behind needs no copy of it. */
+  public int spareEntries() {
+    return entriesBetweenSnapshots / 4;
+  }
+}

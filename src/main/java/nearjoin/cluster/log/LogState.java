@@ -1,0 +1,142 @@
+package nearjoin.cluster.log;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
+
+/** What the entries so far add up to. Not thread-safe: see {@link RunLog#read}. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+public final class LogState {
+  private Roster roster = Roster.UNFOUNDED;
+  private Settings settings = Settings.DEFAULT;
+  private long coveredUntilMillis;
+  private final RunStateMachine runs = new RunStateMachine();
+  private final VerdictTable verdicts = new VerdictTable();
+  private final List<AcceptedLoss> losses = new ArrayList<>();
+
+  /** Kept for retired offices too, so that none can return under its name with other records. */
+  private final Map<String, Position> positions = new TreeMap<>();
+
+  /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
+  private byte @Nullable [] votersEntry;
+
+  public boolean founded() {
+    return roster.version() >= 0;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  /** Nightly starts up to this time need no run. */
+  public long coveredUntilMillis() {
+    return coveredUntilMillis;
+  }
+
+  public RunStateMachine runs() {
+    return runs;
+  }
+
+  public SortedMap<String, String> verdicts() {
+    return verdicts.view();
+  }
+
+  public List<AcceptedLoss> losses() {
+    return List.copyOf(losses);
+  }
+
+  /** The furthest point through which the office's history is known to have passed. */
+  public Optional<Position> position(String office) {
+    return Optional.ofNullable(positions.get(office));
+  }
+
+  public Optional<byte[]> votersEntry() {
+    return Optional.ofNullable(votersEntry);
+  }
+
+  public void noteVotersEntry(byte[] entry) {
+    votersEntry = entry;
+  }
+
+  /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
+  public void apply(Entry entry) {
+    switch (entry) {
+      case Entry.Barrier _ -> {}
+      case Entry.Found found -> found(found);
+      case Entry.ChangeSettings(Settings changed, long at) -> changeSettings(changed, at);
+      case Entry.PutMember(Member member) ->
+          roster = roster.with(member.withVoter(roster.hasVoter(member.office())));
+      case Entry.SetVoter(String office, boolean voter) ->
+          roster = roster.with(roster.member(office).withVoter(voter));
+      case Entry.Retire(String office, long at) -> retire(office, at);
+      case Entry.Revoke(String serial) -> roster = roster.revoking(serial);
+      case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
+      case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
+      case Entry.RequestRun request -> runs.request(request, settings.match());
+      case Entry.RequestNight(long start, Entry.RequestRun request) -> {
+        runs.request(request, settings.match());
+        coveredUntilMillis = Math.max(coveredUntilMillis, start);
+      }
+      case Entry.Begin(Attempt attempt) ->
+          runs.begin(attempt, roster.members().keySet(), settings.match());
+      case Entry.LogCutoffs cutoffs -> positions.putAll(runs.logCutoffs(cutoffs));
+      case Entry.Decide decide -> runs.decide(decide);
+      case Entry.SaveFile file -> runs.saveFile(file);
+      case Entry.Publish publish -> runs.publish(publish, settings.keepRuns());
+      case Entry.SkipNumbers(long upTo, Entry.Fail failure) -> {
+        apply(failure);
+        runs.skipNumbers(upTo);
+      }
+      case Entry.Fail(long run, String reason, long at) -> runs.fail(run, reason, at);
+    }
+  }
+
+  private void found(Entry.Found found) {
+    if (!founded()) {
+      roster = Roster.founding(found.members());
+      changeSettings(found.settings(), found.atMillis());
+    }
+  }
+
+  private void changeSettings(Settings changed, long atMillis) {
+    if (!Objects.equals(changed.nightly(), settings.nightly())) {
+      coveredUntilMillis = atMillis;
+    }
+    settings = changed;
+  }
+
+  private void retire(String office, long atMillis) {
+    if (roster.hasVoter(office)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED, office + " is a voter. Replace it as a voter, then retire it.");
+    }
+    roster = roster.without(office);
+    runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
+    runs.leaveOut(office);
+  }
+
+  private void acceptLoss(AcceptedLoss loss, Position surviving) {
+    String office = loss.office();
+    if (position(office).map(Position::incarnation).orElse(-1) < loss.incarnation()) {
+      losses.add(loss);
+      positions.put(office, surviving);
+      runs.failIfCutOff(
+          office,
+          "A loss at " + office + " was accepted after its cutoff.",
+          loss.acceptedAtMillis());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package nearjoin.cluster.log;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * Who belongs to the cluster. Every node keeps a copy, which is sent again only after a change.
+ *
+ * @param version 0 for the founding members, whom every node knows from its configuration
+ * @param revoked the serial numbers of refused certificates
+ */
+public record Roster(long version, SortedMap<String, Member> members, Set<String> revoked) {
+  static final Roster UNFOUNDED = new Roster(-1, new TreeMap<>(), Set.of());
+  private static final int MAX_MEMBERS = 10_000;
+
+  public Roster {
+    if (members.size() > MAX_MEMBERS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, "A cluster has at most " + MAX_MEMBERS + " offices.");
+    }
+    members = Collections.unmodifiableSortedMap(members);
+  }
+
+  public static Roster founding(Collection<Member> founders) {
+    SortedMap<String, Member> members = new TreeMap<>();
+    founders.forEach(member -> members.put(member.office(), member));
+    return new Roster(0, members, Set.of());
+  }
+
+  public Member member(String office) {
+    Member member = members.get(office);
+    if (member == null) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND, "The cluster has no office '" + office + "'.");
+    }
+    return member;
+  }
+
+  public List<String> voters() {
+    return members.values().stream().filter(Member::voter).map(Member::office).toList();
+  }
+
+  public boolean hasVoter(String office) {
+    Member member = members.get(office);
+    return member != null && member.voter();
+  }
+
+  public boolean hasMember(String office) {
+    return members.containsKey(office);
+  }
+
+  /**
+   * An outsider sees only the voters: it must find them to join, or to learn that it has retired.
+   * Joining raises the version, so the whole roster then replaces this part of it.
+   */
+  public Roster shownTo(String office) {
+    if (hasMember(office)) {
+      return this;
+    }
+    SortedMap<String, Member> voters = new TreeMap<>(members);
+    voters.values().removeIf(member -> !member.voter());
+    return new Roster(version, voters, revoked);
+  }
+
+  Roster with(Member member) {
+    SortedMap<String, Member> changed = new TreeMap<>(members);
+    return member.equals(changed.put(member.office(), member))
+        ? this
+        : new Roster(version + 1, changed, revoked);
+  }
+
+  Roster without(String office) {
+    SortedMap<String, Member> changed = new TreeMap<>(members);
+    return changed.remove(office) == null ? this : new Roster(version + 1, changed, revoked);
+  }
+
+  Roster revoking(String serial) {
+    Set<String> changed = new TreeSet<>(revoked);
+    return changed.add(serial) ? new Roster(version + 1, members, changed) : this;
+  }
+}

@@ -1,0 +1,68 @@
+package nearjoin.cluster.log;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** One voter's end of the replicated log. Safe for many threads. */
+public interface RunLog extends AutoCloseable {
+
+  /** Reads this voter's copy, which may lag. The reader must not keep the state itself. */
+  <T> T read(Function<LogState, T> reader);
+
+  /**
+   * Leader only: returns once a majority has synced the entry and this voter has applied it.
+   *
+   * @throws nearjoin.common.error.NearjoinException the state's refusal; or {@code NOT_LEADER},
+   *     after which the entry may still take effect
+   */
+  void append(Entry entry) throws InterruptedException;
+
+  /**
+   * Like {@link #append}, but through whichever voter leads, and waiting out an election. Without a
+   * quorum it throws {@code NOT_READY}.
+   */
+  void submit(Entry entry) throws InterruptedException;
+
+  /** A linearizable read: of a copy that holds every entry committed before this call. */
+  default <T> T readConfirmed(Function<LogState, T> reader) throws InterruptedException {
+    submit(new Entry.Barrier());
+    return read(reader);
+  }
+
+  /** The index of the last entry that this voter has applied. */
+  long applied();
+
+  /** Throws {@code NOT_READY} if the entry takes too long to arrive. */
+  void awaitApplied(long index) throws InterruptedException;
+
+  /** Whether this voter believes that it leads. Only an append proves it. */
+  boolean leads();
+
+  /** The leader as far as this voter knows. Throws {@code NOT_READY} if it knows none. */
+  String requireLeader();
+
+  /** False once the log has stopped by itself, as after a disk failure. It must be closed. */
+  boolean alive();
+
+  /** Why the log is not alive, if reopening it would not help: it has met an unreadable entry. */
+  Optional<String> whyHalted();
+
+  /** Why this voter cannot answer yet; empty once it has caught up since it started. */
+  Optional<String> obstacle();
+
+  /** Lets this voter take part in elections without hearing from the voters that are absent. */
+  void trustDisk();
+
+  /** Those whose votes count now. During a replacement it differs from the roster. */
+  Set<String> voters();
+
+  /** Leader only: changes whose votes count. A joining voter must be running already. */
+  void setVoters(Set<String> voters) throws InterruptedException;
+
+  /** Leader only: asks another voter to take over. */
+  void handOverTo(String successor) throws InterruptedException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,141 @@
+package nearjoin.cluster.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run as the run log holds it. Times are the leader's wall clock; no promise rests on them.
+ *
+ * @param base the run that was the latest complete one when this one began, or 0
+ * @param cutoffs those logged so far; empty in lists of runs, and once the run is no longer kept
+ * @param finishedAtMillis 0 until the run is complete or failed
+ * @param failure why it failed
+ * @param published what it found; present exactly when it is complete
+ */
+public record RunReport(
+    long run,
+    State state,
+    long base,
+    MatchSettings settings,
+    long requestedAtMillis,
+    long deadlineAtMillis,
+    long finishedAtMillis,
+    SortedMap<String, Position> cutoffs,
+    @Nullable String failure,
+    @Nullable Published published) {
+
+  /** A queued run waits for the one before it, so that its cutoff comes after its request. */
+  public enum State {
+    QUEUED,
+    RUNNING,
+    COMPLETE,
+    FAILED
+  }
+
+  /**
+   * The facts of a complete run.
+   *
+   * @param digest names the result's content; equal on every voter
+   * @param notes from the join and the result, such as the number of shards
+   * @param losses every loss accepted so far at the run's offices
+   */
+  public record Published(
+      long records,
+      long dataBytes,
+      long pairs,
+      long newPairs,
+      long gonePairs,
+      long largestCluster,
+      String digest,
+      RunTraffic traffic,
+      Map<String, String> notes,
+      List<AcceptedLoss> losses) {
+
+    Published with(RunTraffic other) {
+      return new Published(
+          records,
+          dataBytes,
+          pairs,
+          newPairs,
+          gonePairs,
+          largestCluster,
+          digest,
+          other,
+          notes,
+          losses);
+    }
+  }
+
+  public boolean finished() {
+    return state == State.COMPLETE || state == State.FAILED;
+  }
+
+  /** The facts of a run that is known to be complete. */
+  public Published facts() {
+    return Objects.requireNonNull(published, "the run is not complete");
+  }
+
+  /** The same without the parts that grow with the number of offices. */
+  public RunReport brief() {
+    Published facts = published == null ? null : published.with(published.traffic().brief());
+    return changed(state, finishedAtMillis, new TreeMap<>(), failure, facts);
+  }
+
+  static RunReport queued(long run, MatchSettings settings, long atMillis, long deadlineAtMillis) {
+    return new RunReport(
+        run, State.QUEUED, 0, settings, atMillis, deadlineAtMillis, 0, new TreeMap<>(), null, null);
+  }
+
+  RunReport begun(long baseRun, MatchSettings current) {
+    return new RunReport(
+        run,
+        State.RUNNING,
+        baseRun,
+        current,
+        requestedAtMillis,
+        deadlineAtMillis,
+        0,
+        cutoffs,
+        null,
+        null);
+  }
+
+  RunReport withCutoffs(Map<String, Position> more) {
+    SortedMap<String, Position> all = new TreeMap<>(cutoffs);
+    all.putAll(more);
+    return changed(state, 0, all, null, null);
+  }
+
+  RunReport completed(Published facts, long atMillis) {
+    return changed(State.COMPLETE, atMillis, cutoffs, null, facts);
+  }
+
+  RunReport failed(String reason, long atMillis) {
+    return changed(State.FAILED, atMillis, cutoffs, reason, null);
+  }
+
+  private RunReport changed(
+      State now,
+      long endMillis,
+      SortedMap<String, Position> logged,
+      @Nullable String reason,
+      @Nullable Published facts) {
+    return new RunReport(
+        run,
+        now,
+        base,
+        settings,
+        requestedAtMillis,
+        deadlineAtMillis,
+        endMillis,
+        logged,
+        reason,
+        facts);
+  }
+}

@@ -1,0 +1,29 @@
+package nearjoin.cluster.log;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What nodes sent each other for a run, TLS included and TCP/IP headers not.
+ *
+ * @param bytesMoved from the run's start to its publication; the sum of {@code byPhase}
+ * @param failedRunsBytes sent during and after runs that failed since the base was published
+ * @param otherBytes sent between the base's publication and the next run's start
+ * @param estimatedNodes nodes that restarted, lost the lead or were down at the end. What they sent
+ *     is taken from its receivers, so bytes between two of them are missing.
+ */
+public record RunTraffic(
+    long bytesMoved,
+    Map<String, Long> byPhase,
+    Map<String, Link> byNode,
+    long failedRunsBytes,
+    long otherBytes,
+    List<String> estimatedNodes) {
+
+  /** The bytes that crossed one node's link. */
+  public record Link(long sent, long received) {}
+
+  RunTraffic brief() {
+    return new RunTraffic(bytesMoved, byPhase, Map.of(), failedRunsBytes, otherBytes, List.of());
+  }
+}

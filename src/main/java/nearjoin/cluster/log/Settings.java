@@ -1,0 +1,37 @@
+package nearjoin.cluster.log;
+
+import java.time.Duration;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.MatchSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's settings. A change holds from the next run that is planned.
+ *
+ * @param nightly when to run unasked, or null for never
+ * @param keepRuns how many complete runs stay readable, with the record versions that they name
+ * @param deadlineSeconds how long a run may take if its request names no deadline
+ */
+public record Settings(
+    MatchSettings match, @Nullable Schedule nightly, int keepRuns, long deadlineSeconds) {
+  public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
+  private static final int MOST_KEPT_RUNS = 366;
+
+  public static final Settings DEFAULT =
+      new Settings(MatchSettings.DEFAULT, null, 7, Duration.ofHours(6).toSeconds());
+
+  public Settings {
+    // The run before the latest stays, for readers who are still paging through it.
+    requireWithin("The number of runs to keep", keepRuns, 2, MOST_KEPT_RUNS);
+    requireWithin("The deadline in seconds", deadlineSeconds, 1, LONGEST_DEADLINE.toSeconds());
+  }
+
+  private static void requireWithin(String what, long found, long least, long most) {
+    if (found < least || found > most) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "%s is from %d to %d; found %d.".formatted(what, least, most, found));
+    }
+  }
+}

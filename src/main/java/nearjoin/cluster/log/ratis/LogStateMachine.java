@@ -1,0 +1,281 @@
+package nearjoin.cluster.log.ratis;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.DiskErrors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed entries to a {@link LogState}, keeps snapshots of it, and syncs what Ratis does
+ * not.
+ */
+final class LogStateMachine extends BaseStateMachine {
+  private final Disk disk;
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private LogState state = new LogState();
+  private volatile @Nullable RaftStorageDirectory folders;
+  private volatile boolean logFailed;
+  private volatile @Nullable String whyHalted;
+
+  /** Set once an entry or a snapshot could not be read. Nothing after it is applied. */
+  private volatile @Nullable String whyStuck;
+
+  private volatile @Nullable Thread loader;
+  private volatile long lastEntryIndex = -1;
+
+  /** Where an entry was logged, and why it changed nothing if the state refused it. */
+  record Receipt(LogPosition place, @Nullable ErrorCode refusal, String reason) {}
+
+  /**
+   * @param disk must lie over the real one, to which Ratis writes by itself
+   */
+  LogStateMachine(Disk disk) {
+    this.disk = disk;
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
+  }
+
+  /** Present from the first entry that cannot be read. The state stays as it was before that. */
+  Optional<String> whyHalted() {
+    return Optional.ofNullable(whyHalted);
+  }
+
+  synchronized <T> T read(Function<LogState, T> reader) {
+    return reader.apply(state);
+  }
+
+  /** Leaves out Ratis's own entries: followers learn that those committed only by a heartbeat. */
+  long lastEntryIndex() {
+    return lastEntryIndex;
+  }
+
+  /**
+   * Whether Ratis is ready for another snapshot. It marks one as loaded a moment after {@link
+   * #reinitialize}, and so would wipe out the mark of a second that arrived in between.
+   */
+  boolean hasFinishedLoading(long index) {
+    return getLastAppliedTermIndex().getIndex() >= index && loader == null;
+  }
+
+  /** The thread that loaded a snapshot next calls this once it has marked that as done. */
+  @Override
+  public TermIndex getLastAppliedTermIndex() {
+    if (Thread.currentThread().equals(loader)) {
+      loader = null;
+    }
+    return super.getLastAppliedTermIndex();
+  }
+
+  synchronized boolean awaitApplied(long index, Duration wait) throws InterruptedException {
+    long end = System.nanoTime() + wait.toNanos();
+    while (getLastAppliedTermIndex().getIndex() < index && end - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
+    }
+    return getLastAppliedTermIndex().getIndex() >= index;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    LogPosition place = new LogPosition(logged.getTerm(), logged.getIndex());
+    Receipt receipt =
+        decodeOrHalt(logged)
+            .map(entry -> apply(entry, place))
+            // This code tells the sender that the entry may take effect on other voters.
+            .orElseGet(() -> new Receipt(place, ErrorCode.NOT_LEADER, String.valueOf(whyStuck)));
+    if (whyStuck == null) {
+      lastEntryIndex = logged.getIndex();
+    }
+    notifyTermIndexUpdated(logged.getTerm(), logged.getIndex());
+    return CompletableFuture.completedFuture(
+        Message.valueOf(ByteString.copyFrom(ControlCodec.encode(receipt))));
+  }
+
+  /** Must not throw: a Ratis that is closing would wait for ever for the entry to be applied. */
+  private Optional<Entry> decodeOrHalt(LogEntryProto logged) {
+    if (whyStuck != null) {
+      return Optional.empty();
+    }
+    try {
+      byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
+      return Optional.of(ControlCodec.decode(bytes, Entry.class));
+    } catch (RuntimeException e) {
+      whyHalted =
+          "It cannot read entry %d of the run log, which a later release may have written. Start this node with the newest release in the cluster. (%s)"
+              .formatted(logged.getIndex(), e.getMessage());
+      whyStuck = whyHalted;
+      return Optional.empty();
+    }
+  }
+
+  private Receipt apply(Entry entry, LogPosition place) {
+    try {
+      state.apply(entry);
+      return new Receipt(place, null, "");
+    } catch (NearjoinException e) {
+      return new Receipt(place, e.code(), String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      // Every voter fails alike. Stopping instead would stop them all, at every replay.
+      return new Receipt(place, ErrorCode.INTERNAL, "The run log refused an entry: " + e);
+    }
+  }
+
+  @Override
+  public synchronized void notifyTermIndexUpdated(long term, long index) {
+    if (whyStuck == null) {
+      super.notifyTermIndexUpdated(term, index);
+      notifyAll();
+    }
+  }
+
+  @Override
+  public synchronized void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto voters) {
+    if (whyStuck == null) {
+      LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
+      state.noteVotersEntry(entry.setConfigurationEntry(voters).build().toByteArray());
+    }
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailed = true;
+  }
+
+  /**
+   * Ratis's writer calls this before each sync of its file, and counts no entry as stored until
+   * both have ended. So the names of new log files, and the newest term, are as durable as the
+   * entry.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      disk.syncFolder(folders().getCurrentDir().toPath());
+      return CompletableFuture.allOf();
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, group, raftStorage);
+    storage.init(raftStorage);
+    folders = raftStorage.getStorageDir();
+    getLifeCycle().startAndTransition(this::load);
+  }
+
+  /** Ratis pauses the machine to install a leader's snapshot, then reinitializes it. */
+  @Override
+  public synchronized void pause() {
+    syncArrivedSnapshot();
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  /** Must not throw, like {@link #decodeOrHalt}. The next start tells too new from damaged. */
+  @Override
+  public synchronized void reinitialize() {
+    loader = Thread.currentThread();
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    try {
+      load();
+    } catch (RuntimeException e) {
+      whyStuck = "It cannot read the leader's snapshot: " + e.getMessage();
+      logFailed = true;
+    }
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  private synchronized void load() {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      state = new SnapshotFile(disk, snapshot.getFile().getPath()).read();
+      lastEntryIndex = snapshot.getIndex();
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      notifyAll();
+    }
+  }
+
+  /** Ratis calls this on the thread that applies entries. */
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+    try {
+      new SnapshotFile(disk, file.toPath()).write(read(ControlCodec::encode));
+    } catch (NearjoinException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    FileInfo written = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(written, last));
+    return last.getIndex();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  /**
+   * Ratis never syncs a snapshot that it has received. After the pause it moves the files into
+   * place, deletes the older snapshots and purges the log, so a power cut could leave none intact.
+   */
+  private void syncArrivedSnapshot() {
+    Path folder = folders().getTmpDir().toPath();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.toList()) {
+        try (FileChannel channel = disk.open(file)) {
+          channel.force(true);
+        }
+      }
+    } catch (IOException e) {
+      throw DiskErrors.cannotWrite(folder, e);
+    }
+  }
+
+  private RaftStorageDirectory folders() {
+    return Objects.requireNonNull(folders);
+  }
+}

@@ -1,0 +1,26 @@
+package nearjoin.cluster.log.ratis;
+
+import java.util.List;
+
+/**
+ * What a voter's disk holds, as it tells one that is starting.
+ *
+ * @param voters those of the newest configuration in its log
+ * @param leads whether it has won its term, even if it has committed nothing yet
+ * @param lostLog whether its log is empty because it set a damaged one aside
+ * @param sidelined whether that configuration lacks it, or is just adding or removing it. Ratis
+ *     does not let such a voter stand for election after a start
+ */
+record PeerLogStatus(
+    long term,
+    LogPosition last,
+    List<String> voters,
+    boolean leads,
+    boolean lostLog,
+    boolean sidelined) {
+
+  /** Whether its disk shows no sign of an earlier log. */
+  boolean looksNew() {
+    return last.equals(LogPosition.NONE) && !lostLog;
+  }
+}

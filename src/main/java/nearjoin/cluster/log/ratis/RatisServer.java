@@ -1,0 +1,267 @@
+package nearjoin.cluster.log.ratis;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** A running Ratis server with one group, spoken to in our own terms. */
+final class RatisServer implements AutoCloseable {
+  private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
+
+  private final ClientId client = ClientId.randomId();
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final OpenLog log;
+  private final LocalMembership seat;
+  private final VoteFile votes;
+  private final Duration wait;
+
+  /**
+   * @param founders the first voters if this is one of them, else empty; the log's own list wins
+   */
+  RatisServer(
+      String self,
+      List<String> founders,
+      RaftProperties properties,
+      RaftLink link,
+      LogStateMachine machine,
+      Duration wait)
+      throws IOException {
+    this.wait = wait;
+    Path root = RaftServerConfigKeys.storageDir(properties).getFirst().toPath();
+    LogStart.prepare(
+        root.resolve(GROUP.getUuid().toString()),
+        RaftServerConfigKeys.Log.corruptionPolicy(properties),
+        machine.disk());
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(self))
+            .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(properties)
+            .setParameters(RpcOverTransport.parameters(link))
+            .setStateMachine(machine)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP);
+      log = new OpenLog(server, division, machine);
+      log.syncFolders();
+      seat = new LocalMembership(log);
+      votes = new VoteFile(log.folder());
+      Follower follower = new Follower(log);
+      SnapshotInstaller snapshots = new SnapshotInstaller(log, follower);
+      link.deliverTo(
+          new Receivers(server, follower, snapshots, seat, votes, this::standingWhileAlive));
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** False once Ratis has shut itself down, or its disk has failed. */
+  boolean alive() {
+    return log.alive();
+  }
+
+  boolean leads() {
+    return alive() && division.getInfo().isLeaderReady();
+  }
+
+  /** A candidate that is held back still names the leader that it has lost. */
+  Optional<String> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(_ -> !division.getInfo().isCandidate())
+        .map(RaftPeerId::toString);
+  }
+
+  /** During a change, both the old and the new. */
+  List<String> voters() {
+    return division.getRaftConf().getAllPeers(RaftPeerRole.FOLLOWER).stream()
+        .map(peer -> peer.getId().toString())
+        .toList();
+  }
+
+  PeerLogStatus standing(boolean afterDamage) {
+    LogPosition last = seat.endOfLog();
+    return new PeerLogStatus(
+        Math.max(division.getInfo().getCurrentTerm(), votes.term()),
+        last,
+        voters(),
+        alive() && division.getInfo().isLeader(),
+        afterDamage && last.equals(LogPosition.NONE),
+        seat.isSidelined());
+  }
+
+  /** Returns the state machine's answer. */
+  byte[] write(byte[] entry) throws InterruptedException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(GROUP)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    return await(() -> server.submitClientRequestAsync(request))
+        .getMessage()
+        .getContent()
+        .toByteArray();
+  }
+
+  void setVoters(Collection<String> voters) throws InterruptedException {
+    requireOneStepTo(voters);
+    SetConfigurationRequest request =
+        new SetConfigurationRequest(
+            client, server.getId(), GROUP, CallId.getAndIncrement(), peers(voters));
+    try {
+      await(() -> server.setConfigurationAsync(request));
+    } catch (NearjoinException e) {
+      Throwable cause = e.getCause() instanceof ExecutionException run ? run.getCause() : null;
+      // A Ratis leader that is elected during a removal keeps its sender to the removed voter, and
+      // fails an assertion when that voter is added again.
+      boolean hasStaleSender = cause instanceof IllegalStateException;
+      // Once Ratis has given up on a silent newcomer, it owes that one no sender.
+      Collection<String> owed =
+          cause instanceof ReconfigurationTimeoutException ? voters() : voters;
+      if (hasStaleSender || owed.stream().anyMatch(this::neglects)) {
+        giveUpLead(null);
+      }
+      throw e;
+    }
+  }
+
+  void giveUpLeadIfNeglecting(String voter) throws InterruptedException {
+    boolean neglected;
+    // Ratis's own lock, under which it drops a leaving voter's sender and then its seat.
+    synchronized (division) {
+      neglected = voters().contains(voter) && neglects(voter);
+    }
+    if (neglected) {
+      giveUpLead(null);
+    }
+  }
+
+  void handOverTo(String successor) throws InterruptedException {
+    giveUpLead(RaftPeerId.valueOf(successor));
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Every majority of the old list must meet every majority of the new. {@link
+   * LocalMembership#leastForVote} relies on that, and so does Ratis: a leader that is elected
+   * during a change drops the old list at once.
+   */
+  private void requireOneStepTo(Collection<String> next) {
+    List<String> now = voters();
+    long changes =
+        Stream.concat(now.stream(), next.stream())
+            .filter(voter -> now.contains(voter) != next.contains(voter))
+            .count();
+    if (changes > 1) {
+      throw new NearjoinException(
+          ErrorCode.INTERNAL, "Voters change one at a time, not from " + now + " to " + next + ".");
+    }
+  }
+
+  /**
+   * Ratis does not replace a sender that fails before its voter is seated. A busy leader then never
+   * ends the change, and an idle one seats the voter and sends it nothing. Only a new term mends a
+   * leader's senders.
+   */
+  private boolean neglects(String voter) {
+    RoleInfoProto role;
+    // Without its lock, Ratis fails an assertion here if the term ends meanwhile.
+    synchronized (division) {
+      role = division.getInfo().getRoleInfoProto();
+    }
+    return role.hasLeaderInfo()
+        && leads()
+        && !voter.equals(server.getId().toString())
+        && role.getLeaderInfo().getFollowerInfoList().stream()
+            .noneMatch(follower -> follower.getId().getId().toStringUtf8().equals(voter));
+  }
+
+  /** A log that is being closed may look shorter than it is. */
+  private PeerLogStatus standingWhileAlive() {
+    PeerLogStatus standing = standing(false);
+    if (!alive()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, server.getId() + " is closing its run log.");
+    }
+    return standing;
+  }
+
+  /** Without a successor, the voters elect one. */
+  private void giveUpLead(@Nullable RaftPeerId successor) throws InterruptedException {
+    TransferLeadershipRequest request =
+        new TransferLeadershipRequest(
+            client, server.getId(), GROUP, CallId.getAndIncrement(), successor, wait.toMillis());
+    await(() -> server.transferLeadershipAsync(request));
+  }
+
+  private interface Submission {
+    CompletableFuture<RaftClientReply> submit() throws IOException;
+  }
+
+  private RaftClientReply await(Submission submission) throws InterruptedException {
+    try {
+      RaftClientReply reply = submission.submit().get(wait.toMillis(), TimeUnit.MILLISECONDS);
+      if (!reply.isSuccess()) {
+        throw notLeading(reply.getException());
+      }
+      return reply;
+    } catch (IOException | ExecutionException | TimeoutException e) {
+      throw notLeading(e);
+    }
+  }
+
+  private NearjoinException notLeading(@Nullable Exception cause) {
+    return new NearjoinException(
+        ErrorCode.NOT_LEADER, server.getId() + " does not lead a quorum of voters.", cause);
+  }
+
+  private static List<RaftPeer> peers(Collection<String> names) {
+    return names.stream().map(name -> RaftPeer.newBuilder().setId(name).build()).toList();
+  }
+}

@@ -1,0 +1,148 @@
+package nearjoin.cluster.log.ratis;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a voter that has just started from acting on a disk that may be empty or old.
+ *
+ * <p>Such a voter may have forgotten a term, a vote or entries that it acknowledged. It is mute
+ * until it has a <em>floor</em>: a term and a log position at least as high as any that it can have
+ * vouched for. From then on it acts as if it still held them. It follows no leader of a lower term,
+ * votes only in higher terms, and votes for no candidate, itself included, whose log ends lower.
+ * There are two ways to a floor:
+ *
+ * <ul>
+ *   <li>An entry that a leader commits after this voter's start, and so without it. That entry
+ *       follows all that were ever committed, and its majority refuses any candidate that this
+ *       voter backed before.
+ *   <li>Two rounds in which all voters say where they stand. Whoever received a vote or an
+ *       acknowledgement from this voter is one of them. Only a leader of the first round can still
+ *       count a forgotten acknowledgement, so its log is in the floor. All that was committed
+ *       before is on a disk that the second round sees.
+ * </ul>
+ *
+ * <p>The second round passes over a voter that is being added or removed. It cannot be elected, so
+ * a floor that only its log reached would stop every election. Nothing is lost by that: one seat
+ * changes at a time, and every majority is large enough to leave an intact disk besides that one.
+ */
+final class RecoveryProtocol {
+  private volatile @Nullable Floor floor;
+  private boolean floorIsCommitted;
+  private boolean trusted;
+  private @Nullable List<PeerLogStatus> lastRound;
+
+  record Floor(long term, LogPosition last) {
+    boolean allowsVote(long electionTerm, boolean preVote, LogPosition candidateLast) {
+      // A pre-vote binds nobody, and it names the term before the election's.
+      return (preVote || electionTerm > term) && candidateLast.compareTo(last) >= 0;
+    }
+  }
+
+  Optional<Floor> floor() {
+    return Optional.ofNullable(floor);
+  }
+
+  /** The floor's term, or 0 while there is none. */
+  long term() {
+    return floor().map(Floor::term).orElse(0L);
+  }
+
+  /** A committed entry also replaces an earlier floor, which may rest on an uncommitted one. */
+  synchronized void committed(LogPosition barrier) {
+    floor = new Floor(Math.max(barrier.term(), term()), barrier);
+    floorIsCommitted = true;
+  }
+
+  /**
+   * Takes a round that began after the last one ended. It counts if the standings, this voter's
+   * among them, cover every voter.
+   *
+   * @return why they are not enough
+   */
+  synchronized Optional<String> heard(Map<String, PeerLogStatus> standings) {
+    Optional<String> doubt = doubt(standings);
+    if (doubt.isEmpty()) {
+      List<PeerLogStatus> round = List.copyOf(standings.values());
+      if (lastRound != null) {
+        settleOn(floorOf(lastRound, round));
+      }
+      lastRound = round;
+    }
+    return doubt;
+  }
+
+  /**
+   * Spends this voter's vote in a term, and ends its part in all earlier ones.
+   *
+   * @return false if the floor has reached that term already
+   */
+  synchronized boolean raiseTo(long term) {
+    Optional<Floor> below = floor().filter(old -> old.term() < term);
+    below.ifPresent(old -> floor = new Floor(term, old.last()));
+    return below.isPresent();
+  }
+
+  /** The operator gives up on the absent voters. The floor then comes from those that answer. */
+  synchronized void trust() {
+    trusted = true;
+    floor = null;
+  }
+
+  /**
+   * A floor may rest on an uncommitted entry whose only holder has since lost it or the lead, and
+   * then nobody could ever be elected. Later rounds are as sound as the first, so they may lower
+   * it.
+   */
+  private void settleOn(Floor found) {
+    Floor old = floor;
+    if (old == null) {
+      floor = found;
+    } else if (!trusted && !floorIsCommitted && found.last().compareTo(old.last()) < 0) {
+      floor = new Floor(old.term(), found.last());
+    }
+  }
+
+  private static Floor floorOf(List<PeerLogStatus> first, List<PeerLogStatus> second) {
+    long term =
+        Stream.concat(first.stream(), second.stream())
+            .mapToLong(PeerLogStatus::term)
+            .max()
+            .orElse(0);
+    LogPosition last =
+        best(Stream.concat(
+                first.stream().filter(PeerLogStatus::leads),
+                second.stream().filter(voter -> !voter.sidelined())))
+            .map(PeerLogStatus::last)
+            .orElse(LogPosition.NONE);
+    // Empty disks must not found a new cluster over the only log that is left, whoever holds it.
+    return new Floor(
+        term, last.equals(LogPosition.NONE) ? best(second.stream()).orElseThrow().last() : last);
+  }
+
+  private Optional<String> doubt(Map<String, PeerLogStatus> standings) {
+    List<String> voters =
+        best(standings.values().stream()).map(PeerLogStatus::voters).orElse(List.of());
+    List<String> unheard = voters.stream().filter(voter -> !standings.containsKey(voter)).toList();
+    if (voters.isEmpty()) {
+      return Optional.of("it has not heard from any voter");
+    } else if (trusted) {
+      return Optional.empty();
+    } else if (!unheard.isEmpty()) {
+      return Optional.of("it has not heard from " + String.join(", ", unheard));
+    } else if (standings.values().stream().filter(PeerLogStatus::lostLog).count()
+        > voters.size() / 2) {
+      return Optional.of("most voters have set a damaged log aside");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<PeerLogStatus> best(Stream<PeerLogStatus> standings) {
+    return standings.max(
+        Comparator.comparing(PeerLogStatus::last).thenComparingInt(one -> one.voters().size()));
+  }
+}

@@ -1,0 +1,91 @@
+package nearjoin.cluster.log.ratis;
+
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Hands a leader's snapshots to Ratis, in forms that it gets right.
+ *
+ * <p>A Ratis leader sends its newest list of voters along, and the receiver takes that list even if
+ * it refuses the snapshot. A late one would replace a newer list, and one that is newer than the
+ * snapshot is dropped by the next append, which leaves an old group. So that list is stripped, and
+ * the snapshot's own is named once it is loaded.
+ */
+final class SnapshotInstaller {
+  private final OpenLog log;
+  private final Follower follower;
+  private volatile boolean installing;
+
+  SnapshotInstaller(OpenLog log, Follower follower) {
+    this.log = log;
+    this.follower = follower;
+  }
+
+  /** While true, the list of voters may be behind the log, and must not be stood on. */
+  boolean isInstalling() {
+    return installing;
+  }
+
+  InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+    TermIndex last = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    meet(last, request);
+    installing = true;
+    try {
+      InstallSnapshotReplyProto reply =
+          log.server()
+              .installSnapshot(
+                  request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+      if (reply.getResult() == InstallSnapshotResult.SUCCESS
+          && request.getSnapshotChunk().getDone()) {
+        // A second snapshot that arrived while this one is loaded would never be loaded itself.
+        log.awaitUntil(() -> log.machine().hasFinishedLoading(last.getIndex()));
+        nameVoters(last, request);
+      }
+      log.syncFolders();
+      return reply;
+    } finally {
+      installing = false;
+    }
+  }
+
+  /**
+   * Ratis installs a snapshot rightly only over a log that ends before it. A log that holds the
+   * snapshot's last entry commits that instead, and one that holds another there is cut short.
+   */
+  private void meet(TermIndex last, InstallSnapshotRequestProto request) throws IOException {
+    RaftLog entries = log.entries();
+    if (last.getIndex() <= entries.getLastCommittedIndex()) {
+      return;
+    } else if (entries.contains(last)) {
+      follower.append(
+          AppendEntriesRequestProto.newBuilder()
+              .setServerRequest(request.getServerRequest())
+              .setLeaderTerm(request.getLeaderTerm())
+              .setInitializing(true)
+              .setPreviousLog(last.toProto())
+              .setLeaderCommit(last.getIndex())
+              .build());
+    } else if (last.getIndex() < entries.getNextIndex()) {
+      log.await(entries.truncate(last.getIndex()));
+    }
+  }
+
+  /** Offers the snapshot again, empty, so that Ratis takes only the list that comes with it. */
+  private void nameVoters(TermIndex last, InstallSnapshotRequestProto request) throws IOException {
+    log.server()
+        .installSnapshot(
+            request.toBuilder()
+                .setSnapshotChunk(SnapshotChunkProto.newBuilder().setTermIndex(last.toProto()))
+                .setLastRaftConfigurationLogEntryProto(
+                    log.machine()
+                        .read(SnapshotFile::votersEntry)
+                        .orElse(request.getLastRaftConfigurationLogEntryProto()))
+                .build());
+  }
+}

@@ -1,0 +1,62 @@
+package nearjoin.common.codec;
+
+/** Reads what {@link RangeEncoder} wrote, given models that have learnt the same bits. */
+public final class RangeDecoder {
+  private static final int IMPLIED_ZEROS = 3;
+
+  private final byte[] buffer;
+  private int position;
+  private long offset;
+  private long range = 1;
+
+  public RangeDecoder(byte[] buffer) {
+    this.buffer = buffer;
+    while (range < RangeEncoder.FULL_RANGE) {
+      readByte();
+    }
+  }
+
+  public boolean bit(BitModel model, int context) {
+    long split = (range >>> BitModel.PRECISION_BITS) * model.chanceOfZero(context);
+    boolean bit = offset >= split;
+    model.learn(context, bit);
+    if (bit) {
+      narrow(split, range - split);
+    } else {
+      narrow(0, split);
+    }
+    return bit;
+  }
+
+  public long raw(int bits) {
+    long value = 0;
+    for (int done = 0; done < bits; done += RangeEncoder.RAW_BITS_AT_ONCE) {
+      int now = Math.min(RangeEncoder.RAW_BITS_AT_ONCE, bits - done);
+      long part = range >>> now;
+      long piece = offset / part;
+      if (piece >>> now != 0) {
+        throw ByteReader.malformed("a range code that no encoder writes");
+      }
+      narrow(part * piece, part);
+      value |= piece << done;
+    }
+    return value;
+  }
+
+  private void narrow(long start, long width) {
+    offset -= start;
+    range = width;
+    while (range < RangeEncoder.LEAST_RANGE) {
+      readByte();
+    }
+  }
+
+  private void readByte() {
+    if (position >= buffer.length + IMPLIED_ZEROS) {
+      throw ByteReader.malformed("the end of a range code where more belongs");
+    }
+    offset = offset << 8 | (position < buffer.length ? buffer[position] & 0xff : 0);
+    position++;
+    range <<= 8;
+  }
+}

@@ -1,0 +1,37 @@
+package nearjoin.common.disk;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+
+/** Clears folders away. Nothing is synced, and links are not followed. */
+public final class Folders {
+  private Folders() {}
+
+  /** Creates the folder if needed, and deletes the entries whose names are unwanted. */
+  public static Path sweep(Path folder, Predicate<String> unwanted) throws IOException {
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(Files.createDirectories(folder))) {
+      for (Path entry : entries) {
+        if (unwanted.test(entry.getFileName().toString())) {
+          delete(entry);
+        }
+      }
+    }
+    return folder;
+  }
+
+  public static Path empty(Path folder) throws IOException {
+    return sweep(folder, _ -> true);
+  }
+
+  public static void delete(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      empty(path);
+    }
+    Files.deleteIfExists(path);
+  }
+}

@@ -1,0 +1,74 @@
+package nearjoin.config;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import nearjoin.net.transport.Address;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+
+/**
+ * How a cluster begins: the same file on every node. The voters start the run log from it. After
+ * that the run log rules, and the file only tells a starting node where to find the voters.
+ *
+ * @param fields the fields that count; empty means all
+ */
+public record BootstrapConfig(
+    Threshold threshold, String tokeniser, List<String> fields, List<Member> members) {
+  public static final String FILE_NAME = "founding.json";
+
+  public BootstrapConfig {
+    threshold = Objects.requireNonNullElse(threshold, MatchSettings.DEFAULT.threshold());
+    tokeniser = Objects.requireNonNullElse(tokeniser, MatchSettings.DEFAULT.tokeniser());
+    fields = List.copyOf(Objects.requireNonNullElse(fields, List.of()));
+    members = List.copyOf(ConfigFile.require("members", members));
+    Set<String> offices = new HashSet<>();
+    for (Member member : members) {
+      if (!offices.add(member.office())) {
+        throw ConfigFile.refusal("'members' lists " + member.office() + " twice.");
+      }
+    }
+    if (members.stream().noneMatch(Member::voter) || members.stream().noneMatch(Member::ownerFit)) {
+      throw ConfigFile.refusal("'members' needs at least one 'voter' and one 'owner_fit'.");
+    }
+  }
+
+  /**
+   * A founding office.
+   *
+   * @param address where the other nodes reach it
+   * @param api where clients reach it
+   * @param ownerFit whether its link and machine are fit to own a shard
+   */
+  public record Member(String office, Address address, URI api, boolean voter, boolean ownerFit) {
+    public Member {
+      OfficeName.check(ConfigFile.require("office", office));
+      ConfigFile.require("address", address);
+      ConfigFile.require("api", api);
+    }
+  }
+
+  public static BootstrapConfig of(MatchSettings settings, List<Member> members) {
+    return new BootstrapConfig(
+        settings.threshold(), settings.tokeniser(), settings.fields(), members);
+  }
+
+  public static BootstrapConfig read(Path file) {
+    return ConfigFile.read(file, BootstrapConfig.class);
+  }
+
+  public void write(Path file) {
+    ConfigFile.write(file, this);
+  }
+
+  public MatchSettings matchSettings() {
+    return new MatchSettings(threshold, tokeniser, fields);
+  }
+
+  public List<Member> voters() {
+    return members.stream().filter(Member::voter).toList();
+  }
+}

@@ -1,2 +1,0 @@
-/** One exception type, with a stable code that survives the wire, the HTTP API and the CLI. */
-package nearjoin.error;

@@ -1,7 +1,0 @@
-package nearjoin.filters;
-
-/** Some postings of a token, arranged for asking about the others. */
-interface Partners {
-  /** Whether this posting of the same source has an unrefuted partner here, from another office. */
-  boolean hasPartnerFor(int handle);
-}

@@ -1,8 +1,0 @@
-/**
- * Reads a folder of offices' files, and sends what they hold to those offices.
- *
- * <p>A {@link nearjoin.ingest.Loader} reads each office's files twice: once to find every fault,
- * and once to send. A bad line therefore costs a correction and a second try, never a half-loaded
- * file. Both passes stream, through one {@code EntryReader} for each format.
- */
-package nearjoin.ingest;

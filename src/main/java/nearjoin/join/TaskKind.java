@@ -1,8 +1,0 @@
-package nearjoin.join;
-
-/** The work that the leader hands to owners. */
-enum TaskKind {
-  COUNT,
-  SHARD,
-  JUDGE
-}

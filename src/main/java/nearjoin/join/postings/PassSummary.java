@@ -1,0 +1,57 @@
+package nearjoin.join.postings;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import nearjoin.join.postings.messages.OfficePlan;
+import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.postings.verify.VerificationResult;
+import nearjoin.records.tokens.MatchSettings;
+
+/**
+ * What a finished pass leaves besides its pairs: a {@link JoinCheckpoint}, and notes for the
+ * report.
+ */
+record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards) {
+
+  JoinCheckpoint carry(MatchSettings settings) {
+    return new JoinCheckpoint(
+        JoinCheckpoint.rules(settings),
+        plan.generation().number(),
+        order.digest(),
+        shards.stream()
+            .map(shard -> new JoinCheckpoint.Shard(shard.owner(), shard.report().state()))
+            .toList(),
+        age());
+  }
+
+  Map<String, String> notes(List<VerificationResult> rulings, CompletenessCheck ledger) {
+    Map<String, String> notes = new TreeMap<>();
+    notes.put("mode", plan.night() == null ? "from nothing: " + plan.reason() : "changes only");
+    notes.put("token_order", "%016x".formatted(order.digest()));
+    notes.put("shards", String.valueOf(order.shards()));
+    notes.put("posting_pairs", String.valueOf(postingPairs()));
+    notes.put(
+        "pairs_verified",
+        String.valueOf(rulings.stream().mapToLong(VerificationResult::verified).sum()));
+    notes.put("ledger_lines", String.valueOf(ledger.lines()));
+    if (plan.night() != null) {
+      long rebuilt = shards.stream().filter(shard -> shard.report().wasRebuilt()).count();
+      long fresh = plan.offices().stream().filter(OfficePlan::isFresh).count();
+      notes.put("shards_rebuilt", String.valueOf(rebuilt));
+      notes.put("offices_afresh", String.valueOf(fresh));
+    }
+    return notes;
+  }
+
+  private OrderAge age() {
+    PassPlan.Night night = plan.night();
+    return night == null
+        ? OrderAge.ofNew(plan.records(), postingPairs())
+        : night.age().afterNight(plan.newVersions(), postingPairs());
+  }
+
+  private long postingPairs() {
+    return shards.stream().mapToLong(shard -> shard.report().postingPairs()).sum();
+  }
+}

@@ -1,0 +1,96 @@
+package nearjoin.join.postings;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.join.postings.messages.Candidates;
+import nearjoin.join.postings.messages.VersionId;
+import nearjoin.join.postings.verify.Matches;
+import nearjoin.join.postings.verify.RecordQueryClient;
+import nearjoin.join.postings.verify.VerificationResult;
+import nearjoin.join.postings.verify.VerifierTask;
+import nearjoin.results.ListedPairs;
+import nearjoin.results.RecordTable;
+
+/**
+ * Has judges decide the candidate pairs, and names the records of those that match. Judges fetch
+ * their pairs from the owners, so only the matches cross the leader's link.
+ */
+record Verification(RecordQueryClient inquirer, Dispatcher dispatcher, ComputePool cores) {
+  /** A match is proposed under most tokens that both prefixes hold: by five shards or so. */
+  private static final int PROPOSALS_PER_PAIR = 5;
+
+  private static final int MOST_PROPOSALS_PER_JUDGE = 500_000;
+
+  /** Each further judge costs a few small messages with every office. */
+  private static final int LEAST_PAIRS_PER_OFFICE = 40;
+
+  /** Empty if an owner has lost its candidates. */
+  Optional<List<VerificationResult>> judge(List<FinishedShard> shards, List<long[]> groups)
+      throws InterruptedException {
+    List<VerifierTask.Source> sources =
+        shards.stream()
+            .map(it -> new VerifierTask.Source(it.owner(), it.report().state()))
+            .toList();
+    int parts = parts(shards);
+    List<Dispatcher.Output> outputs =
+        dispatcher.runAll(
+            TaskKind.JUDGE,
+            IntStream.range(0, parts).mapToObj(i -> shards.get(i % shards.size()).owner()).toList(),
+            part ->
+                new VerifierTask(
+                        inquirer.settings(), inquirer.plans(), sources, groups, part, parts)
+                    .encode());
+    List<VerificationResult> rulings =
+        outputs.stream()
+            .flatMap(it -> VerificationResult.read(new ByteReader(it.bytes())).stream())
+            .toList();
+    return rulings.size() == parts ? Optional.of(rulings) : Optional.empty();
+  }
+
+  ListedPairs identify(List<VerificationResult> rulings) throws InterruptedException {
+    List<Matches> matches = rulings.stream().map(VerificationResult::matches).toList();
+    RecordTable records = inquirer.ids(cores.compute(() -> names(matches)));
+    return cores.compute(
+        () -> {
+          ListedPairs.Builder pairs = new ListedPairs.Builder(records);
+          matches.forEach(some -> list(some, records, pairs));
+          return pairs.build();
+        });
+  }
+
+  private int parts(List<FinishedShard> shards) {
+    long proposals = shards.stream().mapToLong(shard -> shard.report().proposedPairs()).sum();
+    long pairs = Math.ceilDiv(proposals, Math.min(shards.size(), PROPOSALS_PER_PAIR));
+    long worthAsking = Math.ceilDiv(pairs, LEAST_PAIRS_PER_OFFICE * inquirer.plans().size());
+    long needed = Math.ceilDiv(proposals, MOST_PROPOSALS_PER_JUDGE);
+    return Math.toIntExact(Math.max(Math.min(shards.size(), worthAsking), needed));
+  }
+
+  private static long[] names(List<Matches> matches) {
+    return Candidates.sortedDistinct(
+        matches.stream().flatMapToLong(some -> Arrays.stream(some.pairs().names())).toArray());
+  }
+
+  private void list(Matches matches, RecordTable records, ListedPairs.Builder listed) {
+    Candidates pairs = matches.pairs();
+    int[] indexes =
+        Arrays.stream(pairs.names())
+            .mapToInt(
+                name ->
+                    records.find(
+                        inquirer.plans().get(VersionId.office(name)).name(),
+                        VersionId.sequence(name)))
+            .toArray();
+    for (int pair = 0; pair < pairs.pairs().length; pair++) {
+      listed.add(
+          indexes[pairs.first(pair)],
+          indexes[pairs.second(pair)],
+          matches.overlaps()[pair],
+          matches.unions()[pair]);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package nearjoin.join.postings;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.join.postings.messages.JoinContext;
+import nearjoin.join.postings.messages.OfficePlan;
+import nearjoin.join.postings.messages.RetryingOfficeClient;
+import nearjoin.join.postings.order.Layout;
+import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.postings.owner.CountTask;
+import nearjoin.join.postings.owner.ShardJoin;
+import nearjoin.join.postings.owner.ShardTask;
+import nearjoin.join.postings.verify.VerificationResult;
+import nearjoin.join.postings.verify.VerifierTask;
+import nearjoin.records.store.Position;
+
+/** Does a node's tasks, as many at once as its heap can hold. */
+final class Worker {
+  private static final long HEAP_PER_TASK = 384 << 20;
+  private static final int TASKS_AT_ONCE =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_TASK, 1, 16);
+
+  private interface Work<T> {
+    T run() throws IOException, InterruptedException;
+  }
+
+  private final JoinContext node;
+  private final Semaphore room = new Semaphore(TASKS_AT_ONCE);
+
+  Worker(JoinContext node) {
+    this.node = node;
+  }
+
+  /** Returns the output for the leader. A shard's candidates are not in it, but given to keep. */
+  byte[] run(
+      String leader,
+      TaskRequest request,
+      RetryingOfficeClient offices,
+      Consumer<ShardJoin.Outcome> keep)
+      throws IOException, InterruptedException {
+    ByteReader in = new ByteReader(request.instruction());
+    return switch (request.id().kind()) {
+      case COUNT -> withRoom(1, () -> CountTask.read(in).run(offices, node.cores()));
+      case JUDGE ->
+          withRoom(
+              1, () -> VerificationResult.encode(VerifierTask.read(in).run(offices, node.cores())));
+      case SHARD -> {
+        ShardJoin.Outcome shard = join(ShardTask.read(in), leader, request.id().attempt(), offices);
+        keep.accept(shard);
+        yield shard.report().encode();
+      }
+    };
+  }
+
+  private ShardJoin.Outcome join(
+      ShardTask task, String leader, int attempt, RetryingOfficeClient offices)
+      throws IOException, InterruptedException {
+    TokenOrder order = node.orders().get(task.orderDigest(), leader, leader);
+    List<Position> cutoffs = task.offices().stream().map(OfficePlan::cutoff).toList();
+    return withRoom(
+        Layout.weight(cutoffs, order.settings().threshold(), order.shards()),
+        () -> new ShardJoin(node, task, order).run(offices, attempt));
+  }
+
+  /** A large shard counts as several tasks, so that those under way fit the heap together. */
+  private <T> T withRoom(long weight, Work<T> work) throws IOException, InterruptedException {
+    int permits = Math.clamp(weight, 1, TASKS_AT_ONCE);
+    room.acquire(permits);
+    try {
+      return work.run();
+    } finally {
+      room.release(permits);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package nearjoin.join.postings.messages;
+
+import java.time.Duration;
+import nearjoin.join.postings.order.Layout;
+
+/**
+ * Times and sizes that tests scale down. None of them can change a result.
+ *
+ * @param tick the unit of every wait below
+ * @param recordsPerShard how many records of an average office pay for one more shard
+ * @param hashBits how many bits of a token's hash tell it from others
+ */
+public record Tuning(Duration tick, int recordsPerShard, int hashBits) {
+  public static final Tuning DEFAULT =
+      new Tuning(Duration.ofSeconds(1), 6000, Layout.FULL_HASH_BITS);
+
+  /** How many postings of an average office, in one round, make a further request negligible. */
+  public long postingsInALongRound() {
+    return 3L * recordsPerShard;
+  }
+
+  /** How long an office may take over an answer before it is asked again. */
+  public Duration officePatience() {
+    return tick.multipliedBy(120);
+  }
+
+  /** How long an owner holds the leader's poll before it reports progress. */
+  public Duration pollHold() {
+    return tick.multipliedBy(5);
+  }
+
+  /** How long an owner may be silent before its task goes to another. */
+  public Duration ownerPatience() {
+    return tick.multipliedBy(30);
+  }
+
+  /** How long an owner may refuse connections before its task goes to another. */
+  public Duration ownerGrace() {
+    return tick.multipliedBy(10);
+  }
+
+  /** How long an owner goes on with a task that no leader asks about. */
+  public Duration taskLease() {
+    return tick.multipliedBy(180);
+  }
+
+  /** The pause after this many failures in a row. */
+  public Duration retryDelay(int failures) {
+    return tick.multipliedBy(1L << Math.min(failures, 5)).dividedBy(16);
+  }
+}

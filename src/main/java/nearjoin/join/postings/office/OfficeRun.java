@@ -1,0 +1,122 @@
+package nearjoin.join.postings.office;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.postings.messages.Envelope;
+import nearjoin.join.postings.messages.Generation;
+import nearjoin.join.postings.messages.JoinContext;
+import nearjoin.join.postings.messages.OfficeChecksums;
+import nearjoin.join.postings.messages.OfficePlan;
+import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.scratch.LostFile;
+import nearjoin.join.scratch.MappedFiles;
+import nearjoin.records.store.Snapshot;
+
+/** An office's part in one generation: its index, and a session for each shard's latest attempt. */
+final class OfficeRun implements AutoCloseable {
+  private static final String INDEX = "index";
+
+  private record Attempt(int number, Envelope.Briefing briefing, ShardSession session) {}
+
+  private final JoinContext node;
+  private final Generation generation;
+  private final OfficePlan plan;
+  private final Snapshot snapshot;
+  private final MappedFiles mapped = new MappedFiles();
+  private final PrefixIndex index;
+  private final Map<Integer, Attempt> attempts = new HashMap<>();
+
+  OfficeRun(JoinContext node, Generation generation, TokenOrder order, OfficePlan plan)
+      throws IOException {
+    this.node = node;
+    this.generation = generation;
+    this.plan = plan;
+    this.snapshot = node.snapshots().at(plan.cutoff());
+    try {
+      this.index = new PrefixIndex(order, openOrBuild(order));
+    } catch (IOException | RuntimeException e) {
+      mapped.close();
+      throw e;
+    }
+  }
+
+  Generation generation() {
+    return generation;
+  }
+
+  TokenOrder order() {
+    return index.order();
+  }
+
+  /** Answers from another plan's index would lose pairs unseen. The leader takes a new number. */
+  void requirePlanOf(Envelope envelope) {
+    Envelope.Briefing briefing = envelope.briefing();
+    if (!generation.equals(envelope.generation())
+        || (briefing != null && !plan.equals(briefing.plan()))) {
+      throw new NearjoinException(
+          ErrorCode.STATE_LOST, "It has served another plan under this run's number.");
+    }
+  }
+
+  synchronized ShardSession session(Envelope envelope) {
+    int shard = envelope.shard();
+    Envelope.Briefing briefing = envelope.briefing();
+    Attempt known = attempts.get(shard);
+    if (known != null && known.number() > envelope.attempt()) {
+      throw new NearjoinException(ErrorCode.SUPERSEDED, "Shard " + shard + " has a new owner.");
+    }
+    if (known != null
+        && known.number() == envelope.attempt()
+        && (briefing == null || briefing.equals(known.briefing()))) {
+      return known.session();
+    }
+    if (briefing == null || shard >= order().shards()) {
+      throw notBriefed();
+    }
+    PushedPostingStore guests =
+        new PushedPostingStore(node.workspace(), generation, order(), shard);
+    ShardSession session = new ShardSession(index, shard, briefing, guests);
+    attempts.put(shard, new Attempt(envelope.attempt(), briefing, session));
+    return session;
+  }
+
+  OfficeChecksums statement() {
+    return new OfficeChecksums(
+        IntStream.range(0, order().shards()).mapToObj(index::tally).toList(), index.died());
+  }
+
+  static NearjoinException notBriefed() {
+    return new NearjoinException(
+        ErrorCode.NOT_FOUND, "It has restarted, and must be briefed again.");
+  }
+
+  @Override
+  public void close() {
+    mapped.close();
+  }
+
+  private StoredIndex openOrBuild(TokenOrder order) throws IOException {
+    Path folder = node.workspace().create(generation, INDEX);
+    try {
+      return StoredIndex.open(folder, order, plan.cutoff().sequence(), mapped);
+    } catch (LostFile _) {
+      return baseIndex(order).extend(folder, order, snapshot, plan, mapped);
+    }
+  }
+
+  private StoredIndex baseIndex(TokenOrder order) throws IOException {
+    try {
+      Path folder = node.workspace().path(generation.base(), INDEX);
+      return plan.isFresh()
+          ? StoredIndex.NOTHING
+          : StoredIndex.open(folder, order, plan.baseSequence(), mapped);
+    } catch (LostFile e) {
+      throw new NearjoinException(ErrorCode.STATE_LOST, "Its index of the base run is gone.", e);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package nearjoin.join.postings.owner;
+
+import java.io.IOException;
+import java.util.List;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.CountedKeys;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.join.postings.messages.CountAndChecksum;
+import nearjoin.join.postings.messages.JoinRoutes;
+import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.postings.owner.TokenList.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** Every office's new keys, merged with the base run's lists, one key at a time. */
+final class KeyCountMerge {
+  private record Answer(boolean hasGuests, CountedKeys.Reader keys, byte[] shed) {}
+
+  private final BaseState base;
+  private final List<Answer> answers;
+  private final NewKeys newKeys;
+  private final DeletedRanks shedRanks;
+  private final List<CountAndChecksum> postings;
+  private final int[] nextRank;
+  private final TokenList list;
+  private long postingPairs;
+
+  KeyCountMerge(ShardRpcClient conversation, BaseState base, TokenOrder order, int shard)
+      throws InterruptedException {
+    this.base = base;
+    this.postings = conversation.forEachOffice(CountAndChecksum::new);
+    this.nextRank = new int[conversation.officeCount()];
+    this.list = new TokenList(Math.max(conversation.officeCount(), base.officeCount()));
+    // To the end, so that one new plan covers all the offices that have lost their indexes.
+    this.answers =
+        Parallel.mapToTheEnd(
+            conversation.officeCount(),
+            office -> {
+              long edition = base.guestEdition(office);
+              ByteReader in =
+                  conversation.ask(
+                      office,
+                      JoinRoutes.CENSUS,
+                      new CountAndChecksum(),
+                      out -> out.fixed(edition, Long.BYTES));
+              return new Answer(
+                  in.flag(),
+                  new CountedKeys.Reader(
+                      in.bytes(), order.keyLimit(shard), key -> order.tier(shard, key)),
+                  in.raw(in.remaining()));
+            });
+    this.newKeys = new NewKeys(answers.stream().map(Answer::keys).toList());
+    this.shedRanks = new DeletedRanks(answers.stream().map(Answer::shed).toList());
+  }
+
+  /** The edition of the guests that this office still keeps, or 0. */
+  long guestEdition(int office) {
+    return answers.get(office).hasGuests() ? base.guestEdition(office) : 0;
+  }
+
+  /** Of the lists read so far, for the ledger. */
+  List<CountAndChecksum> postings() {
+    return postings;
+  }
+
+  /** Of the lists read so far: the pairs of postings from two offices. */
+  long postingPairs() {
+    return postingPairs;
+  }
+
+  /** The list holds until the next call. */
+  @Nullable TokenList next() throws IOException {
+    int key = Math.min(base.nextKey(), newKeys.key());
+    if (key == NewKeys.END) {
+      return null;
+    }
+    if (key == base.nextKey()) {
+      base.read(list);
+      shedRanks.removeFrom(list);
+    } else {
+      list.reset(key);
+    }
+    addNewPostings();
+    list.assignRanks(nextRank);
+    long earlier = 0;
+    for (int i = 0; i < list.size(); i++) {
+      Entry entry = list.entry(i);
+      postings.get(entry.office).add(key, entry.count);
+      postingPairs += earlier * entry.count;
+      earlier += entry.count;
+    }
+    return list;
+  }
+
+  private void addNewPostings() {
+    int at = 0;
+    while (newKeys.key() == list.key) {
+      int office = newKeys.office();
+      while (at < list.size() && list.entry(at).office < office) {
+        at++;
+      }
+      boolean hasEntry = at < list.size() && list.entry(at).office == office;
+      Entry entry = hasEntry ? list.entry(at) : list.insert(at, office);
+      entry.added = newKeys.take();
+      if (entry.added > Integer.MAX_VALUE - entry.count - nextRank[office]) {
+        throw ByteReader.malformed("a census of more postings than a shard can rank");
+      }
+      entry.count += entry.added;
+    }
+  }
+}

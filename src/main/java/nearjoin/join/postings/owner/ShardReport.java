@@ -1,0 +1,45 @@
+package nearjoin.join.postings.owner;
+
+import java.util.List;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.postings.messages.CountAndChecksum;
+
+/**
+ * An owner's declaration that its shard is finished. Its candidate pairs stay behind, for the
+ * judges to fetch.
+ *
+ * @param state names the state that it saved for the next run, and this attempt's candidates
+ * @param wasRebuilt it had no state from the base run
+ * @param postingPairs how many pairs of its postings, old or new, have one key and two offices
+ * @param postings the keys of all the postings that it accounted for, office by office
+ * @param proposed its own tally of the candidates, pairs and groups alike
+ */
+public record ShardReport(
+    long state,
+    boolean wasRebuilt,
+    long postingPairs,
+    List<CountAndChecksum> postings,
+    CountAndChecksum proposed,
+    int proposedPairs,
+    List<long[]> groups) {
+
+  public byte[] encode() {
+    ByteWriter out =
+        new ByteWriter().fixed(state, Long.BYTES).flag(wasRebuilt).number(postingPairs);
+    out.list(postings, tally -> tally.write(out));
+    proposed.write(out);
+    return out.number(proposedPairs).list(groups, out::ascending).toBytes();
+  }
+
+  public static ShardReport read(ByteReader in) {
+    return new ShardReport(
+        in.fixed(Long.BYTES),
+        in.flag(),
+        in.number(),
+        in.list(() -> CountAndChecksum.read(in)),
+        CountAndChecksum.read(in),
+        in.smallNumber(),
+        in.list(in::ascending));
+  }
+}

@@ -1,0 +1,37 @@
+package nearjoin.join.postings.verify;
+
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.postings.messages.JoinRoutes;
+import nearjoin.net.transport.Route;
+import nearjoin.records.store.Version;
+import nearjoin.records.tokens.Fields;
+import nearjoin.results.RecordRef;
+
+/** Asks how a result should name a record. */
+final class Ids implements PlainRecordQuery<RecordRef> {
+  private static final int LONGEST_KIND = 64;
+
+  @Override
+  public Route route() {
+    return JoinRoutes.IDS;
+  }
+
+  @Override
+  public boolean isText() {
+    return true;
+  }
+
+  @Override
+  public void answer(Boolean question, Version version, Context context, ByteWriter out) {
+    String kind =
+        Fields.text(version.fields(), "kind").filter(k -> k.length() <= LONGEST_KIND).orElse("");
+    out.text(kind).text(version.id());
+  }
+
+  @Override
+  public RecordRef readAnswer(Boolean question, String office, long sequence, ByteReader in) {
+    String kind = in.text().intern();
+    return new RecordRef(office, sequence, in.text(), kind);
+  }
+}

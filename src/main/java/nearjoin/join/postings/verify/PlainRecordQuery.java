@@ -1,0 +1,21 @@
+package nearjoin.join.postings.verify;
+
+import java.util.Collections;
+import java.util.List;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+
+/** An inquiry that asks the same of every record. */
+interface PlainRecordQuery<A> extends RecordQuery<Boolean, A> {
+  static List<Boolean> questions(int count) {
+    return Collections.nCopies(count, true);
+  }
+
+  @Override
+  default void writeQuestions(List<Boolean> questions, ByteWriter out) {}
+
+  @Override
+  default List<Boolean> readQuestions(ByteReader in, int count) {
+    return questions(count);
+  }
+}

@@ -1,0 +1,106 @@
+package nearjoin.join.postings.verify;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.join.postings.messages.OfficePlan;
+import nearjoin.join.postings.messages.RetryingOfficeClient;
+import nearjoin.join.postings.messages.VersionId;
+import nearjoin.join.postings.order.SettingsCode;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.OfficeRecords;
+import nearjoin.results.RecordTable;
+import nearjoin.results.ResultDelta.Member;
+
+/** Asks records' homes about them. Records are given as ascending {@link VersionId}. */
+public record RecordQueryClient(
+    RetryingOfficeClient offices, MatchSettings settings, List<OfficePlan> plans) {
+  private static final int RECORDS_PER_REQUEST = 8192;
+  private static final int REQUEST_BYTES = 4 << 20;
+
+  /** Answers go straight into columns, since there may be tens of millions. */
+  public RecordTable ids(long[] names) throws InterruptedException {
+    return RecordTable.of(
+        Parallel.map(
+            plans.size(),
+            office -> {
+              OfficeRecords.Builder records = new OfficeRecords.Builder(plans.get(office).name());
+              askOffice(
+                  new Ids(), office, names, PlainRecordQuery.questions(names.length), records::add);
+              return records.build();
+            }));
+  }
+
+  public List<Member> differences(long[] names, List<List<String>> pivots)
+      throws InterruptedException {
+    return ask(new Differences(), names, pivots);
+  }
+
+  public List<List<String>> tokens(long[] names) throws InterruptedException {
+    List<List<String>> noPivot = Collections.nCopies(names.length, List.of());
+    return differences(names, noPivot).stream().map(Member::extra).toList();
+  }
+
+  <Q, A> List<A> ask(RecordQuery<Q, A> inquiry, long[] names, List<Q> questions)
+      throws InterruptedException {
+    List<List<A>> byOffice =
+        Parallel.map(
+            plans.size(),
+            office -> {
+              List<A> answers = new ArrayList<>();
+              askOffice(inquiry, office, names, questions, answers::add);
+              return answers;
+            });
+    return byOffice.stream().flatMap(List::stream).toList();
+  }
+
+  /** Asks about those of the names that are the office's. */
+  private <Q, A> void askOffice(
+      RecordQuery<Q, A> inquiry, int office, long[] names, List<Q> questions, Consumer<A> answers)
+      throws InterruptedException {
+    OfficePlan plan = plans.get(office);
+    int end = firstOf(names, office + 1);
+    for (int from = firstOf(names, office); from < end; ) {
+      int count = Math.min(RECORDS_PER_REQUEST, end - from);
+      ByteWriter request = request(inquiry, plan, names, questions, from, from + count);
+      while (request.size() > REQUEST_BYTES && count > 1) {
+        count /= 2;
+        request = request(inquiry, plan, names, questions, from, from + count);
+      }
+      byte[] answer = offices.ask(plan.name(), inquiry.route(), Packing.pack(inquiry, request));
+      ByteReader in = Packing.unpack(inquiry, answer);
+      int answered = in.below(count + 1);
+      if (answered == 0) {
+        throw ByteReader.malformed("no answer from " + plan.name());
+      }
+      for (int last = from + answered; from < last; from++) {
+        long sequence = VersionId.sequence(names[from]);
+        answers.accept(inquiry.readAnswer(questions.get(from), plan.name(), sequence, in));
+      }
+    }
+  }
+
+  private <Q> ByteWriter request(
+      RecordQuery<Q, ?> inquiry,
+      OfficePlan plan,
+      long[] names,
+      List<Q> questions,
+      int from,
+      int to) {
+    ByteWriter out = SettingsCode.write(new ByteWriter(), settings);
+    plan.write(out);
+    out.ascending(Arrays.stream(names, from, to).map(VersionId::sequence).toArray());
+    inquiry.writeQuestions(questions.subList(from, to), out);
+    return out;
+  }
+
+  /** No version has sequence number 0, so the search always ends between two names. */
+  private static int firstOf(long[] names, int office) {
+    return -1 - Arrays.binarySearch(names, VersionId.of(office, 0));
+  }
+}

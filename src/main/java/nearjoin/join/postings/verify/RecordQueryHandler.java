@@ -1,0 +1,72 @@
+package nearjoin.join.postings.verify;
+
+import java.util.List;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.postings.messages.JoinContext;
+import nearjoin.join.postings.messages.OfficePlan;
+import nearjoin.join.postings.order.SettingsCode;
+import nearjoin.records.store.Version;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Tokeniser;
+
+/** Answers inquiries from the office's snapshot. It keeps nothing between them. */
+public final class RecordQueryHandler {
+  /** An answer stops here, and the inquirer asks again for the rest. */
+  private static final int ENOUGH_BYTES = 1 << 20;
+
+  private RecordQueryHandler() {}
+
+  public static void serve(JoinContext node) {
+    for (RecordQuery<?, ?> inquiry :
+        List.of(new Sums(), new Remainders(), new Ids(), new Differences())) {
+      node.transport()
+          .serve(
+              inquiry.route(),
+              (_, request) -> node.cores().compute(() -> answer(node, inquiry, request)));
+    }
+  }
+
+  private static <Q> byte[] answer(JoinContext node, RecordQuery<Q, ?> inquiry, byte[] request) {
+    ByteReader in = Packing.unpack(inquiry, request);
+    MatchSettings settings = SettingsCode.read(in);
+    OfficePlan plan = OfficePlan.read(in);
+    long[] sequences = in.ascending();
+    Page<Q> page =
+        new Page<>(inquiry, settings, sequences, inquiry.readQuestions(in, sequences.length));
+    node.snapshots().at(plan.cutoff()).read(sequences, page::add);
+    return Packing.pack(inquiry, page.finish());
+  }
+
+  private static final class Page<Q> {
+    private final RecordQuery<Q, ?> inquiry;
+    private final RecordQuery.Context context;
+    private final long[] sequences;
+    private final List<Q> questions;
+    private final ByteWriter answers = new ByteWriter();
+    private int answered;
+
+    Page(RecordQuery<Q, ?> inquiry, MatchSettings settings, long[] sequences, List<Q> questions) {
+      this.inquiry = inquiry;
+      this.context = new RecordQuery.Context(settings.threshold(), new Tokeniser(settings));
+      this.sequences = sequences;
+      this.questions = questions;
+    }
+
+    void add(Version version) {
+      if (answers.size() < ENOUGH_BYTES && version.sequence() == sequences[answered]) {
+        inquiry.answer(questions.get(answered++), version, context, answers);
+      }
+    }
+
+    ByteWriter finish() {
+      if (answered < sequences.length && answers.size() < ENOUGH_BYTES) {
+        throw new NearjoinException(
+            ErrorCode.INTERNAL, "Version " + sequences[answered] + " is not in its snapshot.");
+      }
+      return new ByteWriter().number(answered).raw(answers.toBytes());
+    }
+  }
+}

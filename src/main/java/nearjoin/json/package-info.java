@@ -1,2 +1,0 @@
-/** The one JSON dialect of the API, the CLI and their files: snake_case names and ISO times. */
-package nearjoin.json;

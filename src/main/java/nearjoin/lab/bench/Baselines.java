@@ -1,0 +1,74 @@
+package nearjoin.lab.bench;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import nearjoin.lab.bench.BenchPlan.Rival;
+import nearjoin.lab.bench.BenchReport.Alternative;
+import nearjoin.lab.bench.BenchReport.Compressed;
+import nearjoin.lab.bench.BenchReport.Peer;
+import nearjoin.lab.oracle.Cores;
+import nearjoin.records.tokens.MatchSettings;
+
+/** What it would cost to bring the data to one site instead. */
+final class Baselines {
+  private static final double CENTRE_BYTES_PER_SECOND = 100e6 / 8;
+
+  private final BenchPlan plan;
+  private final Rival rival;
+  private final Consumer<String> progress;
+
+  Baselines(BenchPlan plan, Rival rival, Consumer<String> progress) {
+    this.plan = plan;
+    this.rival = rival;
+    this.progress = progress;
+  }
+
+  Compressed changes(int day) throws IOException, InterruptedException {
+    progress.accept("Compressing the changes of day " + day + ".");
+    // A day's changes sit in a few offices, which a sample could miss.
+    return new Shipment(plan.workload(), day, Long.MAX_VALUE)
+        .compress(List.of(Codec.ZSTD_19_LONG))
+        .codecs()
+        .getFirst();
+  }
+
+  /** The rival gets its best codec for bytes, its best for time, and the faster of two joins. */
+  Alternative firstRun(MatchSettings settings, double oracleSeconds)
+      throws IOException, InterruptedException {
+    progress.accept("Compressing day 0: about a core-minute for every 50,000 records sampled.");
+    Shipment.Sizes sizes =
+        new Shipment(plan.workload(), 0, rival.sampleRecords()).compress(List.of(Codec.values()));
+    Compressed fastest =
+        Collections.min(
+            sizes.codecs(), Comparator.comparingDouble(c -> compressSeconds(c) + shipSeconds(c)));
+    Peer peer = null;
+    if (rival.peer() != null) {
+      progress.accept("Timing the peer.");
+      peer = PeerJoin.time(rival.peer(), plan, settings);
+    }
+    double joinSeconds =
+        peer == null || peer.pairs() == null
+            ? oracleSeconds
+            : Math.min(oracleSeconds, peer.seconds());
+    return new Alternative(
+        sizes.codecs(),
+        sizes.smallestBytes(),
+        fastest.codec(),
+        compressSeconds(fastest),
+        shipSeconds(fastest),
+        oracleSeconds,
+        peer,
+        compressSeconds(fastest) + shipSeconds(fastest) + joinSeconds);
+  }
+
+  private static double compressSeconds(Compressed compressed) {
+    return compressed.cpuSeconds() / Cores.count();
+  }
+
+  private static double shipSeconds(Compressed compressed) {
+    return compressed.bytes() / CENTRE_BYTES_PER_SECOND;
+  }
+}

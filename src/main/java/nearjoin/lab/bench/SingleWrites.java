@@ -1,0 +1,92 @@
+package nearjoin.lab.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import nearjoin.client.OfficeClient;
+import nearjoin.lab.workload.Workload;
+
+/**
+ * Times single writes to one office during a run. They start after the cutoff and are deleted at
+ * the end, so no run sees them.
+ *
+ * <p>A write does not wait for the one before. Otherwise a stall of a second would count as one
+ * slow write, where clerks would have made fifty.
+ */
+final class SingleWrites implements Disturbance {
+  private static final Duration INTERVAL = Duration.ofMillis(20);
+  private static final int WARM_UP_WRITES = 200;
+
+  private final OfficeClient client;
+  private final Workload workload;
+  private final int office;
+
+  SingleWrites(TestCluster cluster, Workload workload, int office) throws InterruptedException {
+    this.client = cluster.client().office(workload.offices().get(office));
+    this.workload = workload;
+    this.office = office;
+  }
+
+  /** A node that has only been bulk loaded has never run the code for a single write. */
+  @Override
+  public void prepare() throws InterruptedException {
+    for (int write = 0; write < WARM_UP_WRITES; write++) {
+      timeWrite(write);
+    }
+    deleteFirst(WARM_UP_WRITES);
+  }
+
+  @Override
+  public String disturb(RunWatch run) throws IOException, InterruptedException {
+    List<Future<Double>> writes = new ArrayList<>();
+    try (ExecutorService clerks = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (!run.endsWithin(INTERVAL)) {
+        if (!writes.isEmpty() || run.isPastCutoff()) {
+          int write = writes.size();
+          writes.add(clerks.submit(() -> timeWrite(write)));
+        }
+      }
+    }
+    double[] millis = new double[writes.size()];
+    for (int write = 0; write < millis.length; write++) {
+      millis[write] = Tasks.resultOf(writes.get(write));
+    }
+    deleteFirst(millis.length);
+    return millis.length == 0 ? "No single write was timed: the run ended first." : tell(millis);
+  }
+
+  private double timeWrite(int write) throws InterruptedException {
+    byte[] fields = workload.record(office, 0, 0).fieldsJson();
+    var clock = new Stopwatch();
+    client.put(idOf(write), fields);
+    return 1e3 * clock.seconds();
+  }
+
+  private void deleteFirst(int writes) throws InterruptedException {
+    client.delete(IntStream.range(0, writes).mapToObj(SingleWrites::idOf).toList());
+  }
+
+  private String tell(double[] millis) {
+    Arrays.sort(millis);
+    return String.format(
+        Locale.ROOT,
+        "Of %d single writes to %s, the median took %.1f ms, the slowest 1%% at least %.1f ms,"
+            + " and the slowest %.1f ms.",
+        millis.length,
+        workload.offices().get(office),
+        millis[millis.length / 2],
+        millis[(int) (millis.length * 0.99)],
+        millis[millis.length - 1]);
+  }
+
+  private static String idOf(int write) {
+    return "single-write-" + write;
+  }
+}

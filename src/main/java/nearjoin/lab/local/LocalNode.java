@@ -1,0 +1,22 @@
+package nearjoin.lab.local;
+
+/**
+ * One node of a local cluster.
+ *
+ * @param place its number, from which its two ports follow
+ * @param lean whether its JVM is tuned for footprint instead of speed
+ */
+record LocalNode(
+    String office,
+    String host,
+    int place,
+    boolean voter,
+    boolean ownerFit,
+    int heapMb,
+    boolean lean) {
+
+  /** By name alone: the machine that writes the folder may not know the other hosts. */
+  boolean isOnLoopback() {
+    return host.matches("localhost|127(\\.[0-9]{1,3}){3}");
+  }
+}

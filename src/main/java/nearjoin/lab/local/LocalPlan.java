@@ -1,0 +1,213 @@
+package nearjoin.lab.local;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.NodeConfig.Timeouts;
+import nearjoin.net.transport.Link;
+import nearjoin.records.tokens.MatchSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What local cluster to make. Only the offices are needed; null asks for a default.
+ *
+ * <p>In a small cluster every office has an ample heap and is fit to own shards. In a large one,
+ * memory goes to the voters and to some owners apart from them, and the rest run lean.
+ */
+public final class LocalPlan {
+  private static final int MAX_OFFICES = 5000;
+  private static final int SMALL_CLUSTER = 32;
+  private static final int CROWDED_CLUSTER = 250;
+  private static final int OWNERS = 24;
+
+  private final List<String> offices;
+  private List<String> hosts = List.of("127.0.0.1");
+  private MatchSettings settings = MatchSettings.DEFAULT;
+  private Map<String, Link> officeLinks = Map.of();
+  private List<String> javaOptions = List.of();
+  private Heaps heaps = new Heaps(null, null, null);
+  private @Nullable Link link;
+  private @Nullable Integer basePort;
+  private @Nullable Integer voters;
+  private @Nullable Integer owners;
+  private @Nullable Timeouts timeouts;
+
+  /** Heaps in MB. In a small cluster {@code officeMb} also stands in for the other two. */
+  public record Heaps(
+      @Nullable Integer officeMb, @Nullable Integer ownerMb, @Nullable Integer voterMb) {}
+
+  private LocalPlan(List<String> offices) {
+    this.offices = offices;
+  }
+
+  public static LocalPlan of(Collection<String> offices) {
+    checkCount(offices.size());
+    checkNames(offices);
+    return new LocalPlan(List.copyOf(offices));
+  }
+
+  /** Offices named as the generator names them. */
+  public static LocalPlan of(int offices) {
+    checkCount(offices);
+    return of(
+        IntStream.range(0, offices)
+            .mapToObj(i -> String.format(Locale.ROOT, "office-%04d", i))
+            .toList());
+  }
+
+  public List<String> offices() {
+    return offices;
+  }
+
+  /** Offices are dealt to the hosts in turn. */
+  public LocalPlan hosts(List<String> hosts) {
+    this.hosts = List.copyOf(hosts);
+    return this;
+  }
+
+  public LocalPlan settings(MatchSettings settings) {
+    this.settings = settings;
+    return this;
+  }
+
+  public LocalPlan link(@Nullable Link link) {
+    this.link = link;
+    return this;
+  }
+
+  /** Offices with links of their own. They are the last to be chosen as voters or owners. */
+  public LocalPlan officeLinks(Map<String, Link> officeLinks) {
+    for (String office : officeLinks.keySet()) {
+      require(offices.contains(office), "A link is given for " + office + ", which is no office.");
+    }
+    this.officeLinks = Map.copyOf(officeLinks);
+    return this;
+  }
+
+  public LocalPlan javaOptions(List<String> javaOptions) {
+    this.javaOptions = List.copyOf(javaOptions);
+    return this;
+  }
+
+  public LocalPlan heaps(Heaps heaps) {
+    this.heaps = heaps;
+    return this;
+  }
+
+  public LocalPlan basePort(@Nullable Integer basePort) {
+    this.basePort = basePort;
+    return this;
+  }
+
+  public LocalPlan voters(@Nullable Integer voters) {
+    require(
+        voters == null || (Set.of(1, 3, 5).contains(voters) && voters <= offices.size()),
+        "A cluster has 1, 3 or 5 voters, and no more than it has offices.");
+    this.voters = voters;
+    return this;
+  }
+
+  /** How many offices are fit to own shards. */
+  public LocalPlan owners(@Nullable Integer owners) {
+    require(
+        owners == null || (owners >= 1 && owners <= offices.size()),
+        "A cluster has at least one owner, and no more than it has offices.");
+    this.owners = owners;
+    return this;
+  }
+
+  public LocalPlan timeouts(@Nullable Timeouts timeouts) {
+    this.timeouts = timeouts;
+    return this;
+  }
+
+  MatchSettings matchSettings() {
+    return settings;
+  }
+
+  @Nullable Link linkOf(String office) {
+    return officeLinks.containsKey(office) ? officeLinks.get(office) : link;
+  }
+
+  Manifest manifest() {
+    Ports ports =
+        basePort == null ? Ports.findFree(offices.size()) : Ports.from(basePort, offices.size());
+    return new Manifest(
+        ports, link, Objects.requireNonNullElse(timeouts, defaultTimeouts()), javaOptions, nodes());
+  }
+
+  /** Some file systems ignore case, so names must differ in more than that. */
+  static void checkNames(Collection<String> offices) {
+    Set<String> seen = new HashSet<>();
+    for (String office : offices) {
+      FolderLayout.checkName(office);
+      require(seen.add(office.toLowerCase(Locale.ROOT)), "Two offices are named " + office + ".");
+    }
+  }
+
+  private List<LocalNode> nodes() {
+    int count = offices.size();
+    int voterCount = Objects.requireNonNullElse(voters, count < 3 ? 1 : 3);
+    int ownerCount = Objects.requireNonNullElse(owners, isSmall() ? count : OWNERS);
+    List<String> ranked =
+        offices.stream().sorted(Comparator.comparing(officeLinks::containsKey)).toList();
+    List<LocalNode> nodes = new ArrayList<>();
+    for (int place = 0; place < count; place++) {
+      boolean voter = place < voterCount;
+      // Owners follow the voters, and wrap round to them only if the others are too few.
+      boolean ownerFit = Math.floorMod(place - voterCount, count) < ownerCount;
+      String host = hosts.get(place % hosts.size());
+      boolean lean = !isSmall() && !voter && !ownerFit;
+      nodes.add(
+          new LocalNode(
+              ranked.get(place), host, place, voter, ownerFit, heapMb(voter, ownerFit), lean));
+    }
+    return nodes;
+  }
+
+  private int heapMb(boolean voter, boolean ownerFit) {
+    int leanMb = offices.size() > CROWDED_CLUSTER ? 64 : 256;
+    int officeMb = Objects.requireNonNullElse(heaps.officeMb(), isSmall() ? 2048 : leanMb);
+    int ownerMb = Objects.requireNonNullElse(heaps.ownerMb(), isSmall() ? officeMb : 768);
+    int voterMb = Objects.requireNonNullElse(heaps.voterMb(), isSmall() ? officeMb : 1536);
+    int heapMb =
+        voter || ownerFit ? Math.max(voter ? voterMb : 0, ownerFit ? ownerMb : 0) : officeMb;
+    require(heapMb >= 32, "A heap has at least 32 MB; found " + heapMb + ".");
+    return heapMb;
+  }
+
+  /**
+   * Quick elections suit a trial, but must outlast a crowded machine's stalls and the link's delay.
+   */
+  private Timeouts defaultTimeouts() {
+    int delayMs = link == null ? 0 : link.delayMs() + link.jitterMs();
+    return isSmall()
+        ? new Timeouts(Timeouts.DEFAULT.patienceMs(), 1500 + 10 * delayMs)
+        : Timeouts.DEFAULT;
+  }
+
+  private boolean isSmall() {
+    return offices.size() <= SMALL_CLUSTER;
+  }
+
+  private static void checkCount(int offices) {
+    require(
+        offices >= 1 && offices <= MAX_OFFICES,
+        "A local cluster has 1 to " + MAX_OFFICES + " offices; found " + offices + ".");
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, otherwise);
+    }
+  }
+}

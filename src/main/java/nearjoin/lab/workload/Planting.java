@@ -1,0 +1,134 @@
+package nearjoin.lab.workload;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decides which records are copies, and of what, and so gives each record as first written. */
+final class Planting {
+  private static final double MATCHING_SHARE = 0.01;
+  private static final double JUST_BELOW_SHARE = 0.003;
+  private static final double SAME_OFFICE_SHARE = 0.003;
+  private static final double EXACTLY_AT_THRESHOLD = 0.05;
+  private static final double REFILED = 0.5;
+  private static final double IN_SMALL_CLUSTERS = 0.25;
+
+  /** Ends the search for a source in a workload that has none, such as one of a single office. */
+  private static final int MAX_SOURCES_TRIED = 200;
+
+  private enum Role {
+    ORIGINAL,
+    STORM_MEMBER,
+    MATCHING_COPY,
+    COPY_JUST_BELOW,
+    SAME_OFFICE_COPY
+  }
+
+  private record Place(int office, int index) {}
+
+  private final WorkloadSpec spec;
+  private final History history;
+  private final Originals originals;
+  private final Storm storm;
+
+  Planting(WorkloadSpec spec, History history) {
+    this.spec = spec;
+    this.history = history;
+    originals = new Originals(spec, history);
+    storm = new Storm(spec, history, originals);
+  }
+
+  Draft firstVersion(int office, int index) {
+    var place = new Place(office, index);
+    Role role = roleOf(place);
+    return switch (role) {
+      case ORIGINAL -> original(place);
+      case STORM_MEMBER -> storm.member(office, index);
+      default -> copy(place, role);
+    };
+  }
+
+  /** Makes a record written on this day cite the statute of the latest drift day, if any. */
+  void citeStatute(Draft draft, int day) {
+    int drift = history.latestDrift(day);
+    if (drift > 0) {
+      String statute = " " + Vocabulary.STATUTES.word(drift) + " Act.";
+      draft.edit("text", text -> text.endsWith(statute) ? text : text + statute);
+    }
+  }
+
+  private Role roleOf(Place place) {
+    if (storm.includes(place.office(), place.index())) {
+      return Role.STORM_MEMBER;
+    }
+    double draw = Dice.of(spec.seed(), "role", place.office(), place.index()).unit();
+    if (draw < MATCHING_SHARE) {
+      return Role.MATCHING_COPY;
+    }
+    if (draw < MATCHING_SHARE + JUST_BELOW_SHARE) {
+      return Role.COPY_JUST_BELOW;
+    }
+    return draw > 1 - SAME_OFFICE_SHARE ? Role.SAME_OFFICE_COPY : Role.ORIGINAL;
+  }
+
+  private Draft original(Place place) {
+    Draft draft = originals.write(place.office(), place.index());
+    citeStatute(draft, dayAdded(place));
+    return draft;
+  }
+
+  private Draft copy(Place place, Role role) {
+    Dice dice = Dice.of(spec.seed(), "copy", place.office(), place.index());
+    Place from = drawSource(place, role == Role.SAME_OFFICE_COPY, dice);
+    if (from == null) {
+      return original(place);
+    }
+    Draft source = original(from);
+    Draft refiled = dice.chance(REFILED) ? refile(source, place, dice) : source;
+    var copies = new NearCopies(source, dice);
+    if (role == Role.COPY_JUST_BELOW) {
+      return copies.justBelowFourFifths(refiled);
+    }
+    return dice.chance(EXACTLY_AT_THRESHOLD)
+        ? copies.atExactlyFourFifths(refiled)
+        : copies.atLeast(0.8 + 0.2 * dice.unit(), refiled);
+  }
+
+  /** The copying office gives the record its own number and date. */
+  private static Draft refile(Draft source, Place place, Dice dice) {
+    var refiled = new Draft(source);
+    refiled.edit("document", _ -> Identifiers.document(place.office(), place.index()));
+    refiled.edit("filed", _ -> Phrases.recentDate(dice));
+    return refiled;
+  }
+
+  private @Nullable Place drawSource(Place copy, boolean sameOffice, Dice dice) {
+    int day = dayAdded(copy);
+    for (int tried = 0; tried < MAX_SOURCES_TRIED; tried++) {
+      Place source = sameOffice ? drawIn(copy.office(), day, dice) : drawAnywhere(day, dice);
+      if ((source.office() == copy.office()) == sameOffice
+          && history.of(source.office()).isLive(source.index(), day)
+          && roleOf(source) == Role.ORIGINAL) {
+        return source;
+      }
+    }
+    return null;
+  }
+
+  /** Squaring a uniform draw gives the cluster of rank r a size proportional to 1 / sqrt(r). */
+  private Place drawAnywhere(int day, Dice dice) {
+    if (!dice.chance(IN_SMALL_CLUSTERS)) {
+      return drawIn(history.drawOffice(day, dice), day, dice);
+    }
+    double draw = dice.unit();
+    int rank = (int) (draw * draw * spec.records() * MATCHING_SHARE * IN_SMALL_CLUSTERS);
+    Dice cluster = Dice.of(spec.seed(), "cluster", rank, 0);
+    return drawIn(history.drawOffice(0, cluster), 0, cluster);
+  }
+
+  private Place drawIn(int office, int day, Dice dice) {
+    return new Place(office, (int) (dice.unit() * history.of(office).end(day)));
+  }
+
+  private int dayAdded(Place place) {
+    return history.of(place.office()).dayAdded(place.index());
+  }
+}

@@ -1,0 +1,27 @@
+package nearjoin.lab.workload;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What a workload's records are like. */
+public enum Profile {
+  /** Counties, towns, postcodes and notaries belong to offices. */
+  REGIONAL,
+  /** One or two identifiers a record, and no coordinates or bearings. */
+  SPARSE_IDS,
+  /** Counties, towns and postcodes come from the whole country. */
+  NATIONAL,
+  /** More tokens in the same bytes, as in tables of short codes. */
+  DENSE,
+  /** Regional, with two huge clusters of copies. */
+  STORM,
+  /** Words drawn from one Zipf vocabulary, with no structure. */
+  ZIPF;
+
+  /** The name that users type. */
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,74 @@
+package nearjoin.lab.workload;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * All that a workload depends on.
+ *
+ * @param records how many there are on day 0
+ * @param stormSize the members of each of the storm profile's two clusters on day 0
+ * @param days the days after day 0
+ * @param equalOffices whether all offices start with as many records, instead of spreading 32-fold
+ */
+public record WorkloadSpec(
+    int records,
+    int offices,
+    Profile profile,
+    long seed,
+    int stormSize,
+    List<DayKind> days,
+    boolean equalOffices) {
+  private static final int MAX_RECORDS = 500_000_000;
+  private static final int MAX_OFFICES = 10_000;
+  private static final int MAX_DAYS = 100;
+  private static final int USUAL_STORM_SIZE = 50_000;
+
+  public WorkloadSpec {
+    requireWithin("The number of records", records, 0, MAX_RECORDS);
+    requireWithin("The number of offices", offices, 1, MAX_OFFICES);
+    requireWithin("The number of days", days.size(), 0, MAX_DAYS);
+    requireWithin("The storm size for " + records + " records", stormSize, 0, records / 4);
+    if (stormSize > 0 && profile != Profile.STORM) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "Only the storm profile has a storm size; this one is " + profile + ".");
+    }
+    days = List.copyOf(days);
+  }
+
+  /** A workload of day 0 alone. */
+  public static WorkloadSpec of(int records, int offices, Profile profile, long seed) {
+    int stormSize = profile == Profile.STORM ? Math.min(USUAL_STORM_SIZE, records / 20) : 0;
+    return new WorkloadSpec(records, offices, profile, seed, stormSize, List.of(), false);
+  }
+
+  public WorkloadSpec withDays(List<DayKind> laterDays) {
+    return new WorkloadSpec(records, offices, profile, seed, stormSize, laterDays, equalOffices);
+  }
+
+  /** With so many later days, whose kinds go round the cycle. */
+  public WorkloadSpec withDays(int count, List<DayKind> cycle) {
+    requireWithin("The number of days", count, 0, MAX_DAYS);
+    return withDays(
+        IntStream.range(0, count).mapToObj(day -> cycle.get(day % cycle.size())).toList());
+  }
+
+  public WorkloadSpec withStormSize(int members) {
+    return new WorkloadSpec(records, offices, profile, seed, members, days, equalOffices);
+  }
+
+  public WorkloadSpec withEqualOffices(boolean equal) {
+    return new WorkloadSpec(records, offices, profile, seed, stormSize, days, equal);
+  }
+
+  private static void requireWithin(String what, int found, int least, int most) {
+    if (found < least || found > most) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "%s must be from %d to %d; found %d.".formatted(what, least, most, found));
+    }
+  }
+}

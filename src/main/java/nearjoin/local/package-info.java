@@ -1,8 +1,0 @@
-/**
- * A whole cluster in one folder, with one process a node: for trials, tests and benchmarks.
- *
- * <p>A {@link nearjoin.local.LocalPlan} says what to make, and {@link nearjoin.local.LocalCluster}
- * makes, starts and stops it. The nodes are ordinary {@code nearjoin node} processes. To spread
- * them over machines, copy the folder to each and start that host's share there.
- */
-package nearjoin.local;

@@ -1,0 +1,108 @@
+package nearjoin.net.pki;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.common.disk.PrivateFiles;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * A cluster's authority: a folder with the two roots, and a copy of each node certificate issued,
+ * by which an office's certificates can be found when they are to be revoked.
+ */
+public final class Authority {
+  public static final String NODES_ROOT = "nodes-ca";
+  public static final String HTTPS_ROOT = "https-ca";
+
+  /** Apple's systems refuse a server certificate that lasts more than 825 days. */
+  public static final int DEFAULT_DAYS = 730;
+
+  private static final Duration ROOT_LIFE = Duration.ofDays(20 * 365);
+
+  private final Path folder;
+  private final Identity nodesRoot;
+
+  private Authority(Path folder) {
+    this.folder = folder;
+    this.nodesRoot = Identity.read(KeyFiles.in(folder, NODES_ROOT));
+  }
+
+  public static Authority create(Path folder) {
+    KeyFiles nodes = KeyFiles.in(folder, NODES_ROOT);
+    if (Files.exists(nodes.certificate())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          folder + " already holds an authority. A new one would lock out all of its nodes.");
+    }
+    Issuer.write(Issuer.httpsRoot(ROOT_LIFE), KeyFiles.in(folder, HTTPS_ROOT));
+    Issuer.write(Issuer.nodesRoot(ROOT_LIFE), nodes);
+    return new Authority(folder);
+  }
+
+  public static Authority open(Path folder) {
+    return new Authority(folder);
+  }
+
+  /** The certificate that nodes trust. */
+  public Path nodesRoot() {
+    return KeyFiles.in(folder, NODES_ROOT).certificate();
+  }
+
+  /** The certificate that clients and browsers trust. */
+  public Path httpsRoot() {
+    return KeyFiles.in(folder, HTTPS_ROOT).certificate();
+  }
+
+  /**
+   * Writes new keys and their certificates into an office's folder.
+   *
+   * @param hosts the names or IP addresses of its API; without any it gets no HTTPS certificate
+   * @return the node's certificate
+   */
+  public X509Certificate issue(String office, List<String> hosts, Duration life, Path to) {
+    if (!hosts.isEmpty()) {
+      Identity httpsRoot = Identity.read(KeyFiles.in(folder, HTTPS_ROOT));
+      Issuer.write(Issuer.server(httpsRoot, hosts, life), KeyFiles.in(to, KeyFiles.HTTPS));
+    }
+    Identity node = Issuer.node(nodesRoot, office, life);
+    String copy = Certificates.serial(node.certificate()) + ".pem";
+    PrivateFiles.write(issuedFolder().resolve(copy), Issuer.pem(node.certificate()));
+    Issuer.write(node, KeyFiles.in(to, KeyFiles.NODE));
+    return node.certificate();
+  }
+
+  /** Replaces the keys and certificates in an office's folder with new ones for the same names. */
+  public X509Certificate renew(Path officeFolder, Duration life) {
+    Path node = KeyFiles.in(officeFolder, KeyFiles.NODE).certificate();
+    Path https = KeyFiles.in(officeFolder, KeyFiles.HTTPS).certificate();
+    Certificates.checkIssued(node, nodesRoot());
+    List<String> hosts = Files.exists(https) ? Certificates.hosts(https) : List.of();
+    return issue(Certificates.office(Certificates.read(node)), hosts, life, officeFolder);
+  }
+
+  /** Every node certificate issued, by office, oldest first. */
+  public List<X509Certificate> issued() throws IOException {
+    if (Files.notExists(issuedFolder())) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(issuedFolder())) {
+      return files
+          .filter(file -> file.toString().endsWith(".pem"))
+          .map(Certificates::read)
+          .sorted(
+              Comparator.comparing(Certificates::office)
+                  .thenComparing(X509Certificate::getNotBefore))
+          .toList();
+    }
+  }
+
+  private Path issuedFolder() {
+    return folder.resolve("issued");
+  }
+}

@@ -1,0 +1,183 @@
+package nearjoin.net.pki;
+
+import static org.bouncycastle.asn1.x509.Extension.authorityKeyIdentifier;
+import static org.bouncycastle.asn1.x509.Extension.basicConstraints;
+import static org.bouncycastle.asn1.x509.Extension.extendedKeyUsage;
+import static org.bouncycastle.asn1.x509.Extension.keyUsage;
+import static org.bouncycastle.asn1.x509.Extension.subjectAlternativeName;
+import static org.bouncycastle.asn1.x509.Extension.subjectKeyIdentifier;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import nearjoin.common.disk.PrivateFiles;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.jspecify.annotations.Nullable;
+
+/** Makes keys and certificates. The one class that uses Bouncy Castle. */
+final class Issuer {
+  /** A certificate is valid at once, even where the clock is behind. */
+  private static final Duration BACKDATING = Duration.ofDays(1);
+
+  private interface Extensions {
+    void addTo(X509v3CertificateBuilder certificate, PublicKey key)
+        throws IOException, GeneralSecurityException;
+  }
+
+  private Issuer() {}
+
+  /** Its name travels four times in a handshake, so it is short. */
+  static Identity nodesRoot(Duration life) {
+    return issue(null, "nj", "Ed25519", life, Issuer::addRootExtensions);
+  }
+
+  /** Its name is unique, so that a browser can trust several clusters. */
+  static Identity httpsRoot(Duration life) {
+    String name = "nearjoin HTTPS " + newSerial().toString(16);
+    return issue(null, name, "EC", life, Issuer::addRootExtensions);
+  }
+
+  /** No extensions: its root signs nothing else, and without them it can sign nothing itself. */
+  static Identity node(Identity root, String office, Duration life) {
+    return issue(root, office, "Ed25519", life, (_, _) -> {});
+  }
+
+  static Identity server(Identity root, List<String> hosts, Duration life) {
+    GeneralNames names =
+        new GeneralNames(hosts.stream().map(Issuer::name).toArray(GeneralName[]::new));
+    return issue(
+        root,
+        "nearjoin API",
+        "EC",
+        life,
+        (certificate, _) ->
+            certificate
+                .addExtension(subjectAlternativeName, false, names)
+                .addExtension(keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(
+                    extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                .addExtension(
+                    authorityKeyIdentifier,
+                    false,
+                    new JcaX509ExtensionUtils()
+                        .createAuthorityKeyIdentifier(root.certificate().getPublicKey())));
+  }
+
+  static void write(Identity identity, KeyFiles to) {
+    PrivateFiles.write(to.key(), pem(new PemObject("PRIVATE KEY", identity.key().getEncoded())));
+    PrivateFiles.write(to.certificate(), pem(identity.certificate()));
+  }
+
+  static String pem(Object value) {
+    StringWriter text = new StringWriter();
+    try (JcaPEMWriter out = new JcaPEMWriter(text)) {
+      out.writeObject(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
+  }
+
+  /** Without a signer, the certificate signs itself. */
+  private static Identity issue(
+      @Nullable Identity signer,
+      String name,
+      String algorithm,
+      Duration life,
+      Extensions extensions) {
+    try {
+      KeyPair keys = newKeys(algorithm);
+      X500Name subject = new X500NameBuilder().addRDN(BCStyle.CN, name).build();
+      Instant now = Instant.now();
+      X509v3CertificateBuilder builder =
+          new JcaX509v3CertificateBuilder(
+              signer == null ? subject : subjectOf(signer),
+              newSerial(),
+              Date.from(now.minus(BACKDATING)),
+              Date.from(now.plus(life)),
+              subject,
+              keys.getPublic());
+      extensions.addTo(builder, keys.getPublic());
+      PrivateKey signingKey = signer == null ? keys.getPrivate() : signer.key();
+      ContentSigner signing =
+          new JcaContentSignerBuilder(Identity.signing(signingKey)).build(signingKey);
+      X509Certificate certificate =
+          new JcaX509CertificateConverter().getCertificate(builder.build(signing));
+      return new Identity(List.of(certificate), keys.getPrivate());
+    } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
+      throw new IllegalStateException("Cannot make a certificate for " + name + ".", e);
+    }
+  }
+
+  private static void addRootExtensions(X509v3CertificateBuilder certificate, PublicKey key)
+      throws IOException, GeneralSecurityException {
+    certificate
+        .addExtension(basicConstraints, true, new BasicConstraints(0))
+        .addExtension(keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+        .addExtension(
+            subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static KeyPair newKeys(String algorithm) throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    if (algorithm.equals("EC")) {
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+    }
+    return generator.generateKeyPair();
+  }
+
+  private static BigInteger newSerial() {
+    return new BigInteger(62, new SecureRandom()).setBit(62);
+  }
+
+  private static X500Name subjectOf(Identity identity) {
+    return X500Name.getInstance(identity.certificate().getSubjectX500Principal().getEncoded());
+  }
+
+  private static GeneralName name(String host) {
+    if (IPAddress.isValid(host)) {
+      return new GeneralName(GeneralName.iPAddress, host);
+    }
+    if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A host is a DNS name or an IP address, with no scheme or port; found '" + host + "'.");
+    }
+    return new GeneralName(GeneralName.dNSName, host);
+  }
+}

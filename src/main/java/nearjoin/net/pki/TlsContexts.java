@@ -1,0 +1,78 @@
+package nearjoin.net.pki;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the JDK's TLS contexts from PEM files. */
+public final class TlsContexts {
+  private static final char[] NO_PASSWORD = {};
+
+  static {
+    // Extras that cost bytes in every handshake. The JDK offers only system properties for them,
+    // and reads each once. Without tickets no session is resumed, so every peer shows its
+    // certificate.
+    Map.of(
+            "jdk.tls.client.useCompatibilityMode", "false",
+            "jdk.tls.client.enableStatusRequestExtension", "false",
+            "jdk.tls.server.newSessionTicketCount", "0")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  private TlsContexts() {}
+
+  /** For a node: shows its identity, and trusts the authority alone. */
+  public static SSLContext mutual(Identity identity, Path authority) {
+    return create(identity, Certificates.readAll(authority));
+  }
+
+  /** For the HTTPS server. */
+  public static SSLContext server(KeyFiles files) {
+    return create(Identity.read(files), List.of());
+  }
+
+  /** For an HTTPS client: trusts the authority alone. */
+  public static SSLContext client(Path authority) {
+    return create(null, Certificates.readAll(authority));
+  }
+
+  private static SSLContext create(@Nullable Identity identity, List<X509Certificate> trusted) {
+    try {
+      // The store never leaves memory. PKCS #12 would spend a key derivation on it at every start.
+      KeyStore own = emptyStore();
+      if (identity != null) {
+        X509Certificate[] chain = identity.chain().toArray(X509Certificate[]::new);
+        own.setKeyEntry("own", identity.key(), NO_PASSWORD, chain);
+      }
+      KeyStore roots = emptyStore();
+      for (X509Certificate root : trusted) {
+        roots.setCertificateEntry("root" + roots.size(), root);
+      }
+      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+      keys.init(own, NO_PASSWORD);
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(roots);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "Cannot set up TLS: " + e, e);
+    }
+  }
+
+  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+}

@@ -1,0 +1,50 @@
+package nearjoin.net.transport;
+
+import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** A host and port, written {@code host:port} or {@code [::1]:port}. */
+public record Address(String host, int port) {
+  private static final Pattern FORM =
+      Pattern.compile("([A-Za-z0-9._-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}]):([0-9]{1,5})");
+
+  public Address {
+    if (!FORM.matcher(host + ":" + port).matches() || port > 65_535) {
+      throw refusal(host + ":" + port);
+    }
+  }
+
+  public static Address parse(String text) {
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      throw refusal(text);
+    }
+    return new Address(parts.group(1), Integer.parseInt(parts.group(2)));
+  }
+
+  /** Looks the host up afresh, so a peer that moves is followed. */
+  public InetSocketAddress resolve() {
+    return new InetSocketAddress(host, port);
+  }
+
+  public boolean isLoopback() {
+    InetSocketAddress resolved = resolve();
+    return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+
+  private static NearjoinException refusal(String found) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        "An address is a host and a port up to 65535, such as north.example:7400; found '"
+            + found
+            + "'.");
+  }
+}

@@ -1,0 +1,98 @@
+package nearjoin.net.transport;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import javax.net.ssl.SSLSocket;
+import nearjoin.net.pki.Certificates;
+
+/**
+ * Frames to and from one peer. Each is one TLS record, so the bytes that crossed the socket for it
+ * are known, and are counted under its phase.
+ */
+final class Channel {
+  private final MeteredSocket socket;
+  private final DataInputStream in;
+  private final OutputStream out;
+  private final String peer;
+  private final String serial;
+  private final Instant expiry;
+  private final boolean dialled;
+  private final Traffic traffic;
+  private final CongestionDetector crowding;
+
+  /** Fair, so that messages take turns frame by frame. */
+  private final Lock writing = new ReentrantLock(true);
+
+  Channel(
+      MeteredSocket socket,
+      SSLSocket secure,
+      X509Certificate certificate,
+      boolean dialled,
+      TransportContext station)
+      throws IOException {
+    this.socket = socket;
+    this.in = new DataInputStream(secure.getInputStream());
+    this.out = secure.getOutputStream();
+    this.peer = Certificates.office(certificate);
+    this.serial = Certificates.serial(certificate);
+    this.expiry = certificate.getNotAfter().toInstant();
+    this.dialled = dialled;
+    this.traffic = station.traffic();
+    this.crowding = station.crowding();
+  }
+
+  String peer() {
+    return peer;
+  }
+
+  String serial() {
+    return serial;
+  }
+
+  /** A connection may outlive the certificate that opened it. */
+  boolean isExpired() {
+    return Instant.now().isAfter(expiry);
+  }
+
+  boolean dialled() {
+    return dialled;
+  }
+
+  MeteredSocket socket() {
+    return socket;
+  }
+
+  void write(Frame frame, String phase) throws IOException {
+    byte[] bytes = frame.encode();
+    writing.lock();
+    try {
+      socket.countSentWith(sent -> traffic.add(peer, phase, sent, 0));
+      out.write(bytes);
+    } finally {
+      writing.unlock();
+    }
+    afterFrame(frame);
+  }
+
+  Frame read(Function<Frame, String> phaseOf) throws IOException {
+    Frame frame = Frame.read(in);
+    traffic.add(peer, phaseOf.apply(frame), 0, socket.takeReceived());
+    afterFrame(frame);
+    return frame;
+  }
+
+  void close() {
+    socket.abort();
+  }
+
+  private void afterFrame(Frame frame) throws IOException {
+    crowding.note(peer, frame.chunk().length, System.nanoTime());
+    socket.delayAcks();
+  }
+}

@@ -1,0 +1,262 @@
+package nearjoin.net.transport;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Frame.Kind;
+import nearjoin.net.transport.MemoryBudget.Lease;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Many calls at once, in both directions, over one {@link Channel}.
+ *
+ * <p>The reader never blocks on anything but the socket. Every write runs on a virtual thread that
+ * only this class knows, because an interrupt in the middle of one would close the socket.
+ */
+final class Connection {
+  /** Further calls to the same peer wait for a place. */
+  private static final int MAX_CALLS = 256;
+
+  /** More than a peer's own limit, since handlers may outlive the calls that it gave up. */
+  private static final int MAX_EXCHANGES = 8 * MAX_CALLS;
+
+  /** How long a caller may stay silent in the middle of a large request or answer. */
+  private static final Duration PATIENCE_WITH_CALLERS = Duration.ofMinutes(2);
+
+  private final Channel channel;
+  private final TransportContext station;
+  private final Liveness liveness;
+  private final Map<Long, Exchange> exchanges = new ConcurrentHashMap<>();
+  private final Semaphore places = new Semaphore(MAX_CALLS, true);
+  private final AtomicLong nextCall;
+  private final Semaphore probeReplies = new Semaphore(MAX_CALLS);
+  private final AtomicReference<@Nullable NearjoinException> closing = new AtomicReference<>();
+
+  private interface Task {
+    void run() throws InterruptedException;
+  }
+
+  Connection(Channel channel, TransportContext station) {
+    this.channel = channel;
+    this.station = station;
+    this.nextCall = new AtomicLong(channel.dialled() ? 2 : 1);
+    this.liveness =
+        new Liveness(
+            channel.socket(),
+            station.crowding(),
+            () -> signal(Frame.signal(Kind.PROBE, 0, 0), Traffic.UPKEEP));
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  Liveness liveness() {
+    return liveness;
+  }
+
+  boolean isOpen() {
+    return closing.get() == null;
+  }
+
+  byte[] call(Route route, byte[] request, Duration patience) throws InterruptedException {
+    places.acquire();
+    Exchange exchange = open(nextCall.getAndAdd(2), route.phase(), patience);
+    Thread sender = spawn(() -> exchange.send(Kind.REQUEST, route.id(), request));
+    boolean answered = false;
+    try {
+      Frame head = exchange.awaitHead();
+      // The kernel took the request at once. Only the answer shows when the link has carried it.
+      station.crowding().note(channel.peer(), request.length, System.nanoTime());
+      try (Lease _ = station.answerRoom().take(head.size())) {
+        byte[] answer = exchange.receive(head);
+        answered = true;
+        if (head.kind() == Kind.FAILURE) {
+          throw Failure.decode(answer);
+        }
+        return answer;
+      }
+    } finally {
+      finish(exchange);
+      places.release();
+      if (!answered) {
+        cancel(exchange, sender);
+      }
+    }
+  }
+
+  /** Reads frames until the connection ends. */
+  void read() {
+    try {
+      while (isOpen()) {
+        dispatch(channel.read(this::phaseOf));
+      }
+    } catch (EOFException e) {
+      close("it closed the connection");
+    } catch (IOException | NearjoinException e) {
+      close(String.valueOf(e.getMessage()));
+    } finally {
+      close("the connection's reader failed");
+    }
+  }
+
+  void close(String why) {
+    NearjoinException reason = Failure.unreachable(channel.peer(), why);
+    if (closing.compareAndSet(null, reason)) {
+      channel.close();
+      // Not on this thread, which may hold the lock of one exchange while another's holder is here.
+      spawn(() -> exchanges.values().forEach(exchange -> exchange.end(reason)));
+    }
+  }
+
+  void write(Frame frame, String phase) {
+    try {
+      channel.write(frame, phase);
+    } catch (IOException e) {
+      close(String.valueOf(e.getMessage()));
+    }
+    if (frame.kind() == Kind.MORE) {
+      liveness.noteProgress();
+    }
+  }
+
+  /** Sends a frame of a few bytes in the background, ahead of all that waits for the link. */
+  void signal(Frame frame, String phase) {
+    spawn(() -> writeSignal(frame, phase));
+  }
+
+  /**
+   * A waiter's patience is spent. The connection is closed, so that the next call dials afresh,
+   * unless the waiter was hasty and a more patient one still hopes for it.
+   */
+  NearjoinException onSilence(Duration patience) {
+    String why = "it stopped answering";
+    if (patience.compareTo(PATIENCE_WITH_CALLERS) >= 0
+        || exchanges.values().stream()
+            .allMatch(other -> other.patience().compareTo(patience) <= 0)) {
+      close(why);
+    }
+    return Failure.unreachable(channel.peer(), why);
+  }
+
+  private void dispatch(Frame frame) {
+    Exchange exchange = exchanges.get(frame.call());
+    if (frame.kind() == Kind.PROBE) {
+      answerProbe();
+    } else if (frame.kind() == Kind.REQUEST) {
+      beginServing(frame);
+    } else if (exchange != null && frame.kind() == Kind.CANCEL) {
+      exchange.end(Failure.unreachable(channel.peer(), "it gave up the call"));
+    } else if (exchange != null) {
+      exchange.accept(frame);
+    }
+  }
+
+  /**
+   * A peer probes again only after it has heard something, so replies pile up only if it is broken.
+   */
+  private void answerProbe() {
+    if (!probeReplies.tryAcquire()) {
+      throw ByteReader.malformed("a flood of probes");
+    }
+    spawn(
+        () -> {
+          writeSignal(Frame.signal(Kind.ALIVE, 0, 0), Traffic.UPKEEP);
+          probeReplies.release();
+        });
+  }
+
+  private void beginServing(Frame head) {
+    if (((head.call() ^ nextCall.get()) & 1) == 0 || exchanges.containsKey(head.call())) {
+      throw ByteReader.malformed("a call number that is not the peer's to use");
+    }
+    if (channel.isExpired()) {
+      close("its certificate has expired");
+    } else if (exchanges.size() >= MAX_EXCHANGES) {
+      close("it has more than " + MAX_EXCHANGES + " calls under way");
+    } else {
+      Exchange exchange = open(head.call(), phaseOf(head), PATIENCE_WITH_CALLERS);
+      exchange.accept(head);
+      spawn(() -> serve(exchange, head));
+    }
+  }
+
+  private void serve(Exchange exchange, Frame head) throws InterruptedException {
+    try {
+      Kind kind = Kind.ANSWER;
+      byte[] reply;
+      try (Lease _ = station.requestRoom().take(head.size())) {
+        reply = station.routes().answer(channel.peer(), head.route(), exchange.receive(head));
+      } catch (NearjoinException refusal) {
+        kind = Kind.FAILURE;
+        reply = Failure.encode(refusal);
+      }
+      exchange.send(kind, 0, reply);
+    } catch (OutOfMemoryError e) {
+      close("this node ran out of memory");
+      throw e;
+    } finally {
+      finish(exchange);
+    }
+  }
+
+  /**
+   * Lets the peer drop its side. Sent after the request's last frame, so that it never overtakes.
+   */
+  private void cancel(Exchange exchange, Thread sender) {
+    spawn(
+        () -> {
+          sender.join();
+          writeSignal(Frame.signal(Kind.CANCEL, exchange.call(), 0), exchange.phase());
+        });
+  }
+
+  private void writeSignal(Frame frame, String phase) throws InterruptedException {
+    station.shaper().delay();
+    if (isOpen()) {
+      station.shaper().outbound().book(0);
+      write(frame, phase);
+    }
+  }
+
+  private Exchange open(long call, String phase, Duration patience) {
+    Exchange exchange = new Exchange(this, station.shaper(), call, phase, patience);
+    exchanges.put(call, exchange);
+    NearjoinException reason = closing.get();
+    if (reason != null) {
+      exchange.end(reason);
+    }
+    return exchange;
+  }
+
+  private void finish(Exchange exchange) {
+    exchanges.remove(exchange.call());
+    exchange.end(Failure.unreachable(channel.peer(), "the call is over"));
+  }
+
+  private String phaseOf(Frame frame) {
+    if (frame.kind() == Kind.REQUEST) {
+      return station.routes().phase(frame.route());
+    }
+    Exchange exchange = exchanges.get(frame.call());
+    return exchange == null ? Traffic.UPKEEP : exchange.phase();
+  }
+
+  private static Thread spawn(Task task) {
+    return Thread.startVirtualThread(
+        () -> {
+          try {
+            task.run();
+          } catch (NearjoinException | InterruptedException ignored) {
+            // The exchange has ended or the peer is silent, which the caller finds out for itself.
+          }
+        });
+  }
+}

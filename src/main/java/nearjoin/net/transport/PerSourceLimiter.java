@@ -1,0 +1,160 @@
+package nearjoin.net.transport;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits, in number and in time, the virtual threads that serve strangers. Nobody is refused: when
+ * the room is full, the source that holds the most places loses its oldest. So a flood evicts only
+ * itself. Eviction is an interrupt, which closes the socket that the thread waits on.
+ */
+public final class PerSourceLimiter {
+  /**
+   * Sources that hold no more than this count as equal. Otherwise a room full of single strangers
+   * would evict a browser's second connection at once.
+   */
+  static final int MODEST_SHARE = 8;
+
+  private static final int IPV6_NETWORK_BYTES = 8;
+
+  private final int places;
+  private final Duration longestStay;
+  private final SequencedMap<Thread, Stay> stays = new LinkedHashMap<>();
+  private final Map<ByteBuffer, SequencedSet<Stay>> bySource = new HashMap<>();
+  private final NavigableSet<SequencedSet<Stay>> largestFirst =
+      new TreeSet<>(
+          Comparator.<SequencedSet<Stay>>comparingInt(
+                  group -> -Math.max(group.size(), MODEST_SHARE))
+              .thenComparingLong(group -> group.getFirst().number()));
+
+  /** A contended monitor hands over between virtual threads too slowly for a flood. */
+  private final Lock lock = new ReentrantLock();
+
+  private long arrivals;
+  private boolean watched;
+
+  private record Stay(Thread thread, ByteBuffer source, long number, long sinceNanos) {}
+
+  public PerSourceLimiter(int places, Duration longestStay) {
+    this.places = places;
+    this.longestStay = longestStay;
+  }
+
+  /** Gives the current thread a place. It must {@link #leave} before it ends. */
+  public void enter(InetAddress from) {
+    lock.lock();
+    try {
+      Stay stay = new Stay(Thread.currentThread(), sourceOf(from), arrivals++, System.nanoTime());
+      stays.put(stay.thread(), stay);
+      SequencedSet<Stay> group =
+          bySource.computeIfAbsent(stay.source(), _ -> new LinkedHashSet<>());
+      if (!group.isEmpty()) {
+        largestFirst.remove(group);
+      }
+      group.add(stay);
+      largestFirst.add(group);
+      if (stays.size() > places) {
+        evict(largestFirst.getFirst().getFirst());
+      }
+      if (!watched) {
+        watched = true;
+        Thread.startVirtualThread(this::watch);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** False if the current thread has no place. This room never interrupts it afterwards. */
+  public boolean leave() {
+    lock.lock();
+    try {
+      Stay stay = stays.get(Thread.currentThread());
+      if (stay != null) {
+        remove(stay);
+      }
+      return stay != null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Leaves, and throws if the thread was evicted first. */
+  public void moveOn() throws IOException {
+    if (!leave()) {
+      throw new IOException("The connection was too slow, or had to make room.");
+    }
+  }
+
+  /** Whoever has one IPv6 address has its whole /64. */
+  public static ByteBuffer sourceOf(InetAddress address) {
+    byte[] bytes = address.getAddress();
+    return ByteBuffer.wrap(bytes, 0, Math.min(bytes.length, IPV6_NETWORK_BYTES));
+  }
+
+  private void watch() {
+    try {
+      for (Stay oldest = evictOverdue(); oldest != null; oldest = evictOverdue()) {
+        boolean _ = oldest.thread().join(timeLeft(oldest));
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("Nobody knows this thread.", e);
+    }
+  }
+
+  /** Returns the oldest that is left. */
+  private @Nullable Stay evictOverdue() {
+    lock.lock();
+    try {
+      while (!stays.isEmpty()) {
+        Stay oldest = stays.firstEntry().getValue();
+        if (timeLeft(oldest).isPositive() && oldest.thread().isAlive()) {
+          return oldest;
+        }
+        evict(oldest);
+      }
+      watched = false;
+      return null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Duration timeLeft(Stay stay) {
+    return longestStay.minusNanos(System.nanoTime() - stay.sinceNanos());
+  }
+
+  private void evict(Stay stay) {
+    remove(stay);
+    stay.thread().interrupt();
+  }
+
+  private void remove(Stay stay) {
+    stays.remove(stay.thread());
+    bySource.compute(
+        stay.source(),
+        (_, group) -> {
+          largestFirst.remove(group);
+          group.remove(stay);
+          if (group.isEmpty()) {
+            return null;
+          }
+          largestFirst.add(group);
+          return group;
+        });
+  }
+}

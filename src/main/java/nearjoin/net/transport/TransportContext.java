@@ -1,0 +1,26 @@
+package nearjoin.net.transport;
+
+/**
+ * What all the connections of one node share.
+ *
+ * @param requestRoom held until a request's handler returns
+ * @param answerRoom apart from the other, so that a handler which calls out always gets its answer
+ */
+record TransportContext(
+    Routes routes,
+    Shaper shaper,
+    Traffic traffic,
+    CongestionDetector crowding,
+    MemoryBudget requestRoom,
+    MemoryBudget answerRoom) {
+
+  static TransportContext of(Shaper shaper, Traffic traffic, int memoryBytes) {
+    return new TransportContext(
+        new Routes(),
+        shaper,
+        traffic,
+        new CongestionDetector(System.nanoTime()),
+        new MemoryBudget(memoryBytes),
+        new MemoryBudget(memoryBytes));
+  }
+}

@@ -1,0 +1,82 @@
+package nearjoin.records.store;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.disk.SealedOutput;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * What a backup holds. A backup is the start of a log, which appends never change, so it needs no
+ * pause in writing. As a stream, and as the content of a {@link SealedFile}, it is:
+ *
+ * <pre>
+ * length of the description (2)   office, generation, position, length of the log   the log
+ * </pre>
+ */
+public record Backup(String office, long generation, Position position, long logBytes) {
+  private static final FileFormat FORMAT = new FileFormat("record backup", 1);
+
+  /**
+   * Saves what {@link RecordStore#backup} streamed, readable by its owner only. A stream that
+   * breaks off leaves any earlier file as it was.
+   */
+  public static Backup save(InputStream stream, Disk disk, Path file) throws IOException {
+    try (SealedOutput out = sealed(disk, file).create()) {
+      Backup backup = read(stream);
+      backup.write(out);
+      long received = stream.transferTo(out);
+      if (received != backup.logBytes) {
+        throw new NearjoinException(
+            ErrorCode.UNREACHABLE,
+            "The backup broke off after " + received + " of " + backup.logBytes + " bytes.");
+      }
+      out.commit();
+      return backup;
+    }
+  }
+
+  static void stream(LogReader reader, OutputStream out) throws IOException {
+    Backup backup = describe(reader.log());
+    backup.write(out);
+    for (long offset = 0; offset < backup.logBytes; ) {
+      Frame frame = reader.frameAt(offset);
+      out.write(frame.bytes());
+      offset += frame.length();
+    }
+  }
+
+  static SealedFile sealed(Disk disk, Path file) {
+    return new SealedFile(disk, file, FORMAT).ownerOnly();
+  }
+
+  static Backup read(InputStream stream) throws IOException {
+    int length = new DataInputStream(stream).readUnsignedShort();
+    ByteReader in = new ByteReader(stream.readNBytes(length));
+    return new Backup(in.text(), in.number(), Position.read(in), in.number());
+  }
+
+  private static Backup describe(Log log) {
+    LogIndex index = log.index();
+    synchronized (index) {
+      return new Backup(
+          log.folders().office(), log.generation(), index.position(), index.lengthBytes());
+    }
+  }
+
+  private void write(OutputStream out) throws IOException {
+    ByteWriter description = new ByteWriter().text(office).number(generation);
+    position.write(description).number(logBytes);
+    new DataOutputStream(out).writeShort(description.size());
+    out.write(description.toBytes());
+  }
+}

@@ -1,0 +1,42 @@
+package nearjoin.records.store;
+
+import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.ValidRecord;
+
+/** A put or a delete, validated and measured on the caller's thread instead of the writer's. */
+public final class Change {
+  private final String id;
+  private final byte[] fields;
+  private final int valueBytes;
+
+  private Change(String id, byte[] fields, int valueBytes) {
+    this.id = id;
+    this.fields = fields;
+    this.valueBytes = valueBytes;
+  }
+
+  public static Change put(ValidRecord record) {
+    return new Change(record.id(), record.fields(), Fields.valueBytes(record.fields()));
+  }
+
+  public static Change delete(String id) {
+    return new Change(ValidRecord.checkId(id), new byte[0], 0);
+  }
+
+  public String id() {
+    return id;
+  }
+
+  /** No record is without bytes: the least is an empty JSON object. */
+  boolean isDelete() {
+    return fields.length == 0;
+  }
+
+  byte[] fields() {
+    return fields;
+  }
+
+  int valueBytes() {
+    return valueBytes;
+  }
+}

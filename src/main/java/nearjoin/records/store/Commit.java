@@ -1,0 +1,77 @@
+package nearjoin.records.store;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Fields;
+
+/** Decides what the changes of one sync do, in order, and encodes those that do something. */
+final class Commit {
+  private final LogReader saved;
+  private final LogEncoder encoder;
+
+  /** The records that this commit has changed, which the index does not know yet. */
+  private final Map<String, Optional<Version>> unsaved = new HashMap<>();
+
+  private Position position;
+
+  Commit(LogReader saved, LogEncoder encoder) {
+    this.saved = saved;
+    this.encoder = encoder;
+    this.position = saved.index().position();
+  }
+
+  Receipt apply(Change change) {
+    String id = change.id();
+    Optional<Version> old = unsaved.containsKey(id) ? unsaved.get(id) : saved.liveVersion(id);
+    if (old.isEmpty() && change.isDelete()) {
+      return new Receipt(position.sequence(), false);
+    }
+    if (old.isPresent() && Arrays.equals(old.get().fields(), change.fields())) {
+      return new Receipt(old.get().sequence(), false);
+    }
+    append(change, old);
+    return new Receipt(position.sequence(), true);
+  }
+
+  void beginIncarnation(int incarnation) {
+    if (incarnation > position.incarnation()) {
+      position = Positions.inIncarnation(position, incarnation);
+      encoder.endBlock(position);
+    }
+  }
+
+  /** Ends the last block, so that every position that a store reports is one that its log holds. */
+  void finish() {
+    if (!encoder.isBlockEmpty()) {
+      encoder.endBlock(position);
+    }
+  }
+
+  private void append(Change change, Optional<Version> old) {
+    Version write = new Version(position.sequence() + 1, change.id(), change.fields());
+    int moreRecords = (change.isDelete() ? 0 : 1) - (old.isPresent() ? 1 : 0);
+    int oldBytes = old.map(version -> Fields.valueBytes(version.fields())).orElse(0);
+    position = Positions.after(position, write, moreRecords, change.valueBytes() - oldBytes);
+    requireWithinLimits();
+    unsaved.put(write.id(), change.isDelete() ? Optional.empty() : Optional.of(write));
+    long replaced = old.map(Version::sequence).orElse(0L);
+    int idHash = IdTable.hash(write.id());
+    encoder.add(new Block.Entry(write.sequence(), replaced, change.isDelete(), idHash), write);
+    if (encoder.isBlockFull()) {
+      encoder.endBlock(position);
+    }
+  }
+
+  private void requireWithinLimits() {
+    if (position.records() > IdTable.MAX_RECORDS || position.sequence() > IdTable.MAX_SEQUENCE) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "An office holds at most %d records, and takes at most %d writes in its life."
+              .formatted(IdTable.MAX_RECORDS, IdTable.MAX_SEQUENCE));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package nearjoin.records.store;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import nearjoin.common.codec.ByteWriter;
+
+/**
+ * Turns writes into the frames that continue a log.
+ *
+ * <p>A block is too small to compress well alone, so now and then the text of some recent blocks is
+ * logged as a dictionary for those that follow. It needs no training, and follows the data's drift.
+ */
+final class LogEncoder implements AutoCloseable {
+  private static final int LEVEL = 1;
+  private static final int DICTIONARY_BYTES = 128 << 10;
+  private static final long DICTIONARY_LIFE_BYTES = 16 << 20;
+
+  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
+  private final List<Block.Entry> entries = new ArrayList<>();
+  private final ByteWriter text = new ByteWriter();
+  private final List<Frame> frames = new ArrayList<>();
+  private ByteWriter sample = new ByteWriter();
+  private long offset;
+  private int link;
+  private long nextDictionaryOffset;
+
+  LogEncoder(String office, LogIndex log) {
+    offset = log.lengthBytes();
+    link = log.lastChecksum();
+    Map.Entry<Long, byte[]> dictionary = log.dictionaryAt(offset);
+    if (dictionary.getValue().length > 0) {
+      useDictionary(dictionary.getKey(), dictionary.getValue());
+    }
+    if (offset == 0) {
+      emit(Frame.OPENING, LogHeader.body(office));
+    }
+  }
+
+  void add(Block.Entry entry, Version version) {
+    entries.add(entry);
+    Block.appendText(text, version);
+  }
+
+  boolean isBlockFull() {
+    return text.size() >= Block.TARGET_TEXT_BYTES;
+  }
+
+  boolean isBlockEmpty() {
+    return entries.isEmpty();
+  }
+
+  void endBlock(Position end) {
+    endBlock(end, false);
+  }
+
+  void endBlockAsHorizon(Position end) {
+    endBlock(end, true);
+  }
+
+  /** The frames made since the last call. If they are not saved, this encoder is of no more use. */
+  List<Frame> takeFrames() {
+    List<Frame> taken = List.copyOf(frames);
+    frames.clear();
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    compressor.close();
+  }
+
+  private void endBlock(Position end, boolean horizon) {
+    byte[] plain = text.toBytes();
+    Block block = new Block(end, horizon, entries, plain.length, compressor.compress(plain));
+    emit(Frame.BLOCK, block.encode());
+    entries.clear();
+    text.clear();
+    if (offset >= nextDictionaryOffset && sample.raw(plain).size() >= DICTIONARY_BYTES) {
+      byte[] dictionary = sample.toBytes();
+      sample = new ByteWriter();
+      useDictionary(offset, dictionary);
+      emit(Frame.DICTIONARY, dictionary);
+    }
+  }
+
+  private void useDictionary(long dictionaryOffset, byte[] dictionary) {
+    compressor.loadDict(dictionary);
+    nextDictionaryOffset = dictionaryOffset + DICTIONARY_LIFE_BYTES;
+  }
+
+  private void emit(byte kind, byte[] body) {
+    Frame frame = Frame.of(link, kind, body);
+    frames.add(frame);
+    offset += frame.length();
+    link = frame.checksum();
+  }
+}

@@ -1,0 +1,150 @@
+package nearjoin.records.store;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteReader;
+
+/**
+ * What memory holds of one log. It changes only by {@link #add}, so a running store and a restarted
+ * one reach their state by the same path. Thread-safe.
+ */
+final class LogIndex {
+  private static final Map.Entry<Long, byte[]> NO_DICTIONARY = Map.entry(0L, new byte[0]);
+
+  private final LongArrayList blockOffsets = new LongArrayList();
+  private final LongArrayList blockEnds = new LongArrayList();
+  private final NavigableMap<Long, byte[]> dictionaries = new TreeMap<>();
+  private final IdTable liveIds = new IdTable();
+  private final LongArrayList deadInOrderOfDeath = new LongArrayList();
+  private final LongLongHashMap diedAt = new LongLongHashMap();
+  private Position position = Positions.START;
+  private Position horizon = Positions.START;
+  private long lengthBytes;
+  private int lastChecksum;
+
+  /** Takes in the log's next frame. */
+  synchronized void add(Frame frame) {
+    switch (frame.kind()) {
+      case Frame.OPENING -> {}
+      case Frame.DICTIONARY -> dictionaries.put(lengthBytes, frame.body());
+      case Frame.BLOCK -> addBlock(Block.decode(frame));
+      default -> throw ByteReader.malformed("a frame of the unknown kind " + frame.kind());
+    }
+    lengthBytes += frame.length();
+    lastChecksum = frame.checksum();
+  }
+
+  synchronized Position position() {
+    return position;
+  }
+
+  /** The earliest position that a snapshot can have. */
+  synchronized Position horizon() {
+    return horizon;
+  }
+
+  synchronized long lengthBytes() {
+    return lengthBytes;
+  }
+
+  synchronized int lastChecksum() {
+    return lastChecksum;
+  }
+
+  synchronized int blockCount() {
+    return blockOffsets.size();
+  }
+
+  synchronized long offsetOf(int block) {
+    return blockOffsets.get(block);
+  }
+
+  synchronized long endOf(int block) {
+    return blockEnds.get(block);
+  }
+
+  /** How many blocks end at or before the sequence number: the first to hold a later write. */
+  synchronized int blocksUpTo(long sequence) {
+    return countUpTo(sequence, blockEnds.size(), blockEnds::get);
+  }
+
+  /** The dictionary in force at an offset, under its own offset. It may be empty. */
+  synchronized Map.Entry<Long, byte[]> dictionaryAt(long offset) {
+    Map.Entry<Long, byte[]> found = dictionaries.floorEntry(offset);
+    return found == null ? NO_DICTIONARY : found;
+  }
+
+  synchronized long[] candidatesFor(String id) {
+    return liveIds.candidates(IdTable.hash(id));
+  }
+
+  synchronized boolean hasDied(long version, long bySequence) {
+    return diedAt.getOrDefault(version, Long.MAX_VALUE) <= bySequence;
+  }
+
+  synchronized int deathsUpTo(long sequence) {
+    return countUpTo(sequence, diedAt.size(), death -> diedAt.get(deadInOrderOfDeath.get(death)));
+  }
+
+  /** The versions that a write after {@code from}, up to and including {@code to}, has ended. */
+  synchronized long[] diedBetween(long from, long to) {
+    return IntStream.range(deathsUpTo(from), deathsUpTo(to))
+        .mapToLong(deadInOrderOfDeath::get)
+        .toArray();
+  }
+
+  /** Live and dead together. */
+  synchronized long versionCount() {
+    return position.records() + diedAt.size();
+  }
+
+  private void addBlock(Block block) {
+    long previous = position.sequence();
+    for (Block.Entry entry : block.entries()) {
+      if (entry.sequence() <= previous) {
+        throw ByteReader.malformed("write " + entry.sequence() + " after write " + previous);
+      }
+      previous = entry.sequence();
+      addEntry(entry);
+    }
+    blockOffsets.add(lengthBytes);
+    blockEnds.add(block.end().sequence());
+    position = block.end();
+    if (block.horizon()) {
+      horizon = position;
+    }
+  }
+
+  private void addEntry(Block.Entry entry) {
+    if (entry.replaced() != 0) {
+      if (!liveIds.remove(entry.idHash(), entry.replaced())) {
+        throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
+      }
+      deadInOrderOfDeath.add(entry.replaced());
+      diedAt.put(entry.replaced(), entry.sequence());
+    }
+    if (!entry.deletion()) {
+      liveIds.add(entry.idHash(), entry.sequence());
+    }
+  }
+
+  /** How many of the ascending values are at most the bound. */
+  private static int countUpTo(long bound, int size, IntToLongFunction valueAt) {
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (valueAt.applyAsLong(middle) <= bound) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

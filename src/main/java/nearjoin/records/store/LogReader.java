@@ -1,0 +1,116 @@
+package nearjoin.records.store;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.common.codec.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads blocks and versions for one operation on one thread. It has its own open files, so neither
+ * another reader's interrupt nor a compaction can take them away.
+ */
+final class LogReader implements AutoCloseable {
+  private final Log log;
+  private final MirroredFrames frames;
+  private @Nullable ZstdDecompressCtx decompressor;
+  private long dictionaryOffset;
+  private int currentNumber;
+  private @Nullable Block current;
+  private @Nullable List<Version> currentVersions;
+
+  LogReader(Log log) {
+    this.log = log;
+    this.frames = new MirroredFrames(log);
+  }
+
+  Log log() {
+    return log;
+  }
+
+  LogIndex index() {
+    return log.index();
+  }
+
+  Frame frameAt(long offset) {
+    return frames.frameAt(offset);
+  }
+
+  Block block(int number) {
+    if (current == null || currentNumber != number) {
+      Block block = Block.decode(frameAt(index().offsetOf(number)));
+      if (block.end().sequence() != index().endOf(number)) {
+        throw ByteReader.malformed("another history's block in " + log.files());
+      }
+      current = block;
+      currentNumber = number;
+      currentVersions = null;
+    }
+    return current;
+  }
+
+  /** One version for each entry of the block. */
+  List<Version> versions(int number) {
+    Block block = block(number);
+    if (currentVersions == null) {
+      currentVersions = block.versions(unpack(block, index().offsetOf(number)));
+    }
+    return currentVersions;
+  }
+
+  /** The version of this number, live or dead. */
+  Optional<Version> version(long sequence) {
+    int number = index().blocksUpTo(sequence - 1);
+    if (number < index().blockCount()) {
+      List<Block.Entry> entries = block(number).entries();
+      for (int i = 0; i < entries.size(); i++) {
+        if (entries.get(i).sequence() == sequence && !entries.get(i).deletion()) {
+          return Optional.of(versions(number).get(i));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  Optional<Version> liveVersion(String id) {
+    for (long candidate : index().candidatesFor(id)) {
+      Optional<Version> found = version(candidate).filter(version -> version.id().equals(id));
+      if (found.isPresent()) {
+        return found;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The last position logged at or before the sequence number. */
+  Position positionUpTo(long sequence) {
+    int blocks = index().blocksUpTo(sequence);
+    return blocks == 0 ? Positions.START : block(blocks - 1).end();
+  }
+
+  @Override
+  public void close() {
+    if (decompressor != null) {
+      decompressor.close();
+    }
+    frames.close();
+  }
+
+  private byte[] unpack(Block block, long offset) {
+    Map.Entry<Long, byte[]> dictionary = index().dictionaryAt(offset);
+    if (decompressor == null) {
+      decompressor = new ZstdDecompressCtx();
+    }
+    try {
+      if (dictionary.getKey() != dictionaryOffset) {
+        decompressor.loadDict(dictionary.getValue());
+        dictionaryOffset = dictionary.getKey();
+      }
+      return decompressor.decompress(block.packedText(), block.textBytes());
+    } catch (ZstdException e) {
+      throw ByteReader.malformed("a block that does not unpack, at byte " + offset);
+    }
+  }
+}

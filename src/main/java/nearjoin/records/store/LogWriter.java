@@ -1,0 +1,192 @@
+package nearjoin.records.store;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends to every copy of the log, and swaps in its next generation. Apart from {@link #log} and
+ * {@link #openReader}, it belongs to the writer's thread.
+ *
+ * <p>A step that fails halfway leaves the copies unlike each other. It also leaves what is {@link
+ * #owed}, and nothing more is written until that has succeeded. So the copies never diverge, and a
+ * store whose disk was full works again as soon as there is room.
+ */
+final class LogWriter implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(LogWriter.class.getName());
+
+  private final StoreFolders folders;
+  private final Worker mirrorThread = new Worker("store-mirror");
+  private volatile Log log;
+  private @Nullable LogEncoder encoder;
+  private @Nullable Runnable owed;
+  private volatile @Nullable String lastFailure;
+  private boolean closed;
+
+  LogWriter(Log log) {
+    this.folders = log.folders();
+    this.log = log;
+  }
+
+  Log log() {
+    return log;
+  }
+
+  /** Why the disk refused a commit, until a later one has been saved. Any thread may ask. */
+  Optional<String> lastFailure() {
+    return Optional.ofNullable(lastFailure);
+  }
+
+  /** Excludes a swap, so that the files are open before they can be deleted. */
+  synchronized LogReader openReader() {
+    if (closed) {
+      throw Worker.closed();
+    }
+    return new LogReader(log);
+  }
+
+  /** Returns once what the work has done is synced on every copy, and visible. */
+  void commit(Consumer<Commit> work) {
+    settle();
+    owed = this::discardUnacknowledged;
+    List<Frame> frames;
+    try {
+      frames = encode(work);
+      appendEverywhere(frames);
+    } catch (RuntimeException e) {
+      if (e instanceof NearjoinException known && known.code() == ErrorCode.DISK_FAILED) {
+        lastFailure = known.getMessage();
+      }
+      attempt(this::settle);
+      throw e;
+    }
+    owed = LogWriter::refuseUntilRestart;
+    frames.forEach(log.index()::add);
+    owed = null;
+    if (!frames.isEmpty()) {
+      lastFailure = null;
+    }
+    attempt(() -> HighWaterMark.note(folders, log.index().position()));
+  }
+
+  /** Replaces the log by the synced pending files, which hold all that it holds. */
+  void swapIn(LogIndex next) {
+    Log old = log;
+    owed = () -> finishSwap(old, old.successor(next));
+    settle();
+  }
+
+  void settle() {
+    if (owed != null) {
+      owed.run();
+      owed = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    attempt(() -> HighWaterMark.noteDurably(folders, log.index().position()));
+    dropEncoder();
+    mirrorThread.closeAfter(() -> {});
+  }
+
+  private List<Frame> encode(Consumer<Commit> work) {
+    if (encoder == null) {
+      encoder = new LogEncoder(folders.office(), log.index());
+    }
+    try (LogReader saved = openReader()) {
+      Commit commit = new Commit(saved, encoder);
+      work.accept(commit);
+      commit.finish();
+      return encoder.takeFrames();
+    }
+  }
+
+  private void appendEverywhere(List<Frame> frames) {
+    if (frames.isEmpty()) {
+      return;
+    }
+    List<Path> files = log.files();
+    StoreFolders.Action<Path> append = file -> append(file, frames);
+    CompletableFuture<?> mirror =
+        mirrorThread.start(() -> StoreFolders.change(files.subList(1, files.size()), append));
+    try {
+      StoreFolders.change(files.subList(0, 1), append);
+    } finally {
+      Worker.await(mirror);
+    }
+  }
+
+  /** Opens the file by name each time, so that no write is confirmed into a deleted file. */
+  private void append(Path file, List<Frame> frames) throws IOException {
+    try (FileChannel channel = folders.disk().open(file, WRITE)) {
+      long offset = log.index().lengthBytes();
+      if (channel.size() != offset) {
+        throw new IOException("it was changed from outside; restart the node to repair it");
+      }
+      Frame.writeAll(frames, channel, offset);
+      channel.force(false);
+    }
+  }
+
+  /** The sync matters: bytes that a crash brought back could clash with a later commit's. */
+  private void discardUnacknowledged() {
+    dropEncoder();
+    StoreFolders.change(
+        log.files(),
+        file -> {
+          try (FileChannel channel = folders.disk().open(file, WRITE)) {
+            channel.truncate(log.index().lengthBytes()).force(false);
+          }
+        });
+  }
+
+  private void finishSwap(Log old, Log next) {
+    dropEncoder();
+    List<Path> pending = folders.pendingLogs();
+    StoreFolders.change(
+        pending.stream().filter(Files::exists).toList(),
+        file -> folders.disk().rename(file, next.files().get(pending.indexOf(file))));
+    folders.syncFolders();
+    synchronized (this) {
+      log = next;
+    }
+    folders.delete(old.files());
+  }
+
+  private void dropEncoder() {
+    if (encoder != null) {
+      encoder.close();
+      encoder = null;
+    }
+  }
+
+  /** For steps on which no promise rests. */
+  private static void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (NearjoinException e) {
+      LOGGER.log(WARNING, e.getMessage());
+    }
+  }
+
+  private static void refuseUntilRestart() {
+    throw new NearjoinException(
+        ErrorCode.INTERNAL,
+        "A saved write could not be indexed, perhaps for lack of memory. Restart the node.");
+  }
+}

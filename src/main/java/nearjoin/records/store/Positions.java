@@ -1,0 +1,41 @@
+package nearjoin.records.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** How a {@link Position} moves on. */
+final class Positions {
+  static final Position START = new Position(0, 0, 0, 0, 0);
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private Positions() {}
+
+  static Position after(Position before, Version write, int moreRecords, int moreDataBytes) {
+    long hash =
+        HASHER.hashLongLongLongToLong(
+            before.runningHash(),
+            HASHER.hashCharsToLong(write.id()),
+            HASHER.hashBytesToLong(write.fields()));
+    return new Position(
+        before.incarnation(),
+        write.sequence(),
+        hash,
+        before.records() + moreRecords,
+        before.dataBytes() + moreDataBytes);
+  }
+
+  static Position inIncarnation(Position position, int incarnation) {
+    return new Position(
+        incarnation,
+        position.sequence(),
+        position.runningHash(),
+        position.records(),
+        position.dataBytes());
+  }
+
+  static boolean precedes(Position one, Position other) {
+    return one.incarnation() == other.incarnation()
+        ? one.sequence() < other.sequence()
+        : one.incarnation() < other.incarnation();
+  }
+}

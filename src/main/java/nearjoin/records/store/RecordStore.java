@@ -1,0 +1,168 @@
+package nearjoin.records.store;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** An office's records. Whatever it shows or acknowledges is synced on every copy. Thread-safe. */
+public final class RecordStore implements Snapshots, AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(RecordStore.class.getName());
+
+  private final FolderLock lock;
+  private final LogWriter writer;
+  private final Worker writerThread = new Worker("store-writer");
+  private final CommitQueue queue;
+  private final Retention retention;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private RecordStore(FolderLock lock, Log log) {
+    this.lock = lock;
+    writer = new LogWriter(log);
+    queue = new CommitQueue(writerThread, writer);
+    retention = new Retention(writerThread, writer);
+  }
+
+  /**
+   * Opens or creates a store. It returns once each copy has been checked, and one that is empty,
+   * old or damaged has been repaired from the other.
+   *
+   * @param folders the store's folder, then the mirror's if there is one
+   * @throws NearjoinException {@code DAMAGED} if acknowledged writes are in no copy, or if the
+   *     copies have diverged; {@code NOT_ALLOWED} if a folder is in use
+   */
+  public static RecordStore open(Disk disk, String office, List<Path> folders) {
+    StoreFolders copies = new StoreFolders(disk, office, List.copyOf(folders));
+    FolderLock lock = new FolderLock(copies);
+    try {
+      Recovery recovery = Recovery.survey(copies, List.of()).requireAcknowledged();
+      for (Path file : recovery.incomplete()) {
+        LOGGER.log(WARNING, file + " is empty, old or damaged. Repairing it from the other copy.");
+      }
+      return new RecordStore(lock, recovery.repair());
+    } catch (RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Applies the changes in order, and returns a receipt for each once all are synced. After a
+   * failure or a crash, some first part of them may turn out to be saved; sending all again is
+   * safe.
+   */
+  public List<Receipt> write(List<Change> changes) {
+    return queue.write(changes);
+  }
+
+  public Optional<Version> get(String id) {
+    try (LogReader reader = writer.openReader()) {
+      return reader.liveVersion(id);
+    }
+  }
+
+  /** The version of this number, live or dead, unless retention has dropped it. */
+  public Optional<Version> version(long sequence) {
+    try (LogReader reader = writer.openReader()) {
+      return reader.version(sequence);
+    }
+  }
+
+  public Position position() {
+    return writer.log().index().position();
+  }
+
+  /** What keeps a disk from taking writes, or kept it from taking the last one. */
+  public Optional<String> diskProblem() {
+    return writer
+        .log()
+        .folders()
+        .lackOfRoom()
+        .or(() -> writer.lastFailure().map("Its last write failed. "::concat));
+  }
+
+  @Override
+  public Snapshot at(Position position) {
+    requireHistory(position);
+    return new StoreSnapshot(writer::openReader, position.sequence());
+  }
+
+  /**
+   * Checks that this store once reported the position, in its current incarnation.
+   *
+   * @throws NearjoinException {@code RECORDS_LOST} if it did not, or {@code STATE_LOST} if the
+   *     position lies before what retention has kept
+   */
+  public void requireHistory(Position expected) {
+    try (LogReader reader = writer.openReader()) {
+      Position now = reader.index().position();
+      if (expected.incarnation() != now.incarnation()) {
+        throw lost("are of incarnation " + now.incarnation() + ", not " + expected.incarnation());
+      }
+      if (expected.sequence() > now.sequence()) {
+        throw lost("end at write " + now.sequence() + ", before write " + expected.sequence());
+      }
+      StoreSnapshot.requireRetained(reader.index(), expected.sequence());
+      Position found = reader.positionUpTo(expected.sequence());
+      if (!Positions.inIncarnation(found, now.incarnation()).equals(expected)) {
+        throw lost("have another history than the one logged up to write " + expected.sequence());
+      }
+    }
+  }
+
+  /**
+   * Goes on, with the records that are left, as a new incarnation: an operator has accepted a loss.
+   * Does nothing if the store is already in that incarnation or a later one.
+   */
+  public void beginIncarnation(int incarnation) {
+    Worker.await(
+        writerThread.start(() -> writer.commit(commit -> commit.beginIncarnation(incarnation))));
+  }
+
+  /**
+   * Allows the store to drop the versions that were dead at a position. Snapshots from there on
+   * stay valid, and reads under way finish. If enough can be dropped, it rewrites the log before it
+   * returns, while writes go on. A position of an earlier incarnation allows nothing.
+   *
+   * @return whether anything was dropped
+   */
+  public boolean retainFrom(Position oldestNeeded) {
+    if (oldestNeeded.incarnation() < position().incarnation()
+        || oldestNeeded.sequence() <= writer.log().index().horizon().sequence()) {
+      return false;
+    }
+    requireHistory(oldestNeeded);
+    return retention.compactIfWorthwhile(oldestNeeded);
+  }
+
+  /** Streams all that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
+  public void backup(OutputStream out) throws IOException {
+    try (LogReader reader = writer.openReader()) {
+      Backup.stream(reader, out);
+    }
+  }
+
+  /** Finishes the writes that are waiting. */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      retention.close();
+      writerThread.closeAfter(writer::close);
+      lock.close();
+    }
+  }
+
+  private NearjoinException lost(String finding) {
+    return new NearjoinException(
+        ErrorCode.RECORDS_LOST,
+        "The records of %s %s. Restore them from a backup, or accept the loss."
+            .formatted(writer.log().folders().office(), finding));
+  }
+}

@@ -1,0 +1,105 @@
+package nearjoin.records.store;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.DiskErrors;
+import nearjoin.common.disk.SealedInput;
+
+/**
+ * Brings a stopped office's records back. It deletes no acknowledged write: what it cannot keep in
+ * the store, it keeps in a folder {@code set-aside-*} there.
+ */
+public final class Restore {
+  /** How to treat what the store and its mirror still hold. */
+  public enum Mode {
+    /** The backup is one more copy: it fills gaps, and later writes stay. Refuses any loss. */
+    MERGE,
+    /** As {@link #MERGE}, but gives up everything from the first place that no copy can read. */
+    SALVAGE,
+    /** The store becomes the backup, whatever it held. */
+    REPLACE
+  }
+
+  private final StoreFolders folders;
+
+  public Restore(Disk disk, String office, List<Path> folders) {
+    this.folders = new StoreFolders(disk, office, List.copyOf(folders));
+  }
+
+  /** Returns the position that the store has afterwards. */
+  public Position from(Path backupFile, Mode mode) {
+    try (FolderLock _ = new FolderLock(folders)) {
+      List<Path> unpacked = List.of(folders.paths().getFirst().resolve("backup.unpacked"));
+      try {
+        return recover(List.of(unpack(backupFile, unpacked.getFirst())), mode);
+      } finally {
+        folders.delete(unpacked);
+      }
+    }
+  }
+
+  /** {@link Mode#SALVAGE} without a backup. */
+  public Position salvage() {
+    try (FolderLock _ = new FolderLock(folders)) {
+      return recover(List.of(), Mode.SALVAGE);
+    }
+  }
+
+  private Position recover(List<Recovery.Spare> spares, Mode mode) {
+    if (mode == Mode.REPLACE) {
+      folders.delete(setAside());
+    }
+    Recovery recovery = Recovery.survey(folders, spares);
+    if (mode == Mode.SALVAGE) {
+      setAside();
+    } else {
+      recovery.requireAcknowledged();
+    }
+    return recovery.repair().index().position();
+  }
+
+  private Recovery.Spare unpack(Path backupFile, Path target) {
+    try (SealedInput in = Backup.sealed(folders.disk(), backupFile).open()) {
+      Backup backup = Backup.read(in);
+      LogHeader.checkOffice(backup.office(), folders.office(), backupFile);
+      folders.edit(
+          List.of(target), file -> in.transferTo(Channels.newOutputStream(file.truncate(0))));
+      return new Recovery.Spare(
+          backup.generation(), target, new HighWaterMark(backupFile, backup.position()));
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(backupFile, e);
+    }
+  }
+
+  /** Copies the logs and marks durably, and returns the originals. */
+  private List<Path> setAside() {
+    List<Path> files = new ArrayList<>(folders.marks());
+    folders.generations().forEach(generation -> files.addAll(folders.logs(generation)));
+    files.removeIf(file -> !Files.exists(file));
+    StoreFolders.change(
+        folders.paths(),
+        folder -> copyAside(folder, files.stream().filter(file -> isIn(folder, file)).toList()));
+    return files;
+  }
+
+  private void copyAside(Path folder, List<Path> files) throws IOException {
+    if (!files.isEmpty()) {
+      Path aside = Files.createTempDirectory(folder, "set-aside-");
+      for (Path file : files) {
+        Path copy = Files.copy(file, aside.resolve(file.getFileName()));
+        folders.edit(List.of(copy), channel -> channel.force(false));
+      }
+      folders.disk().syncFolder(aside);
+      folders.disk().syncFolder(folder);
+    }
+  }
+
+  private static boolean isIn(Path folder, Path file) {
+    return folder.equals(file.getParent());
+  }
+}

@@ -1,0 +1,16 @@
+package nearjoin.records.store;
+
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/** An office's records as they were at one position. Later writes never show. Thread-safe. */
+public interface Snapshot {
+  /** Streams, in order, the live versions written after {@code sequence} that are wanted. */
+  void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer);
+
+  /** Streams, in order, those of the ascending {@code sequences} that are live. */
+  void read(long[] sequences, Consumer<Version> consumer);
+
+  /** The versions that were live at {@code sequence} and are not in this snapshot, ascending. */
+  long[] diedAfter(long sequence);
+}

@@ -1,0 +1,73 @@
+package nearjoin.records.store;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** The versions written by {@code cutoff} that had not died by then. It holds nothing open. */
+record StoreSnapshot(Supplier<LogReader> readers, long cutoff) implements Snapshot {
+  @Override
+  public void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer) {
+    try (LogReader reader = open()) {
+      LogIndex index = reader.index();
+      int endBlock = index.blocksUpTo(cutoff);
+      for (int block = index.blocksUpTo(sequence); block < endBlock; block++) {
+        List<Block.Entry> entries = reader.block(block).entries();
+        for (int i = 0; i < entries.size(); i++) {
+          long version = entries.get(i).sequence();
+          boolean live = !entries.get(i).deletion() && !index.hasDied(version, cutoff);
+          if (live && version > sequence && wanted.test(version)) {
+            consumer.accept(reader.versions(block).get(i));
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public void read(long[] sequences, Consumer<Version> consumer) {
+    try (LogReader reader = open()) {
+      for (long version : sequences) {
+        if (version <= cutoff && !reader.index().hasDied(version, cutoff)) {
+          reader.version(version).ifPresent(consumer);
+        }
+      }
+    }
+  }
+
+  @Override
+  public long[] diedAfter(long sequence) {
+    if (sequence == 0) {
+      return new long[0];
+    }
+    try (LogReader reader = open()) {
+      requireRetained(reader.index(), sequence);
+      long[] dead = reader.index().diedBetween(sequence, cutoff);
+      return Arrays.stream(dead).filter(version -> version <= sequence).sorted().toArray();
+    }
+  }
+
+  static void requireRetained(LogIndex index, long sequence) {
+    if (sequence < index.horizon().sequence()) {
+      throw new NearjoinException(
+          ErrorCode.STATE_LOST,
+          "Write %d is too far back: retention has dropped the history before write %d."
+              .formatted(sequence, index.horizon().sequence()));
+    }
+  }
+
+  private LogReader open() {
+    LogReader reader = readers.get();
+    try {
+      requireRetained(reader.index(), cutoff);
+      return reader;
+    } catch (NearjoinException e) {
+      reader.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,25 @@
+/**
+ * An office's records: every version that it has acknowledged, and snapshots of them.
+ *
+ * <p>The truth is one append-only log, kept byte for byte in two folders: the store and its mirror.
+ * The log is a chain of checksummed {@link nearjoin.records.store.Frame}s, most of which hold a
+ * {@link nearjoin.records.store.Block} of compressed versions and the {@link
+ * nearjoin.records.store.Position} after them. Nothing else has to survive: the {@link
+ * nearjoin.records.store.LogIndex} lives in memory, and is rebuilt by the pass that compares the
+ * two copies at each start.
+ *
+ * <ul>
+ *   <li><b>A write</b> enters at {@link nearjoin.records.store.RecordStore}, waits in the {@link
+ *       nearjoin.records.store.CommitQueue}, becomes a version in a {@link
+ *       nearjoin.records.store.Commit}, and is synced on both copies by the {@link
+ *       nearjoin.records.store.LogWriter}. Only then is it indexed.
+ *   <li><b>A read</b> opens a {@link nearjoin.records.store.LogReader} of its own. A snapshot is
+ *       only a sequence number, since versions never change and the index knows when each one died.
+ *   <li><b>A start</b> is a {@link nearjoin.records.store.Recovery}: it surveys the copies, holds
+ *       them to the {@link nearjoin.records.store.HighWaterMark} of what was acknowledged, and only
+ *       then repairs.
+ *   <li><b>Retention</b> is a {@link nearjoin.records.store.Compaction}, which writes the log's
+ *       next generation without the versions that no snapshot needs.
+ * </ul>
+ */
+package nearjoin.records.store;

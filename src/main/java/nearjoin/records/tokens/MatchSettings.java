@@ -1,0 +1,40 @@
+package nearjoin.records.tokens;
+
+import java.util.List;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * What makes two records a pair.
+ *
+ * @param tokeniser {@code words} or {@code qgram:N}
+ * @param fields the top-level fields that count, in any letter case; empty means all
+ */
+public record MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
+  public static final MatchSettings DEFAULT =
+      new MatchSettings(Threshold.DEFAULT, "words", List.of());
+  private static final String QGRAM = "qgram:";
+
+  public MatchSettings {
+    if (!tokeniser.matches("words|" + QGRAM + "[1-9]")) {
+      throw refusal(
+          "A tokeniser is 'words', or 'qgram:N' with N from 1 to 9; found '" + tokeniser + "'.");
+    }
+    if (fields.stream().anyMatch(String::isBlank)) {
+      throw refusal("The list of fields that count has an empty name.");
+    }
+    if (fields.contains(ValidRecord.ID)) {
+      throw refusal("A record's id never counts, so 'id' cannot be among the fields that do.");
+    }
+    fields = List.copyOf(fields);
+  }
+
+  /** The characters in a q-gram, or 0 if tokens are whole words. */
+  int gramLength() {
+    return tokeniser.startsWith(QGRAM) ? Integer.parseInt(tokeniser.substring(QGRAM.length())) : 0;
+  }
+
+  private static NearjoinException refusal(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
+  }
+}

@@ -1,0 +1,55 @@
+package nearjoin.records.tokens;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A record's distinct tokens, in order of first appearance. Immutable. Tokens are distinct by their
+ * bytes, so two of them may share a hash.
+ */
+public final class TokenSet {
+  private final byte[] utf8;
+  private final int[] starts;
+  private final int[] ends;
+  private final long[] hashes;
+
+  TokenSet(byte[] utf8, int[] starts, int[] ends, long[] hashes) {
+    this.utf8 = utf8;
+    this.starts = starts;
+    this.ends = ends;
+    this.hashes = hashes;
+  }
+
+  public int size() {
+    return hashes.length;
+  }
+
+  /** The same as {@code Tokeniser.hash(token(index))}. */
+  public long hash(int index) {
+    return hashes[index];
+  }
+
+  public String token(int index) {
+    return new String(utf8, starts[index], ends[index] - starts[index], UTF_8);
+  }
+
+  public byte[] utf8(int index) {
+    return Arrays.copyOfRange(utf8, starts[index], ends[index]);
+  }
+
+  /** In bytes of UTF-8. */
+  public int length(int index) {
+    return ends[index] - starts[index];
+  }
+
+  public byte byteAt(int index, int offset) {
+    return utf8[starts[index] + offset];
+  }
+
+  public List<String> tokens() {
+    return IntStream.range(0, size()).mapToObj(this::token).toList();
+  }
+}

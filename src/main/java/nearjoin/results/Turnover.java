@@ -1,9 +1,0 @@
-package nearjoin.results;
-
-/** How many pairs a run gained and lost against its base, as {@link PairDifference} means it. */
-public record Turnover(long newPairs, long gonePairs) {
-  public static Turnover between(Result base, Result result) {
-    long gone = new PairDifference(base, result).count();
-    return new Turnover(result.summary().pairs() - (base.summary().pairs() - gone), gone);
-  }
-}

@@ -1,4 +1,0 @@
-package nearjoin.review;
-
-/** Two records as a user names them, in either order. */
-public record PairName(String officeA, String idA, String officeB, String idB) {}

@@ -1,0 +1,35 @@
+package nearjoin.server.api;
+
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import org.jspecify.annotations.Nullable;
+
+/** Who may call a route. */
+public enum Access {
+  /** No credential is needed. */
+  PUBLIC,
+  /**
+   * As {@link #PUBLIC}, but the handler checks a secret in the path, and its answer may be long.
+   */
+  TICKET,
+  ANY_ROLE,
+  /** Auditors, admins, and the writers of the office in the path. */
+  READ_RECORDS,
+  /** Admins, and the writers of the office in the path. */
+  WRITE_RECORDS,
+  /** Auditors and admins. */
+  READ_RESULTS,
+  ADMIN;
+
+  boolean admits(Credential caller, @Nullable String office) {
+    boolean ownOffice = office != null && office.equals(caller.office());
+    return caller.role() == Role.ADMIN
+        || switch (this) {
+          case PUBLIC, TICKET, ANY_ROLE -> true;
+          case READ_RECORDS -> ownOffice || caller.role() == Role.AUDITOR;
+          case WRITE_RECORDS -> ownOffice;
+          case READ_RESULTS -> caller.role() == Role.AUDITOR;
+          case ADMIN -> false;
+        };
+  }
+}

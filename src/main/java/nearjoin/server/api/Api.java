@@ -1,0 +1,48 @@
+package nearjoin.server.api;
+
+import java.io.IOException;
+import javax.net.ssl.SSLContext;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.net.pki.TlsContexts;
+import nearjoin.records.store.RecordStore;
+import nearjoin.server.node.Node;
+
+/** Puts a node's endpoints together. */
+public final class Api {
+  private Api() {}
+
+  public static ApiServer serve(Node node, NodeConfig config) {
+    SSLContext tls = config.https() == null ? null : TlsContexts.server(config.https());
+    CredentialFile credentials = new CredentialFile(config.credentials());
+    try {
+      return new ApiServer(config.http().resolve(), tls, credentials, routes(node));
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The API cannot listen on " + config.http() + ": " + e.getMessage(),
+          e);
+    }
+  }
+
+  public static Router routes(Node node) {
+    Router router = new Router();
+    new NodeEndpoints(node).addTo(router);
+    new MetricsEndpoints(node).addTo(router);
+    new RecordEndpoints(node.office(), () -> checkedStore(node)).addTo(router);
+    new RunEndpoints(node.control()).addTo(router);
+    new StatusEndpoint(node.control()).addTo(router);
+    new SettingsEndpoints(node.control()).addTo(router);
+    new MemberEndpoints(node.office(), node.control()).addTo(router);
+    new ResultEndpoints(node::openResult, node.control()).addTo(router);
+    new ReviewEndpoints(node::openResult, node.control()).addTo(router);
+    return router;
+  }
+
+  private static RecordStore checkedStore(Node node) throws InterruptedException {
+    node.requireWritable();
+    return node.store();
+  }
+}

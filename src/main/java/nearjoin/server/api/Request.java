@@ -1,0 +1,171 @@
+package nearjoin.server.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.RecordComponent;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import nearjoin.config.access.Credential;
+import org.jspecify.annotations.Nullable;
+
+/** One call, after its route was found and its credential checked. */
+public final class Request {
+  private static final int MAX_JSON_BYTES = 256 << 10;
+
+  private final HttpExchange exchange;
+  private final Map<String, String> variables;
+  private final Map<String, String> query;
+  private final @Nullable Credential caller;
+
+  Request(HttpExchange exchange, Map<String, String> variables, @Nullable Credential caller) {
+    this.exchange = exchange;
+    this.variables = variables;
+    this.query = UrlParts.query(exchange.getRequestURI());
+    this.caller = caller;
+  }
+
+  /** The decoded value of a variable in the route's path. */
+  public String path(String variable) {
+    return Objects.requireNonNull(variables.get(variable), variable);
+  }
+
+  public long pathNumber(String variable) {
+    return parseNumber(variable, path(variable));
+  }
+
+  public Optional<String> query(String name) {
+    return Optional.ofNullable(query.get(name));
+  }
+
+  /** A query parameter that is a whole number, 0 or more. */
+  public Optional<Long> number(String name) {
+    return query(name).map(text -> parseNumber(name, text));
+  }
+
+  public Optional<Long> number(String name, long most) {
+    Optional<Long> number = number(name);
+    if (number.isPresent() && number.get() > most) {
+      throw badInput("'" + name + "' is at most " + most + "; found " + number.get() + ".");
+    }
+    return number;
+  }
+
+  /** The client's name for this call, the same in each of its attempts. */
+  Optional<String> idempotencyKey() {
+    Optional<String> key = header("Idempotency-Key");
+    if (key.isPresent() && !key.get().matches("[ -~]{1,128}")) {
+      throw badInput("An idempotency key is 1 to 128 printable ASCII characters.");
+    }
+    return key;
+  }
+
+  /** Which try of the call this is. A call without a key is always its own first. */
+  long attempt() {
+    return idempotencyKey()
+        .flatMap(_ -> header("Nearjoin-Attempt"))
+        .map(text -> parseNumber("Nearjoin-Attempt", text))
+        .orElse(1L);
+  }
+
+  boolean announcesAtMost(int bytes) {
+    return header("Content-Length").map(length -> Long.parseLong(length) <= bytes).orElse(false);
+  }
+
+  /** For routes that only the office in the path can serve, so that none acts in another's name. */
+  public void requireOffice(String self) {
+    if (!path("office").equals(self)) {
+      throw badInput("This node is " + self + ". Send this to the node of " + path("office") + ".");
+    }
+  }
+
+  public Optional<String> header(String name) {
+    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+  }
+
+  /** Who calls. A public route has no caller. */
+  public Credential caller() {
+    return Objects.requireNonNull(caller, "a public route has no caller");
+  }
+
+  /** The body as a stream. It throws if the client breaks off, so a cut line is never seen. */
+  public InputStream body() {
+    return exchange.getRequestBody();
+  }
+
+  public byte[] body(int maxBytes) throws IOException {
+    byte[] body = body().readNBytes(maxBytes + 1);
+    if (body.length > maxBytes) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, "The request's body is over its limit of " + maxBytes + " bytes.");
+    }
+    return body;
+  }
+
+  /** The body as a JSON object. An empty body is the empty object. */
+  public <T> T json(Class<T> type) throws IOException {
+    byte[] body = body(MAX_JSON_BYTES);
+    try {
+      JsonNode tree = body.length == 0 ? Json.object() : Json.MAPPER.readTree(body);
+      if (!tree.isObject()) {
+        throw badInput("The body must be a JSON object.");
+      }
+      return bind(tree, type);
+    } catch (JsonProcessingException e) {
+      throw badInput("The body is not valid JSON.");
+    }
+  }
+
+  /** Refuses unknown fields, and lacking ones unless the record marks them {@code @Nullable}. */
+  static <T> T bind(JsonNode object, Class<T> type) {
+    if (type.isRecord()) {
+      requireFields(object, type);
+    }
+    try {
+      return Json.MAPPER.treeToValue(object, type);
+    } catch (UnrecognizedPropertyException e) {
+      throw badInput(
+          "Unknown field '" + e.getPropertyName() + "'; expected " + e.getKnownPropertyIds() + ".");
+    } catch (JsonProcessingException e) {
+      if (e.getCause() instanceof NearjoinException refusal) {
+        throw refusal;
+      }
+      throw badInput(
+          e instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()
+              ? "The field '"
+                  + mapping.getPath().getFirst().getFieldName()
+                  + "' has the wrong form."
+              : "A field of the body has the wrong form.");
+    }
+  }
+
+  private static void requireFields(JsonNode object, Class<?> type) {
+    for (RecordComponent field : type.getRecordComponents()) {
+      String name = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(field.getName());
+      if (!object.hasNonNull(name)
+          && !field.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+        throw badInput("The body needs the field '" + name + "'.");
+      }
+    }
+  }
+
+  private static long parseNumber(String name, String text) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw badInput("'" + name + "' is a whole number; found '" + text + "'.");
+    }
+    return Long.parseLong(text);
+  }
+
+  static NearjoinException badInput(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
+  }
+}

@@ -1,0 +1,62 @@
+package nearjoin.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import nearjoin.cluster.log.Schedule;
+import nearjoin.cluster.log.Settings;
+import nearjoin.common.json.Json;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.server.node.Control;
+import org.jspecify.annotations.Nullable;
+
+/** Reading and changing the cluster's settings. */
+final class SettingsEndpoints {
+  /** The threshold is text, so that it stays an exact decimal. */
+  private record Flat(
+      String threshold,
+      String tokeniser,
+      List<String> fields,
+      @Nullable Schedule nightly,
+      int keepRuns,
+      long deadlineSeconds) {
+
+    static Flat of(Settings settings) {
+      MatchSettings match = settings.match();
+      return new Flat(
+          match.threshold().toString(),
+          match.tokeniser(),
+          match.fields(),
+          settings.nightly(),
+          settings.keepRuns(),
+          settings.deadlineSeconds());
+    }
+
+    Settings toSettings() {
+      MatchSettings match = new MatchSettings(Threshold.parse(threshold), tokeniser, fields);
+      return new Settings(match, nightly, keepRuns, deadlineSeconds);
+    }
+  }
+
+  private final Control control;
+
+  SettingsEndpoints(Control control) {
+    this.control = control;
+  }
+
+  void addTo(Router router) {
+    router.get("/v1/settings", Access.ANY_ROLE, _ -> Response.json(Flat.of(control.settings())));
+    router.patch("/v1/settings", Access.ADMIN, this::change);
+  }
+
+  /** One change at a time, so that two through this node cannot undo each other. */
+  private synchronized Response change(Request request) throws IOException, InterruptedException {
+    ObjectNode changes = request.json(ObjectNode.class);
+    ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(control.settings()));
+    merged.setAll(changes);
+    Settings settings = Request.bind(merged, Flat.class).toSettings();
+    control.changeSettings(settings);
+    return Response.json(Flat.of(settings));
+  }
+}

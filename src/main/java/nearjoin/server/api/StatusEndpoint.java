@@ -1,0 +1,82 @@
+package nearjoin.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.json.Json;
+import nearjoin.server.node.ClusterStatus;
+import nearjoin.server.node.Control;
+import org.jspecify.annotations.Nullable;
+
+/** The state of the whole cluster, with what an operator should do about it. */
+final class StatusEndpoint {
+  private static final int NAMED_OFFICES = 5;
+
+  /** A run may move this share of the data. */
+  private static final int BUDGET_PERCENT = 10;
+
+  private final Control control;
+
+  StatusEndpoint(Control control) {
+    this.control = control;
+  }
+
+  void addTo(Router router) {
+    router.get("/v1/status", Access.READ_RESULTS, _ -> Response.json(toJson(control.status())));
+  }
+
+  private static ObjectNode toJson(ClusterStatus status) {
+    long dataBytes = status.nodes().stream().mapToLong(ClusterStatus.NodeStatus::dataBytes).sum();
+    ObjectNode json = Json.object().put("leader", status.leader());
+    json.set("latest_complete", briefOrNull(status.latestComplete()));
+    json.set("newest_run", briefOrNull(status.newestRun()));
+    json.set(
+        "progress",
+        status.progress() == null
+            ? null
+            : RunJson.of(status.progress()).put("bytes_moved", status.bytesSoFar()));
+    return json.put("data_bytes", dataBytes)
+        .put("budget_bytes", dataBytes * BUDGET_PERCENT / 100)
+        .putPOJO("next_steps", nextSteps(status))
+        .putPOJO("nodes", status.nodes());
+  }
+
+  private static @Nullable ObjectNode briefOrNull(@Nullable RunReport report) {
+    return report == null ? null : RunJson.brief(report);
+  }
+
+  private static List<String> nextSteps(ClusterStatus status) {
+    List<String> steps = new ArrayList<>();
+    if (status.leader() == null) {
+      steps.add(
+          "No leader answers. If most voters are up, an election is under way; if not, start them."
+              + " Offices still take writes.");
+    }
+    named(status, node -> !node.up())
+        .ifPresent(
+            down -> steps.add("Start or reconnect " + down + ". Runs wait for every office."));
+    named(status, node -> node.up() && node.problem() != null)
+        .ifPresent(troubled -> steps.add("See to the problem shown for " + troubled + "."));
+    RunReport newest = status.newestRun();
+    if (newest != null && newest.state() == RunReport.State.FAILED) {
+      steps.add("Run " + newest.run() + " failed. Once its cause is gone, `nearjoin run` again.");
+    } else if (newest == null && status.leader() != null) {
+      steps.add("Write records with `nearjoin load` or `sync`, then `nearjoin run`.");
+    }
+    return steps;
+  }
+
+  private static Optional<String> named(
+      ClusterStatus status, Predicate<ClusterStatus.NodeStatus> wanted) {
+    List<String> offices =
+        status.nodes().stream().filter(wanted).map(ClusterStatus.NodeStatus::office).toList();
+    int shown = Math.min(offices.size(), NAMED_OFFICES);
+    String more = shown < offices.size() ? " and " + (offices.size() - shown) + " more" : "";
+    return shown == 0
+        ? Optional.empty()
+        : Optional.of(String.join(", ", offices.subList(0, shown)) + more);
+  }
+}

@@ -1,0 +1,55 @@
+package nearjoin.server.node;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Retry;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a question to the first voter that can answer it. */
+final class AnyVoter {
+  private final NodeContext parts;
+  private final KnownRoster roster;
+  private volatile @Nullable String lastHelpful;
+
+  AnyVoter(NodeContext parts, KnownRoster roster) {
+    this.parts = parts;
+    this.roster = roster;
+  }
+
+  <Q, A> A ask(Call<Q, A> call, Q question) throws InterruptedException {
+    return Retry.within(parts.timing(), () -> askEachOnce(call, question));
+  }
+
+  <Q, A> A askEachOnce(Call<Q, A> call, Q question) throws InterruptedException {
+    List<String> reasons = new ArrayList<>();
+    for (String voter : inTurn()) {
+      try {
+        A answer = call.ask(parts.transport(), voter, question, parts.timing().briefPatience());
+        lastHelpful = voter;
+        return answer;
+      } catch (NearjoinException e) {
+        if (!e.code().mayPass()) {
+          throw e;
+        }
+        reasons.add(e.getMessage());
+      }
+    }
+    roster.refresh();
+    throw new NearjoinException(ErrorCode.NOT_READY, String.join(" ", reasons));
+  }
+
+  /** A voter asks only itself. Other offices start at different voters, to spread the load. */
+  private List<String> inTurn() {
+    List<String> voters = new ArrayList<>(roster.get().voters());
+    if (voters.contains(parts.office())) {
+      return List.of(parts.office());
+    }
+    int helpful = voters.indexOf(lastHelpful);
+    Collections.rotate(voters, helpful >= 0 ? -helpful : parts.office().hashCode());
+    return voters;
+  }
+}

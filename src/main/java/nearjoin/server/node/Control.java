@@ -1,0 +1,82 @@
+package nearjoin.server.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client can ask of the cluster, through any node. Calls wait out an election; without a
+ * quorum they throw {@code NOT_READY}. Every call is safe to repeat. Changes to settings, members
+ * and verdicts are taken by voters only, so that no other office's key is enough to make them.
+ */
+public interface Control {
+
+  /**
+   * Asks for a run whose cutoff covers every write acknowledged before this call.
+   *
+   * @param key the client's name for the request; the same key gives the same run again
+   * @param deadline null for the cluster's setting
+   */
+  RunReport startRun(String key, @Nullable Duration deadline) throws InterruptedException;
+
+  /** Returns when the run is finished or {@code wait} has passed. Throws {@code NOT_FOUND}. */
+  RunView watchRun(long run, Duration wait) throws InterruptedException;
+
+  /** Fails a run that is not finished yet. */
+  RunReport cancelRun(long run) throws InterruptedException;
+
+  /** Brief reports, newest first. */
+  List<RunReport> runs(int limit) throws InterruptedException;
+
+  /** The latest complete run, confirmed with a quorum after this call began. */
+  Optional<RunReport> latestComplete() throws InterruptedException;
+
+  /** Asks every member how it is. It answers even without a quorum. */
+  ClusterStatus status() throws InterruptedException;
+
+  Settings settings() throws InterruptedException;
+
+  void changeSettings(Settings settings) throws InterruptedException;
+
+  List<Member> members() throws InterruptedException;
+
+  /** Joins an office, or changes its addresses or fitness to own. The voter flag is ignored. */
+  void putMember(Member member) throws InterruptedException;
+
+  /** Takes an office and its records out of later runs. A voter must be replaced first. */
+  void retire(String office) throws InterruptedException;
+
+  /** Hands one voter's seat to another member, and returns once that member holds it. */
+  void replaceVoter(String leaving, String joining) throws InterruptedException;
+
+  /** Lets an office that is behind its logged position go on with the records that it has. */
+  AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException;
+
+  /** Refuses a certificate: voters at once, and other offices from the next run at the latest. */
+  void revoke(String serial) throws InterruptedException;
+
+  /**
+   * The operator's way out when the asked voter can neither find a leader nor hear from every other
+   * voter: the voter then goes by the best log among those that answer, its own included.
+   */
+  void trustThisVoter() throws InterruptedException;
+
+  /** Logs an auditor's verdict, or removes it if null. Keys take 512 characters, values 8,192. */
+  void putVerdict(String key, @Nullable String verdict) throws InterruptedException;
+
+  /** Fetches a version, live or dead, from its home. {@code NOT_FOUND} once it is not kept. */
+  Version fetchVersion(String office, int incarnation, long sequence) throws InterruptedException;
+
+  /**
+   * Voters only: all verdicts, as a read-only view of this voter's copy. It is as fresh as the
+   * latest result opened here.
+   */
+  SortedMap<String, String> verdicts();
+}

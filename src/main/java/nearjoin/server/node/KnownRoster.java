@@ -1,0 +1,141 @@
+package nearjoin.server.node;
+
+import java.lang.System.Logger.Level;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Fanout;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Address;
+import nearjoin.server.node.NodeCalls.RosterNews;
+
+/** The newest roster that this node has seen. It feeds the transport, and outlasts a restart. */
+final class KnownRoster implements Supplier<Roster> {
+  private static final System.Logger LOG = System.getLogger(KnownRoster.class.getName());
+
+  private final NodeContext parts;
+  private final SealedFile file;
+  private volatile Roster roster;
+  private volatile Runnable onChange = () -> {};
+
+  KnownRoster(NodeContext parts) {
+    this.parts = parts;
+    file = new SealedFile(parts.disk(), parts.rosterFile(), new FileFormat("roster", 1));
+    roster = Roster.founding(parts.founders());
+    tellTransport();
+    saved().ifPresent(this::use);
+    NodeCalls.NEWER_ROSTER.serve(parts.transport(), this::tell);
+  }
+
+  static RosterNews news(Roster roster, String asker, long knownVersion) {
+    return new RosterNews(roster.version() > knownVersion ? roster.shownTo(asker) : null);
+  }
+
+  @Override
+  public Roster get() {
+    return roster;
+  }
+
+  void onChange(Runnable listener) {
+    onChange = listener;
+  }
+
+  /** Whether this disk has ever been part of the cluster. */
+  boolean isSaved() {
+    return file.exists();
+  }
+
+  synchronized void save() {
+    file.write(ControlCodec.encode(roster));
+  }
+
+  synchronized void adopt(Roster offered) {
+    if (offered.version() > roster.version()) {
+      use(offered);
+      onChange.run();
+      save();
+    }
+  }
+
+  void adopt(RosterNews news) {
+    Optional.ofNullable(news.roster()).ifPresent(this::adopt);
+  }
+
+  /** Asks the voters that it knows. One that has given up its seat knows its successor. */
+  void refresh() throws InterruptedException {
+    refreshFrom(roster.voters());
+  }
+
+  void refreshFrom(Collection<String> voters) throws InterruptedException {
+    Fanout.ask(
+            voters,
+            voter ->
+                NodeCalls.NEWER_ROSTER.ask(
+                    parts.transport(), voter, roster.version(), parts.timing().briefPatience()))
+        .answers()
+        .values()
+        .forEach(this::adopt);
+  }
+
+  void requireVoter(String caller) throws InterruptedException {
+    if (!holdsNowOrAfterRefresh(known -> known.hasVoter(caller))) {
+      throw new NearjoinException(
+          ErrorCode.NOT_LEADER, parts.office() + " does not know " + caller + " as a voter.");
+    }
+  }
+
+  /** The refusal may pass: the office may have joined while this node was cut off. */
+  void requireMember(String office) throws InterruptedException {
+    if (!holdsNowOrAfterRefresh(known -> known.hasMember(office))) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, parts.office() + " does not know " + office + " as a member.");
+    }
+  }
+
+  private boolean holdsNowOrAfterRefresh(Predicate<Roster> claim) throws InterruptedException {
+    if (!claim.test(roster)) {
+      refresh();
+    }
+    return claim.test(roster);
+  }
+
+  /** An outsider tells nothing, or a member would take its part of the roster for the whole. */
+  private RosterNews tell(String asker, long knownVersion) {
+    Roster known = roster;
+    return known.hasMember(parts.office())
+        ? news(known, asker, knownVersion)
+        : new RosterNews(null);
+  }
+
+  private Optional<Roster> saved() {
+    try {
+      return isSaved()
+          ? Optional.of(ControlCodec.decode(file.read(), Roster.class))
+          : Optional.empty();
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} The voters will send the roster again.", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** Version 0 always comes from the configuration, where an operator may have mended it. */
+  private void use(Roster newer) {
+    if (newer.version() > 0) {
+      roster = newer;
+      tellTransport();
+    }
+  }
+
+  private void tellTransport() {
+    roster
+        .members()
+        .forEach((office, member) -> parts.peers().put(office, Address.parse(member.address())));
+    parts.peers().revoke(roster.revoked());
+  }
+}

@@ -1,0 +1,221 @@
+package nearjoin.server.node;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.lang.System.Logger.Level;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Fanout;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.OfficeName;
+import nearjoin.net.transport.Address;
+import nearjoin.records.store.Position;
+import nearjoin.server.node.NodeCalls.Replacement;
+
+/** An operator's changes to who belongs. Each can be repeated after a failure at any step. */
+final class Membership {
+  private static final System.Logger LOG = System.getLogger(Membership.class.getName());
+  private static final int MAX_TEXT_CHARACTERS = 1000;
+
+  private final VoterContext seat;
+  private final Lock replacing = new ReentrantLock();
+
+  Membership(VoterContext seat) {
+    this.seat = seat;
+    NodeCalls.REPLACE_VOTER.serve(seat.transport(), (_, change) -> replaceInTurn(change));
+  }
+
+  void put(Member member) throws InterruptedException {
+    OfficeName.check(member.office());
+    Address.parse(member.address());
+    requireShort("An API's address", member.api());
+    seat.log().submit(new Entry.PutMember(member));
+    tell(List.of(member.office()));
+  }
+
+  /**
+   * Every member is told now, and not at its next cutoff, so that it stops answering the office.
+   */
+  void retire(String office) throws InterruptedException {
+    seat.log().submit(new Entry.Retire(office, seat.clock().millis()));
+    Set<String> offices = new TreeSet<>(seat.log().read(LogState::roster).members().keySet());
+    offices.add(office);
+    tell(offices);
+  }
+
+  void revoke(String serial) throws InterruptedException {
+    if (!serial.matches("[0-9a-f]{1,40}")) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "A serial number is 1 to 40 lower-case hexadecimal digits.");
+    }
+    seat.log().submit(new Entry.Revoke(serial));
+    tell(seat.log().read(LogState::roster).members().keySet());
+  }
+
+  /** The office begins its new incarnation first, and takes no write until that is logged. */
+  AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
+    requireShort("A reason", reason);
+    seat.log().readConfirmed(state -> state.roster().member(office));
+    Position logged =
+        seat.log()
+            .read(state -> state.position(office))
+            .orElseThrow(
+                () ->
+                    new NearjoinException(
+                        ErrorCode.BAD_INPUT,
+                        "No run has seen " + office + ", so no loss is known."));
+    Position left;
+    try {
+      left = NodeCalls.GIVE_UP_ON.ask(seat.transport(), office, logged, seat.timing().patience());
+    } catch (NearjoinException e) {
+      return acceptedJustNow(office, logged)
+          .filter(_ -> e.code() == ErrorCode.BAD_INPUT)
+          .orElseThrow(() -> e);
+    }
+    AcceptedLoss loss =
+        new AcceptedLoss(
+            office,
+            left.incarnation(),
+            logged.sequence(),
+            left.sequence(),
+            reason,
+            seat.clock().millis());
+    seat.log().submit(new Entry.AcceptLoss(loss, left));
+    tell(List.of(office));
+    return loss;
+  }
+
+  void replaceVoter(String leaving, String joining) throws InterruptedException {
+    Replacement change = new Replacement(leaving, joining);
+    Retry.within(
+        seat.timing(),
+        () ->
+            NodeCalls.REPLACE_VOTER.ask(
+                seat.transport(), seat.log().requireLeader(), change, seat.timing().patience()));
+  }
+
+  /** Two at once could each remove a voter by a list that the other has outdated. */
+  private Nothing replaceInTurn(Replacement change) throws InterruptedException {
+    if (!replacing.tryLock()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "A voter is being replaced already.");
+    }
+    try {
+      return replaceAsLeader(change);
+    } finally {
+      replacing.unlock();
+    }
+  }
+
+  /** Adds before it removes, so the log and the results are never on fewer voters than before. */
+  private Nothing replaceAsLeader(Replacement change) throws InterruptedException {
+    seat.log().append(new Entry.Barrier());
+    Roster roster = seat.log().read(LogState::roster);
+    if (!isStillToDo(change, roster)) {
+      return NOTHING;
+    }
+    // The joining office must answer before the log counts on it.
+    OfficeCalls.ROSTER.ask(seat.transport(), change.joining(), roster, seat.timing().patience());
+    seat.log().append(new Entry.SetVoter(change.joining(), true));
+    tell(List.of(change.joining()));
+    Set<String> voters = new TreeSet<>(seat.voters());
+    Set<String> staying = new TreeSet<>(voters);
+    staying.remove(change.leaving());
+    // After a half-done replacement, the one whom the log lacks need not be the one named now.
+    if (!seat.log().voters().containsAll(staying)) {
+      seat.log().setVoters(voters);
+    }
+    awaitCaughtUp(change.joining());
+    if (change.leaving().equals(seat.self())) {
+      seat.log().handOverTo(change.joining());
+      throw new NearjoinException(ErrorCode.NOT_LEADER, seat.self() + " has handed over the lead.");
+    }
+    seat.log().setVoters(staying);
+    seat.log().append(new Entry.SetVoter(change.leaving(), false));
+    tell(List.of(change.leaving()));
+    return NOTHING;
+  }
+
+  private boolean isStillToDo(Replacement change, Roster roster) {
+    boolean leaves = roster.member(change.leaving()).voter();
+    boolean joined = roster.member(change.joining()).voter();
+    // Clusters have an odd number of voters, except in the middle of a replacement.
+    boolean halfDone =
+        roster.voters().size() % 2 == 0 && !change.leaving().equals(change.joining());
+    if (!leaves && !joined) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, change.leaving() + " is not a voter.");
+    } else if (leaves && joined && !halfDone) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, change.joining() + " is a voter already.");
+    } else if (!joined && halfDone) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "An earlier replacement is half done: %s all vote. Repeat it, or undo it by swapping its two names."
+              .formatted(String.join(", ", roster.voters())));
+    }
+    return leaves;
+  }
+
+  private void awaitCaughtUp(String voter) throws InterruptedException {
+    Retry.within(
+        seat.timing(),
+        () -> {
+          NodeCalls.Health health =
+              NodeCalls.HEALTH.ask(seat.transport(), voter, NOTHING, seat.timing().patience());
+          if (health.overview() == null || health.problem() != null) {
+            throw new NearjoinException(
+                ErrorCode.NOT_READY,
+                "%s has not caught up as a voter yet. %s Repeat the command to go on."
+                    .formatted(voter, Optional.ofNullable(health.problem()).orElse("")));
+          }
+          return NOTHING;
+        });
+  }
+
+  private Optional<AcceptedLoss> acceptedJustNow(String office, Position logged) {
+    return seat.log().read(LogState::losses).stream()
+        .filter(loss -> loss.office().equals(office))
+        .filter(loss -> loss.incarnation() == logged.incarnation())
+        .filter(loss -> loss.survivingSequence() == logged.sequence())
+        .findFirst();
+  }
+
+  /** An office that is absent learns the news when it checks in, or at its next cutoff. */
+  private void tell(Collection<String> offices) throws InterruptedException {
+    Roster roster = seat.log().read(LogState::roster);
+    // This node first, for it needs the address of an office that has just joined.
+    for (Collection<String> round : List.of(List.of(seat.self()), offices)) {
+      Fanout.ask(
+              round,
+              office ->
+                  OfficeCalls.ROSTER.ask(
+                      seat.transport(),
+                      office,
+                      roster.shownTo(office),
+                      seat.timing().briefPatience()))
+          .failures()
+          .forEach(
+              (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
+    }
+  }
+
+  private static void requireShort(String what, String text) {
+    if (text.length() > MAX_TEXT_CHARACTERS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, what + " has at most " + MAX_TEXT_CHARACTERS + " characters.");
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package nearjoin.server.node;
+
+import java.lang.System.Logger.Level;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import nearjoin.cluster.coordinator.TrafficMeter;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Timing;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
+import nearjoin.config.NodeConfig;
+import nearjoin.join.Join;
+import nearjoin.join.postings.PrefixJoin;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.TlsTransport;
+import nearjoin.net.transport.Traffic;
+import nearjoin.records.store.RecordStore;
+import nearjoin.server.node.NodeCalls.Health;
+
+/** A running node. It starts without waiting for any other; see {@link #problem}. */
+public final class Node implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Node.class.getName());
+
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final NodeContext parts;
+  private final RecordStore store;
+  private final TrafficMeter meter;
+  private final WriteGate gate;
+  private final VoterLifecycle post;
+  private final Control control;
+
+  /** The transport stays the caller's to close. */
+  public Node(NodeContext parts) {
+    this.parts = parts;
+    KnownRoster roster = new KnownRoster(parts);
+    AnyVoter voters = new AnyVoter(parts, roster);
+    meter = new TrafficMeter(office(), parts.traffic());
+    store =
+        own(RecordStore.open(parts.disk(), office(), List.of(parts.storeFolder(), parts.mirror())));
+    own(new CarrierGuard(CarrierGuard.STALL));
+    AuthorizingTransport forMembers =
+        new AuthorizingTransport(
+            parts.transport(),
+            caller -> {
+              // A retired node hears of no later retirement, so it answers nobody.
+              roster.requireMember(office());
+              roster.requireMember(caller);
+            });
+    Join join;
+    try {
+      join = parts.joinFactory().create(forMembers, store, parts.workFolder());
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    if (join instanceof AutoCloseable closeable) {
+      own(closeable);
+    }
+    post = own(new VoterLifecycle(parts, roster, meter, join));
+    gate = own(new WriteGate(parts, store, roster, voters));
+    control = new NodeControl(parts, roster, voters, post);
+    new OfficeRpcHandlers(parts, store, gate, roster, meter)
+        .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
+    NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
+  }
+
+  /** The join that the shipped program runs. */
+  public static NodeContext.JoinFactory join(Tuning tuning) {
+    return (transport, snapshots, folder) -> new PrefixJoin(transport, snapshots, folder, tuning);
+  }
+
+  /** Starts a node on real sockets and the real disk. */
+  public static Node start(NodeConfig config) {
+    BootstrapConfig founding = BootstrapConfig.read(config.founding());
+    Peers peers = new Peers();
+    Traffic traffic = new Traffic();
+    TlsTransport transport = config.openTransport(peers, traffic);
+    try {
+      Timing timing = new Timing(config.timeouts().election(), config.timeouts().patience());
+      Node node =
+          new Node(
+              new NodeContext(
+                  founding,
+                  config.data(),
+                  config.mirror(),
+                  transport,
+                  traffic,
+                  peers,
+                  Disk.REAL,
+                  timing,
+                  LogSizes.DEFAULT,
+                  InstantSource.system(),
+                  join(Tuning.DEFAULT)));
+      node.own(transport);
+      return node;
+    } catch (RuntimeException e) {
+      transport.close();
+      throw e;
+    }
+  }
+
+  public String office() {
+    return parts.office();
+  }
+
+  public Control control() {
+    return control;
+  }
+
+  /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
+  public RecordStore store() {
+    return store;
+  }
+
+  public Traffic traffic() {
+    return parts.traffic();
+  }
+
+  /** Throws if the office has lost records, is no member, or has yet to check its records. */
+  public void requireWritable() throws InterruptedException {
+    gate.requireOpen();
+  }
+
+  /** Why this node cannot do its part now, and what to do about it. */
+  public Optional<String> problem() {
+    return obstacle().map(Throwable::getMessage);
+  }
+
+  /** The problem with its code, which is {@code NOT_READY} if time alone may end it. */
+  public Optional<NearjoinException> obstacle() {
+    return post.obstacle()
+        .map(why -> new NearjoinException(ErrorCode.NOT_READY, why))
+        .or(gate::obstacle);
+  }
+
+  public boolean isReady() {
+    return problem().isEmpty();
+  }
+
+  /**
+   * Voters only: a complete run's result, confirmed with a quorum after this call began.
+   *
+   * @param run empty for the latest
+   */
+  public PinnedResult openResult(OptionalLong run) throws InterruptedException {
+    return post.require().openResult(run);
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (Exception e) {
+        LOG.log(Level.WARNING, "A part of " + office() + " did not close cleanly.", e);
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    opened.push(part);
+    return part;
+  }
+
+  private Health health() {
+    long run = meter.markedRun();
+    return new Health(
+        store.position(),
+        // A full disk is no obstacle: the node still serves reads, and must be sent the next write.
+        problem().or(store::diskProblem).orElse(null),
+        run,
+        meter.sentIn(run),
+        post.current().map(Voter::overview).orElse(null));
+  }
+}

@@ -1,0 +1,87 @@
+package nearjoin.server.node;
+
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Timing;
+import nearjoin.common.disk.Disk;
+import nearjoin.config.BootstrapConfig;
+import nearjoin.join.Join;
+import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.Traffic;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Snapshots;
+
+/**
+ * All that a node takes from outside, so that a whole cluster can run in one JVM.
+ *
+ * @param traffic what the transport counts into
+ * @param peers where the transport looks up addresses and revocations
+ * @param disk for all files but the run log's, which Ratis writes by itself
+ */
+public record NodeContext(
+    BootstrapConfig founding,
+    Path data,
+    Path mirror,
+    Transport transport,
+    Traffic traffic,
+    Peers peers,
+    Disk disk,
+    Timing timing,
+    LogSizes logSizes,
+    InstantSource clock,
+    JoinFactory joinFactory) {
+
+  /** Makes a node's half of the join. One that is {@link AutoCloseable} is closed with the node. */
+  public interface JoinFactory {
+    Join create(Transport transport, Snapshots snapshots, Path workFolder);
+  }
+
+  public Path storeFolder() {
+    return storeFolder(data);
+  }
+
+  public static Path storeFolder(Path data) {
+    return data.resolve("store");
+  }
+
+  /** The join's caches. */
+  public Path workFolder() {
+    return data.resolve("work");
+  }
+
+  public Path runLogFolder() {
+    return data.resolve("run-log");
+  }
+
+  public Path resultsFolder() {
+    return data.resolve("results");
+  }
+
+  Path rosterFile() {
+    return data.resolve("roster");
+  }
+
+  Path cutoffFile() {
+    return data.resolve("last-cutoff");
+  }
+
+  String office() {
+    return transport.self();
+  }
+
+  List<Member> founders() {
+    return founding.members().stream()
+        .map(
+            one ->
+                new Member(
+                    one.office(),
+                    one.address().toString(),
+                    one.api().toString(),
+                    one.voter(),
+                    one.ownerFit()))
+        .toList();
+  }
+}

@@ -1,0 +1,121 @@
+package nearjoin.server.node;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Version;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each of a client's requests to the part that answers it. */
+record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, VoterLifecycle post)
+    implements Control {
+
+  @Override
+  public RunReport startRun(String key, @Nullable Duration deadline) throws InterruptedException {
+    return voters.ask(
+        NodeCalls.START, new NodeCalls.Start(key, deadline == null ? null : deadline.toMillis()));
+  }
+
+  @Override
+  public RunView watchRun(long run, Duration wait) throws InterruptedException {
+    return voters.ask(NodeCalls.WATCH, new NodeCalls.Watch(run, wait.toMillis()));
+  }
+
+  @Override
+  public RunReport cancelRun(long run) throws InterruptedException {
+    return voters.ask(NodeCalls.CANCEL, run);
+  }
+
+  @Override
+  public List<RunReport> runs(int limit) throws InterruptedException {
+    return voters.ask(NodeCalls.RUNS, limit).reports();
+  }
+
+  @Override
+  public Optional<RunReport> latestComplete() throws InterruptedException {
+    return voters.ask(NodeCalls.LATEST, NOTHING).reports().stream().findFirst();
+  }
+
+  @Override
+  public ClusterStatus status() throws InterruptedException {
+    StatusRound round = StatusRound.ask(parts, roster.get());
+    if (post.current().isEmpty()) {
+      roster.refreshFrom(round.reachableVoters());
+    }
+    Roster newest = roster.get();
+    return (newest.equals(round.roster()) ? round : StatusRound.ask(parts, newest)).status();
+  }
+
+  @Override
+  public Settings settings() throws InterruptedException {
+    return voters.ask(NodeCalls.SETTINGS, NOTHING);
+  }
+
+  @Override
+  public void changeSettings(Settings settings) throws InterruptedException {
+    post.require().log().submit(new Entry.ChangeSettings(settings, parts.clock().millis()));
+  }
+
+  @Override
+  public List<Member> members() throws InterruptedException {
+    roster.adopt(voters.ask(NodeCalls.CHECK_IN, roster.get().version()).news());
+    return List.copyOf(roster.get().members().values());
+  }
+
+  @Override
+  public void putMember(Member member) throws InterruptedException {
+    post.require().membership().put(member);
+  }
+
+  @Override
+  public void retire(String office) throws InterruptedException {
+    post.require().membership().retire(office);
+  }
+
+  @Override
+  public void replaceVoter(String leaving, String joining) throws InterruptedException {
+    post.require().membership().replaceVoter(leaving, joining);
+  }
+
+  @Override
+  public AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
+    return post.require().membership().acceptLoss(office, reason);
+  }
+
+  @Override
+  public void revoke(String serial) throws InterruptedException {
+    post.require().membership().revoke(serial);
+  }
+
+  @Override
+  public void trustThisVoter() {
+    post.require().log().trustDisk();
+  }
+
+  @Override
+  public void putVerdict(String key, @Nullable String verdict) throws InterruptedException {
+    post.require().log().submit(new Entry.PutVerdict(key, verdict));
+  }
+
+  @Override
+  public Version fetchVersion(String office, int incarnation, long sequence)
+      throws InterruptedException {
+    NodeCalls.VersionName name = new NodeCalls.VersionName(incarnation, sequence);
+    return NodeCalls.VERSION.ask(parts.transport(), office, name, parts.timing().briefPatience());
+  }
+
+  @Override
+  public SortedMap<String, String> verdicts() {
+    return post.require().log().read(LogState::verdicts);
+  }
+}

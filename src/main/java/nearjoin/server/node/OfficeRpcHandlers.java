@@ -1,0 +1,119 @@
+package nearjoin.server.node;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.lang.System.Logger.Level;
+import java.util.concurrent.atomic.AtomicReference;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
+import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
+import nearjoin.cluster.coordinator.TrafficMeter;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.Version;
+import nearjoin.server.node.NodeCalls.VersionName;
+import org.jspecify.annotations.Nullable;
+
+/** An office's answers to the voters. */
+final class OfficeRpcHandlers {
+  private static final System.Logger LOG = System.getLogger(OfficeRpcHandlers.class.getName());
+
+  private final String office;
+  private final RecordStore store;
+  private final WriteGate gate;
+  private final KnownRoster roster;
+  private final TrafficMeter meter;
+  private final CutoffMemory memory;
+  private final AtomicReference<@Nullable Position> oldestKept = new AtomicReference<>();
+
+  OfficeRpcHandlers(
+      NodeContext parts,
+      RecordStore store,
+      WriteGate gate,
+      KnownRoster roster,
+      TrafficMeter meter) {
+    office = parts.office();
+    memory = new CutoffMemory(parts);
+    this.store = store;
+    this.gate = gate;
+    this.roster = roster;
+    this.meter = meter;
+  }
+
+  void serve(Transport voters) {
+    OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
+    OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
+    OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
+    NodeCalls.VERSION.serve(voters, (_, name) -> version(name));
+    NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
+  }
+
+  private Cutoff cutoff(CutoffRequest request) {
+    meter.mark(request.run());
+    gate.requireHistory(request.logged());
+    oldestKept.set(request.oldestKept());
+    Position position = memory.give(request, store.position(), gate).orElse(null);
+    return new Cutoff(position, memory.lastRun(), roster.get().version());
+  }
+
+  /** The byte count comes last in a run, so it is the time to drop dead versions. */
+  private TrafficMeter.Reading endRun(TrafficMeter.Question question) {
+    Position kept = oldestKept.getAndSet(null);
+    if (kept != null) {
+      // A platform thread, since a compaction computes for long.
+      Thread.ofPlatform().daemon().start(() -> retainFrom(kept));
+    }
+    return meter.read(question);
+  }
+
+  private void retainFrom(Position kept) {
+    try {
+      store.retainFrom(kept);
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "Dead versions stay until the next run: {0}", e.getMessage());
+    }
+  }
+
+  /** The news may be that this office has joined or retired, or that its loss was accepted. */
+  private Nothing adopt(Roster offered) throws InterruptedException {
+    roster.adopt(offered);
+    // A joining voter's first check-in waits for the caller to add it, so it stays in the
+    // background.
+    boolean awaitsOwnSeat = roster.get().hasVoter(office) && !gate.hasRefused();
+    if (!awaitsOwnSeat && (gate.obstacle().isPresent() || !offered.hasMember(office))) {
+      try {
+        gate.checkIn();
+      } catch (NearjoinException e) {
+        LOG.log(Level.INFO, e.getMessage());
+      }
+    }
+    return NOTHING;
+  }
+
+  private Version version(VersionName name) throws InterruptedException {
+    gate.requireOpen();
+    return store
+        .version(name.sequence())
+        .filter(_ -> store.position().incarnation() == name.incarnation())
+        .orElseThrow(
+            () ->
+                new NearjoinException(
+                    ErrorCode.NOT_FOUND, office + " no longer keeps that version of the record."));
+  }
+
+  /** Begins the incarnation after the logged one, with the records that are left. */
+  private Position giveUpOn(Position logged) {
+    if (gate.lossAgainst(logged) == null) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          office + " holds every write that the run log knows of, so there is no loss to accept.");
+    }
+    store.beginIncarnation(logged.incarnation() + 1);
+    return store.position();
+  }
+}

@@ -1,0 +1,13 @@
+package nearjoin.server.node;
+
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.log.RunReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run as a client watches it.
+ *
+ * @param report brief until the run is finished, so that watching stays cheap
+ * @param progress of the run under way: this one, or the one that it is queued behind
+ */
+public record RunView(RunReport report, @Nullable Progress progress) {}

@@ -1,0 +1,110 @@
+package nearjoin.server.node;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import nearjoin.cluster.log.Fanout;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.server.node.ClusterStatus.NodeStatus;
+import nearjoin.server.node.NodeCalls.Health;
+import nearjoin.server.node.NodeCalls.Overview;
+import org.jspecify.annotations.Nullable;
+
+/** One question to every member, and the status that the answers add up to. It needs no quorum. */
+record StatusRound(Roster roster, Fanout<Health> health) {
+  private static final Overview UNKNOWN = new Overview(false, 0, null, null, null, List.of());
+
+  /** Enough for a first handshake over a satellite link, and short enough to wait for. */
+  private static final Duration QUIET = Duration.ofSeconds(4);
+
+  static StatusRound ask(NodeContext parts, Roster roster) throws InterruptedException {
+    return new StatusRound(
+        roster,
+        Fanout.askUntilQuiet(
+            roster.members().keySet(),
+            QUIET,
+            office ->
+                NodeCalls.HEALTH.ask(
+                    parts.transport(), office, NOTHING, parts.timing().briefPatience())));
+  }
+
+  /** Those worth another question. One that refused this node, as an outsider, is among them. */
+  List<String> reachableVoters() {
+    return roster.voters().stream().filter(voter -> !isUnreachable(voter)).toList();
+  }
+
+  ClusterStatus status() {
+    // A deposed leader may still claim to lead, but it has applied less than its successor.
+    Map.Entry<String, Overview> best =
+        health.answers().entrySet().stream()
+            .filter(node -> node.getValue().overview() != null)
+            .map(
+                node ->
+                    Map.entry(node.getKey(), Objects.requireNonNull(node.getValue().overview())))
+            .max(
+                Map.Entry.comparingByValue(
+                    Comparator.comparing(Overview::leads).thenComparingLong(Overview::applied)))
+            .orElse(Map.entry("", UNKNOWN));
+    Overview overview = best.getValue();
+    String leader = overview.leads() ? best.getKey() : null;
+    return new ClusterStatus(
+        leader,
+        roster.members().values().stream()
+            .map(member -> row(member, roles(member, leader, overview)))
+            .toList(),
+        overview.latestComplete(),
+        overview.newestRun(),
+        overview.progress(),
+        overview.progress() == null ? 0 : sentIn(overview.progress().run()));
+  }
+
+  private boolean isUnreachable(String office) {
+    NearjoinException failure = health.failures().get(office);
+    return failure != null && failure.code() == ErrorCode.UNREACHABLE;
+  }
+
+  private NodeStatus row(Member member, List<String> roles) {
+    Health answer = health.answers().get(member.office());
+    if (answer == null) {
+      NearjoinException failure = Objects.requireNonNull(health.failures().get(member.office()));
+      return new NodeStatus(member.office(), false, roles, 0, 0, 0, failure.getMessage());
+    }
+    return new NodeStatus(
+        member.office(),
+        true,
+        roles,
+        answer.position().sequence(),
+        answer.position().records(),
+        answer.position().dataBytes(),
+        answer.problem());
+  }
+
+  private static List<String> roles(Member member, @Nullable String leader, Overview overview) {
+    List<String> roles = new ArrayList<>();
+    if (overview.owners().contains(member.office())) {
+      roles.add("owner");
+    }
+    if (member.voter()) {
+      roles.add("voter");
+    }
+    if (member.office().equals(leader)) {
+      roles.add("leader");
+    }
+    return roles;
+  }
+
+  private long sentIn(long run) {
+    return health.answers().values().stream()
+        .filter(answer -> answer.run() == run)
+        .mapToLong(Health::sentInRun)
+        .sum();
+  }
+}

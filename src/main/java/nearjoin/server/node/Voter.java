@@ -1,0 +1,104 @@
+package nearjoin.server.node;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import nearjoin.cluster.coordinator.Coordinator;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.coordinator.ResultRepairer;
+import nearjoin.cluster.coordinator.ResultStore;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.Join;
+import nearjoin.server.node.NodeCalls.Overview;
+
+/** The parts that only a voter has. */
+final class Voter implements AutoCloseable {
+  private final VoterContext seat;
+  private final ResultStore archive;
+  private final ResultRepairer archivist;
+  private final Coordinator coordinator;
+  private final Membership membership;
+
+  Voter(NodeContext parts, VoterContext seat, Join join) {
+    this.seat = seat;
+    archive = new ResultStore(seat, parts.disk(), parts.resultsFolder());
+    archivist = new ResultRepairer(seat, archive);
+    coordinator = new Coordinator(seat, archive, join);
+    membership = new Membership(seat);
+    NodeCalls.OVERVIEW.serve(seat.transport(), (_, _) -> overview());
+  }
+
+  RunLog log() {
+    return seat.log();
+  }
+
+  Membership membership() {
+    return membership;
+  }
+
+  /** Why this voter has not caught up, if it has not. */
+  Optional<String> obstacle() {
+    return log().obstacle().or(archivist::obstacle);
+  }
+
+  Overview overview() {
+    Progress progress = coordinator.progress().orElse(null);
+    boolean leads = log().leads();
+    return log()
+        .read(
+            state ->
+                new Overview(
+                    leads,
+                    log().applied(),
+                    state.runs().latestComplete().map(RunReport::brief).orElse(null),
+                    state.runs().newest(1).stream().map(RunReport::brief).findFirst().orElse(null),
+                    progress,
+                    progress == null || progress.owners().isEmpty()
+                        ? state.runs().owners()
+                        : progress.owners()));
+  }
+
+  PinnedResult openResult(OptionalLong run) throws InterruptedException {
+    RunReport report = log().readConfirmed(state -> readable(state, run));
+    return new PinnedResult(
+        report,
+        archive
+            .result(report.facts().digest())
+            .orElseThrow(
+                () ->
+                    new NearjoinException(
+                        ErrorCode.DAMAGED,
+                        "No voter has an intact copy of run %d. The next run starts from nothing."
+                            .formatted(report.run()))));
+  }
+
+  @Override
+  public void close() {
+    coordinator.close();
+    archivist.close();
+    log().close();
+  }
+
+  private static RunReport readable(LogState state, OptionalLong run) {
+    RunStateMachine runs = state.runs();
+    if (run.isEmpty()) {
+      return runs.latestComplete().orElseThrow(() -> notFound("No run is complete yet."));
+    }
+    RunReport report = runs.report(run.getAsLong());
+    if (report.state() != RunReport.State.COMPLETE) {
+      throw notFound("Run " + report.run() + " is not complete, so it has no result.");
+    } else if (!runs.kept().contains(report)) {
+      throw notFound("The result of run " + report.run() + " is no longer kept.");
+    }
+    return report;
+  }
+
+  private static NearjoinException notFound(String message) {
+    return new NearjoinException(ErrorCode.NOT_FOUND, message);
+  }
+}

@@ -1,0 +1,111 @@
+package nearjoin.server.node;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Transport;
+import nearjoin.server.node.NodeCalls.CheckIn;
+import nearjoin.server.node.NodeCalls.Reports;
+import nearjoin.server.node.NodeCalls.Start;
+import nearjoin.server.node.NodeCalls.Watch;
+
+/** A voter's answers to the members, itself included. An outsider may only check in. */
+record VoterRpcHandlers(VoterContext seat) {
+  private static final int MAX_KEY_CHARACTERS = 256;
+  private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
+
+  void serve(Transport offices, Transport anyone) {
+    NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
+    NodeCalls.START.serve(offices, (_, start) -> start(start));
+    NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
+    NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));
+    NodeCalls.RUNS.serve(offices, (_, limit) -> newest(limit));
+    NodeCalls.SETTINGS.serve(offices, (_, _) -> seat.log().readConfirmed(LogState::settings));
+    NodeCalls.LATEST.serve(
+        offices,
+        (_, _) ->
+            seat.log()
+                .readConfirmed(
+                    state -> new Reports(state.runs().latestComplete().stream().toList())));
+  }
+
+  private CheckIn checkIn(String office, long rosterVersion) throws InterruptedException {
+    return seat.log()
+        .readConfirmed(
+            state ->
+                new CheckIn(
+                    state.roster().hasMember(office),
+                    state.position(office).orElse(null),
+                    KnownRoster.news(state.roster(), office, rosterVersion)));
+  }
+
+  private RunReport start(Start start) throws InterruptedException {
+    Duration deadline =
+        start.deadlineMillis() == null
+            ? Duration.ofSeconds(seat.log().readConfirmed(LogState::settings).deadlineSeconds())
+            : Duration.ofMillis(start.deadlineMillis());
+    if (!deadline.isPositive() || deadline.compareTo(Settings.LONGEST_DEADLINE) > 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A deadline is above 0 and at most " + Settings.LONGEST_DEADLINE.toDays() + " days.");
+    } else if (start.key().length() > MAX_KEY_CHARACTERS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, "A run's key has at most " + MAX_KEY_CHARACTERS + " characters.");
+    }
+    long now = seat.clock().millis();
+    seat.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
+    return seat.log().read(state -> state.runs().requestedAs(start.key())).orElseThrow();
+  }
+
+  /** Waits on this voter's own copy, which costs no bytes. A finished run never changes. */
+  private RunView watch(Watch watch) throws InterruptedException {
+    long waitMillis = Math.min(watch.waitMillis(), LONGEST_WATCH.toMillis());
+    long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
+    Function<LogState, RunReport> reader = state -> state.runs().report(watch.run());
+    boolean known =
+        seat.log().obstacle().isEmpty()
+            && seat.log().read(state -> state.runs().newest(1)).stream()
+                .anyMatch(newest -> newest.run() >= watch.run());
+    RunReport report = known ? seat.log().read(reader) : seat.log().readConfirmed(reader);
+    while (!report.finished() && end - System.nanoTime() > 0) {
+      Thread.sleep(seat.timing().pause().dividedBy(5));
+      report = seat.log().read(reader);
+    }
+    return report.finished() ? new RunView(report, null) : withProgress(report);
+  }
+
+  /** A voter that is cut off fails here, rather than show a run as under way for ever. */
+  private RunView withProgress(RunReport report) throws InterruptedException {
+    NodeCalls.Overview overview =
+        Retry.within(
+            seat.timing(),
+            () ->
+                NodeCalls.OVERVIEW.ask(
+                    seat.transport(),
+                    seat.log().requireLeader(),
+                    NOTHING,
+                    seat.timing().briefPatience()));
+    return new RunView(report.brief(), overview.progress());
+  }
+
+  private RunReport cancel(long run) throws InterruptedException {
+    seat.log().submit(new Entry.Fail(run, "An operator cancelled the run.", seat.clock().millis()));
+    return seat.log().read(state -> state.runs().report(run));
+  }
+
+  private Reports newest(int limit) throws InterruptedException {
+    List<RunReport> reports =
+        seat.log().readConfirmed(state -> state.runs().newest(Math.max(0, limit)));
+    return new Reports(reports.stream().map(RunReport::brief).toList());
+  }
+}

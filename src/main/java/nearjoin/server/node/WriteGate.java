@@ -1,0 +1,135 @@
+package nearjoin.server.node;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.server.node.NodeCalls.CheckIn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an office from writing on top of a history that has lost records.
+ *
+ * <p>After a start, the office checks its store against its position in the run log. An office that
+ * is cut off must go on working, so after a while it takes writes unchecked, unless its disk is new
+ * to the cluster. That is safe: the running hash still shows the loss to the next check or cutoff.
+ */
+final class WriteGate implements AutoCloseable {
+  private final NodeContext parts;
+  private final RecordStore store;
+  private final KnownRoster roster;
+  private final AnyVoter voters;
+  private final BackgroundTask chore;
+  private final CountDownLatch unchecked = new CountDownLatch(1);
+  private final boolean knownDisk;
+  private final long startNanos = System.nanoTime();
+  private volatile @Nullable NearjoinException refusal;
+
+  WriteGate(NodeContext parts, RecordStore store, KnownRoster roster, AnyVoter voters) {
+    this.parts = parts;
+    this.store = store;
+    this.roster = roster;
+    this.voters = voters;
+    knownDisk = store.position().sequence() > 0 || roster.isSaved();
+    chore = new BackgroundTask(parts.office() + " checks in", parts.timing(), this::checkInOnce);
+    chore.start();
+  }
+
+  void requireOpen() throws InterruptedException {
+    Duration wait = knownDisk ? graceLeft() : parts.timing().patience();
+    var _ = unchecked.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+    Optional<NearjoinException> obstacle = obstacle();
+    if (obstacle.isPresent()) {
+      reconsider();
+      throw new NearjoinException(
+          obstacle.get().code(), String.valueOf(obstacle.get().getMessage()));
+    }
+  }
+
+  Optional<NearjoinException> obstacle() {
+    if (refusal == null && !checked() && (!knownDisk || graceLeft().isPositive())) {
+      return Optional.of(
+          new NearjoinException(
+              ErrorCode.NOT_READY,
+              parts.office() + " has not yet checked its records against the run log."));
+    }
+    return Optional.ofNullable(refusal);
+  }
+
+  boolean hasRefused() {
+    return refusal != null;
+  }
+
+  /** Closes the gate, and throws, unless the store's history passes through the position. */
+  void requireHistory(@Nullable Position logged) {
+    NearjoinException loss = lossAgainst(logged);
+    if (loss == null) {
+      reconsider();
+    } else {
+      refusal = loss;
+      throw loss;
+    }
+  }
+
+  /** Has a closed gate look again, in the background: an operator may have acted meanwhile. */
+  private void reconsider() {
+    if (refusal != null) {
+      chore.wake();
+    }
+  }
+
+  /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
+  void checkIn() throws InterruptedException {
+    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.get().version());
+    roster.adopt(answer.news());
+    refusal = answer.member() ? lossAgainst(answer.logged()) : outsider();
+    unchecked.countDown();
+    if (refusal == null && !roster.isSaved()) {
+      roster.save();
+    }
+  }
+
+  /** Null if the store's history passes through the position. */
+  @Nullable NearjoinException lossAgainst(@Nullable Position logged) {
+    try {
+      if (logged != null) {
+        store.requireHistory(logged);
+      }
+      return null;
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.RECORDS_LOST) {
+        return e;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    chore.close();
+  }
+
+  private NearjoinException outsider() {
+    return new NearjoinException(
+        ErrorCode.NOT_ALLOWED,
+        parts.office() + " is not a member, so no run would see its records. Join it first.");
+  }
+
+  private boolean checkInOnce() throws InterruptedException {
+    checkIn();
+    return true;
+  }
+
+  private boolean checked() {
+    return unchecked.getCount() == 0;
+  }
+
+  private Duration graceLeft() {
+    return parts.timing().patience().minusNanos(System.nanoTime() - startNanos);
+  }
+}

@@ -1,0 +1,52 @@
+package nearjoin.server.review;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import nearjoin.results.PairDifference;
+import nearjoin.results.PairFormat;
+import nearjoin.results.PairSink;
+import nearjoin.results.PairWriter;
+import nearjoin.results.Result;
+
+/**
+ * Some pairs, ready to be streamed.
+ *
+ * @param holder the result whose records and scores they are: for gone pairs, the base run's
+ * @param title what they are, in a few words
+ */
+public record PairListing(Result holder, Consumer<PairSink> pairs, String title) {
+  public static PairListing all(Result result) {
+    return new PairListing(result, result::forEachPair, "all pairs");
+  }
+
+  public static PairListing ofCluster(Result result, long number) {
+    int[] members = result.clusters().get(number).records();
+    IntPredicate inCluster = record -> Arrays.binarySearch(members, record) >= 0;
+    return new PairListing(
+        result, sink -> result.forEachPairAmong(inCluster, sink), "pairs of cluster " + number);
+  }
+
+  public static PairListing gained(Result base, Result result) {
+    return new PairListing(
+        result, sink -> new PairDifference(result, base).forEach(sink), "new pairs");
+  }
+
+  public static PairListing lost(Result base, Result result) {
+    return new PairListing(
+        base, sink -> new PairDifference(base, result).forEach(sink), "gone pairs");
+  }
+
+  public PairListing narrowedTo(Selection selection) {
+    return new PairListing(
+        holder,
+        sink -> pairs.accept(selection.narrow(holder.records(), sink)),
+        title + " (filter: " + selection.describe() + ")");
+  }
+
+  public void writeTo(OutputStream out, PairFormat format) throws IOException {
+    PairWriter.write(holder, pairs, format, out);
+  }
+}

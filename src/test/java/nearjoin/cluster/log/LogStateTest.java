@@ -1,0 +1,105 @@
+package nearjoin.cluster.log;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.records.store.Position;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LogStateTest {
+  private static final Attempt FIRST = new Attempt(1, "a", 11);
+  private static final Attempt RESUMED = new Attempt(1, "a", 22);
+
+  private LogState state = new LogState();
+
+  @BeforeEach
+  void beginARun() {
+    List<Member> members =
+        List.of(new Member("a", "", "", true, true), new Member("b", "", "", false, true));
+    apply(new Entry.Found(members, Settings.DEFAULT, 0));
+    apply(new Entry.RequestRun("one", 0, 10));
+    apply(new Entry.Begin(FIRST));
+    apply(new Entry.LogCutoffs(FIRST, Map.of("a", at(5))));
+  }
+
+  @Test
+  void aCutoffIsLoggedOnceAndHoldsForEveryRetry() {
+    apply(new Entry.Begin(RESUMED));
+    apply(new Entry.LogCutoffs(RESUMED, Map.of("a", at(9), "b", at(2), "stranger", at(1))));
+    assertThat(state.runs().report(1).cutoffs()).isEqualTo(Map.of("a", at(5), "b", at(2)));
+    assertThat(state.position("a")).contains(at(5));
+  }
+
+  @Test
+  void noRunIsPublishedWithAnOfficeLeftOut() {
+    assertFails(ErrorCode.INTERNAL, "[b]", () -> apply(publish(FIRST)));
+    assertThat(state.runs().latestComplete()).isEmpty();
+  }
+
+  @Test
+  void aNewAttemptFencesTheOldAndKeepsItsDecisions() {
+    apply(new Entry.LogCutoffs(FIRST, Map.of("b", at(2))));
+    apply(new Entry.Decide(FIRST, "owners", new byte[] {7}));
+    apply(new Entry.Begin(RESUMED));
+    assertFails(ErrorCode.NOT_LEADER, "Run 1", () -> apply(publish(FIRST)));
+    assertThat(state.runs().decision(RESUMED, "owners").orElseThrow()).containsExactly(7);
+  }
+
+  @Test
+  void aFailedRunIsNeverPublishedAndAPublishedOneNeverFails() {
+    apply(new Entry.LogCutoffs(FIRST, Map.of("b", at(2))));
+    apply(new Entry.SaveFile(FIRST, "order", "of the failed run"));
+    apply(new Entry.Fail(1, "late", 10));
+    assertFails(ErrorCode.NOT_LEADER, "Run 1", () -> apply(publish(FIRST)));
+
+    Attempt next = new Attempt(2, "a", 33);
+    apply(new Entry.RequestRun("two", 0, 10));
+    apply(new Entry.Begin(next));
+    assertThat(state.runs().file(next, "order")).isEmpty();
+    apply(new Entry.LogCutoffs(next, Map.of("a", at(5), "b", at(2))));
+    apply(publish(next));
+    apply(new Entry.Fail(2, "late", 10));
+    assertThat(state.runs().latestComplete().orElseThrow().state())
+        .isEqualTo(RunReport.State.COMPLETE);
+  }
+
+  @Test
+  void aLossAfterAnOfficesCutoffFailsTheRun() {
+    Position left = new Position(1, 3, 0, 0, 0);
+    apply(new Entry.AcceptLoss(new AcceptedLoss("a", 1, 5, 3, "fire", 0), left));
+    assertThat(state.runs().report(1).failure()).contains("loss at a");
+    assertThat(state.position("a")).contains(left);
+  }
+
+  @Test
+  void theQueueAndTheVerdictsHaveLimits() {
+    for (int i = 1; i < 32; i++) {
+      apply(new Entry.RequestRun("key" + i, 0, 10));
+    }
+    assertFails(ErrorCode.OVER_LIMIT, "32", () -> apply(new Entry.RequestRun("more", 0, 10)));
+    assertFails(
+        ErrorCode.OVER_LIMIT, "8192", () -> apply(new Entry.PutVerdict("key", "x".repeat(8193))));
+    assertThat(state.verdicts()).isEmpty();
+  }
+
+  /** Through the stored forms of both entry and state, so every test covers snapshots too. */
+  private void apply(Entry entry) {
+    state.apply(ControlCodec.decode(ControlCodec.encode(entry), Entry.class));
+    state = ControlCodec.decode(ControlCodec.encode(state), LogState.class);
+  }
+
+  private static Position at(long sequence) {
+    return new Position(0, sequence, -sequence, sequence, 10 * sequence);
+  }
+
+  private static Entry publish(Attempt attempt) {
+    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+    RunReport.Published facts =
+        new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
+    return new Entry.Publish(attempt, facts, new byte[0], List.of(), 1);
+  }
+}

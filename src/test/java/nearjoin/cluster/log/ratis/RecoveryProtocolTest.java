@@ -1,0 +1,125 @@
+package nearjoin.cluster.log.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RecoveryProtocolTest {
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+  private static final PeerLogStatus EMPTY = follower(0, LogPosition.NONE);
+
+  private final RecoveryProtocol admission = new RecoveryProtocol();
+
+  @Test
+  void aMajorityIsNotEnoughToHearFrom() {
+    assertThat(hearTwice(Map.of("a", EMPTY, "b", EMPTY))).contains("it has not heard from c");
+    assertThat(admission.floor()).isEmpty();
+  }
+
+  @Test
+  void theNewestLogSaysWhoTheVotersAre() {
+    PeerLogStatus newer =
+        new PeerLogStatus(2, new LogPosition(2, 9), List.of("a", "b", "d"), false, false, false);
+    assertThat(hearTwice(Map.of("a", EMPTY, "b", newer, "c", EMPTY)))
+        .contains("it has not heard from d");
+    assertThat(admission.floor()).isEmpty();
+  }
+
+  @Test
+  void aVoterActsAsIfItHeldTheHighestTermAndTheLongestLog() {
+    LogPosition longest = new LogPosition(3, 20);
+    PeerLogStatus candidate = follower(5, new LogPosition(2, 30));
+    hearTwice(Map.of("a", EMPTY, "b", follower(3, longest), "c", candidate));
+
+    RecoveryProtocol.Floor floor = admission.floor().orElseThrow();
+    assertThat(floor.allowsVote(6, false, longest)).isTrue();
+    assertThat(floor.allowsVote(5, false, longest)).as("a term it may have voted in").isFalse();
+    assertThat(floor.allowsVote(6, false, candidate.last())).as("an older log").isFalse();
+    assertThat(floor.allowsVote(3, true, longest)).as("a pre-vote").isTrue();
+    assertThat(floor.term()).isEqualTo(5);
+  }
+
+  @Test
+  void aFloorThatNobodyReachesAnyMoreIsLoweredUnlessItWasCommitted() {
+    PeerLogStatus holder = follower(1, new LogPosition(1, 4));
+    hearTwice(Map.of("a", EMPTY, "b", holder, "c", EMPTY));
+    hearTwice(Map.of("a", EMPTY, "c", EMPTY));
+    assertThat(admission.floor())
+        .as("b is only absent")
+        .contains(new RecoveryProtocol.Floor(1, holder.last()));
+
+    Map<String, PeerLogStatus> afterTheLoss = Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY);
+    hearTwice(afterTheLoss);
+    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, EMPTY.last()));
+
+    admission.committed(holder.last());
+    hearTwice(afterTheLoss);
+    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, holder.last()));
+  }
+
+  @Test
+  void damageToMostLogsWaitsForAnOperatorWhoseTrustStillKeepsTheBestLog() {
+    PeerLogStatus lost = new PeerLogStatus(0, LogPosition.NONE, VOTERS, false, true, false);
+    PeerLogStatus intact = follower(2, new LogPosition(2, 9));
+    Map<String, PeerLogStatus> standings = Map.of("a", lost, "b", lost, "c", intact);
+    assertThat(hearTwice(standings)).isPresent();
+    assertThat(admission.floor()).isEmpty();
+
+    admission.trust();
+    hearTwice(standings);
+    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(2, intact.last()));
+  }
+
+  @Test
+  void oneRoundIsNotEnough() {
+    assertThat(admission.heard(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY))).isEmpty();
+    assertThat(admission.floor()).isEmpty();
+  }
+
+  @Test
+  void noVoterAtAllMayAnswer() {
+    assertThat(hearTwice(Map.of())).contains("it has not heard from any voter");
+    admission.trust();
+    assertThat(hearTwice(Map.of())).isPresent();
+    assertThat(admission.floor()).isEmpty();
+  }
+
+  @Test
+  void aVoterThatCannotBeElectedCountsOnlyWhileItLeads() {
+    PeerLogStatus old = follower(1, new LogPosition(1, 4));
+    LogPosition longer = new LogPosition(1, 5);
+    admission.heard(Map.of("a", old, "b", old, "c", old, "d", newcomer(longer, true)));
+    Map<String, PeerLogStatus> deposed =
+        Map.of("a", old, "b", old, "c", old, "d", newcomer(longer, false));
+
+    admission.heard(deposed);
+    assertThat(admission.floor())
+        .as("it may have committed after the others answered")
+        .contains(new RecoveryProtocol.Floor(1, longer));
+    admission.heard(deposed);
+    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, old.last()));
+  }
+
+  @Test
+  void emptyDisksNeverOutvoteTheOnlyLog() {
+    LogPosition only = new LogPosition(1, 5);
+    hearTwice(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY, "d", newcomer(only, false)));
+    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, only));
+  }
+
+  private Optional<String> hearTwice(Map<String, PeerLogStatus> standings) {
+    admission.heard(standings);
+    return admission.heard(standings);
+  }
+
+  private static PeerLogStatus follower(long term, LogPosition last) {
+    return new PeerLogStatus(term, last, VOTERS, false, false, false);
+  }
+
+  private static PeerLogStatus newcomer(LogPosition last, boolean leads) {
+    return new PeerLogStatus(last.term(), last, List.of("a", "b", "c", "d"), leads, false, true);
+  }
+}

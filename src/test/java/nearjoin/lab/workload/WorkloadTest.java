@@ -1,0 +1,146 @@
+package nearjoin.lab.workload;
+
+import static nearjoin.lab.workload.DayKind.CORRECTIONS;
+import static nearjoin.lab.workload.DayKind.DRIFT;
+import static nearjoin.lab.workload.DayKind.NO_CHANGE;
+import static nearjoin.lab.workload.DayKind.ORDINARY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import nearjoin.records.tokens.ValidRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkloadTest {
+  private static final List<DayKind> WEEK = List.of(ORDINARY, CORRECTIONS, NO_CHANGE, DRIFT);
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20, 1000})
+  void officesDifferTwentyFoldButNoneDwarfsTheMean(int offices) {
+    var workload = new Workload(WorkloadSpec.of(1_000_000, offices, Profile.REGIONAL, 3));
+
+    var sizes =
+        Arrays.stream(perOffice(workload, o -> workload.liveIndexes(o, 0).count()))
+            .summaryStatistics();
+
+    assertThat(sizes.getSum()).isEqualTo(1_000_000);
+    assertThat(sizes.getMax()).isBetween(20 * sizes.getMin(), (long) (5 * sizes.getAverage()));
+  }
+
+  @Test
+  void officesCanBeOfOneSize() {
+    var spec = WorkloadSpec.of(48_000, 12, Profile.REGIONAL, 3).withEqualOffices(true);
+    var workload = new Workload(spec.withDays(WEEK));
+
+    assertThat(perOffice(workload, o -> workload.liveIndexes(o, 0).count())).containsOnly(4000);
+  }
+
+  @Test
+  void daysHaveTheirMixOfChangesMostlyInFewOffices() {
+    var workload = new Workload(WorkloadSpec.of(400_000, 20, Profile.REGIONAL, 3).withDays(WEEK));
+    long[] writes = perOffice(workload, office -> workload.writtenIndexes(office, 1).count());
+    Arrays.sort(writes);
+
+    assertChanges(workload, 1, 4000, 750, 250);
+    assertChanges(workload, 2, 404, 4542, 101);
+    assertChanges(workload, 3, 0, 0, 0);
+    assertThat(writes[18] + writes[19]).isGreaterThan(Arrays.stream(writes).sum() / 2);
+  }
+
+  @Test
+  void driftBringsAnUnseenWordIntoMostNewRecords() {
+    var workload = new Workload(WorkloadSpec.of(20_000, 1, Profile.REGIONAL, 3).withDays(WEEK));
+    String word = Vocabulary.STATUTES.word(4);
+
+    assertThat(workload.live(0, 3)).noneMatch(record -> record.valuesLine().contains(word));
+    assertThat(workload.writes(0, 4).filter(record -> record.valuesLine().contains(word)))
+        .hasSizeGreaterThan(200);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replayingTheDaysGivesTheLiveRecordsOfAnotherInstance(Profile profile) {
+    WorkloadSpec spec = WorkloadSpec.of(2_000, 3, profile, 5).withDays(12, WEEK);
+    var workload = new Workload(spec);
+    for (int office = 0; office < 3; office++) {
+      Map<String, SyntheticRecord> replayed = new TreeMap<>();
+      for (int day = 0; day <= workload.lastDay(); day++) {
+        workload
+            .writes(office, day)
+            .forEach(r -> assertThat(replayed.put(r.id(), r)).isNotEqualTo(r));
+        workload.deletes(office, day).forEach(id -> assertThat(replayed.remove(id)).isNotNull());
+      }
+      assertThat(new Workload(spec).live(office, 12).toList())
+          .isEqualTo(List.copyOf(replayed.values()));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsAreValidAsWritten(Profile profile) {
+    for (SyntheticRecord record :
+        new Workload(WorkloadSpec.of(1_000, 1, profile, 5)).live(0, 0).toList()) {
+      ValidRecord parsed = ValidRecord.parse(SyntheticRecord.jsonLines(List.of(record)));
+
+      assertThat(parsed.id()).isEqualTo(record.id());
+      assertThat(parsed.fields()).isEqualTo(record.fieldsJson());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7})
+  void tinyWorkloadsHaveEmptyOffices(int records) {
+    var workload = new Workload(WorkloadSpec.of(records, 10, Profile.STORM, 1).withDays(WEEK));
+
+    assertThat(Arrays.stream(perOffice(workload, o -> workload.live(o, 4).toList().size())).sum())
+        .isEqualTo(records);
+  }
+
+  @Test
+  void writesDayFoldersButNeverOverOtherFiles(@TempDir Path folder) throws IOException {
+    var workload = new Workload(WorkloadSpec.of(3_000, 1, Profile.REGIONAL, 1).withDays(WEEK));
+
+    DayFolders.write(workload, folder, _ -> {});
+
+    assertThat(Files.readAllLines(folder.resolve("day-0/office-0000.jsonl"))).hasSize(3_000);
+    assertThat(Files.readAllLines(folder.resolve("day-1/office-0000.deletes")))
+        .isNotEmpty()
+        .isEqualTo(workload.deletes(0, 1).toList());
+    assertThatThrownBy(() -> DayFolders.write(workload, folder, _ -> {}))
+        .hasMessageContaining("not empty");
+  }
+
+  private static void assertChanges(
+      Workload workload, int day, long adds, long corrections, long deletions) {
+    long written = total(workload, office -> workload.writtenIndexes(office, day).count());
+    long deleted = total(workload, office -> workload.deletes(office, day).count());
+    long growth =
+        total(
+            workload,
+            o -> workload.liveIndexes(o, day).count() - workload.liveIndexes(o, day - 1).count());
+    assertThat(growth + deleted).isCloseTo(adds, withinPercentage(5));
+    assertThat(written - growth - deleted).isCloseTo(corrections, withinPercentage(5));
+    assertThat(deleted).isCloseTo(deletions, withinPercentage(5));
+  }
+
+  private static long total(Workload workload, IntToLongFunction count) {
+    return Arrays.stream(perOffice(workload, count)).sum();
+  }
+
+  private static long[] perOffice(Workload workload, IntToLongFunction count) {
+    return IntStream.range(0, workload.spec().offices()).mapToLong(count).toArray();
+  }
+}

@@ -1,0 +1,67 @@
+package nearjoin.net.pki;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuthorityTest {
+  private static final Duration YEAR = Duration.ofDays(365);
+
+  @TempDir Path folder;
+
+  @Test
+  void renewalKeepsTheNamesAndChangesTheKeysEvenAfterExpiry() throws IOException {
+    Authority authority = Authority.create(folder.resolve("ca"));
+    Path office = folder.resolve("office");
+    X509Certificate first =
+        authority.issue(
+            "Zürich-2", List.of("z.example", "192.0.2.7"), Duration.ofHours(-1), office);
+    X509Certificate second = authority.renew(office, YEAR);
+
+    assertThat(Certificates.office(second)).isEqualTo("Zürich-2");
+    assertThat(second.getPublicKey()).isNotEqualTo(first.getPublicKey());
+    assertThat(Identity.read(KeyFiles.in(office, KeyFiles.NODE)).certificate()).isEqualTo(second);
+    Path https = KeyFiles.in(office, KeyFiles.HTTPS).certificate();
+    assertThat(Certificates.hosts(https)).containsExactly("z.example", "192.0.2.7");
+    assertThat(authority.issued()).containsExactlyInAnyOrder(first, second);
+    assertFails(
+        ErrorCode.BAD_INPUT,
+        "not issued by",
+        () -> Certificates.checkIssued(https, authority.nodesRoot()));
+  }
+
+  @Test
+  void onlyTheirOwnerCanReadTheKeys() throws IOException {
+    Authority.create(folder).issue("north", List.of("north"), YEAR, folder.resolve("north"));
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.filter(file -> file.toString().endsWith(".key")))
+          .hasSize(4)
+          .allSatisfy(
+              key ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+                      .isEqualTo("rw-------"));
+    }
+  }
+
+  @Test
+  void refusesToReplaceItselfOrSignABadHost() {
+    Authority authority = Authority.create(folder);
+    assertFails(ErrorCode.BAD_INPUT, "already holds", () -> Authority.create(folder));
+    assertFails(
+        ErrorCode.BAD_INPUT,
+        "no scheme or port",
+        () -> authority.issue("north", List.of("north:7443"), YEAR, folder));
+    assertThat(folder.resolve("node.key")).doesNotExist();
+  }
+}

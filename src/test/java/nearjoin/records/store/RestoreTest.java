@@ -1,0 +1,148 @@
+package nearjoin.records.store;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.records.store.StoreFixture.backUp;
+import static nearjoin.records.store.StoreFixture.flipByte;
+import static nearjoin.records.store.StoreFixture.logIn;
+import static nearjoin.records.store.StoreFixture.puts;
+import static nearjoin.records.store.StoreFixture.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.records.store.Restore.Mode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreTest {
+  @TempDir Path root;
+  private StoreFixture fixture;
+  private Path file;
+  private Position backedUp;
+  private Position latest;
+
+  @BeforeEach
+  void backUpThenWriteMore() throws IOException {
+    fixture = StoreFixture.in(root);
+    file = root.resolve("north.backup");
+    try (RecordStore store = fixture.open()) {
+      store.write(puts(0, 1000, "early"));
+      backedUp = backUp(store, file).position();
+      store.write(puts(0, 500, "late"));
+      latest = store.position();
+    }
+  }
+
+  @Test
+  void emptyDisksGetTheBackup() throws IOException {
+    wipeBoth();
+    assertThat(fixture.restore().from(file, Mode.MERGE)).isEqualTo(backedUp);
+    assertOpensAt(backedUp);
+  }
+
+  @Test
+  void aBackupOfACompactedLogRestoresToo() throws IOException {
+    try (RecordStore store = fixture.open()) {
+      assertThat(store.retainFrom(latest)).isTrue();
+      backUp(store, file);
+    }
+    wipeBoth();
+    fixture.restore().from(file, Mode.MERGE);
+    assertOpensAt(latest);
+  }
+
+  @Test
+  void aBackupMendsDamageAndLaterWritesStay() throws IOException {
+    damageBoth(200);
+    assertThat(fixture.restore().from(file, Mode.MERGE)).isEqualTo(latest);
+    assertOpensAt(latest);
+  }
+
+  @Test
+  void givingWritesUpMustBeAskedFor() throws IOException {
+    damageBoth(Files.size(logIn(fixture.store())) - 1);
+    byte[] damaged = Files.readAllBytes(logIn(fixture.store()));
+    assertFails(ErrorCode.DAMAGED, "--salvage", () -> fixture.restore().from(file, Mode.MERGE));
+
+    Position salvaged = fixture.restore().salvage();
+    assertThat(salvaged.sequence()).isStrictlyBetween(backedUp.sequence(), latest.sequence());
+    assertOpensAt(salvaged);
+    assertThat(logIn(setAside())).hasBinaryContent(damaged);
+  }
+
+  @Test
+  void anotherHistoryIsReplacedOnlyOnRequest() throws IOException {
+    wipeBoth();
+    fixture.fill(0, 2000, "other");
+    assertFails(ErrorCode.DAMAGED, "diverged", () -> fixture.restore().from(file, Mode.MERGE));
+    fixture.restore().from(file, Mode.REPLACE);
+    assertOpensAt(backedUp);
+    assertThat(logIn(setAside())).isNotEmptyFile();
+  }
+
+  @Test
+  void aDamagedOrForeignBackupChangesNothing() throws IOException {
+    Restore south = new Restore(Disk.REAL, "south", fixture.folders());
+    assertFails(ErrorCode.BAD_INPUT, "records of north", () -> south.from(file, Mode.REPLACE));
+    flipByte(file, Files.size(file) - 1);
+    assertFails(
+        ErrorCode.DAMAGED, "north.backup", () -> fixture.restore().from(file, Mode.REPLACE));
+    assertOpensAt(latest);
+  }
+
+  @Test
+  void aRunningStoreCannotBeRestored() {
+    try (RecordStore _ = fixture.open()) {
+      assertFails(ErrorCode.NOT_ALLOWED, "in use", () -> fixture.restore().from(file, Mode.MERGE));
+    }
+  }
+
+  @Test
+  void aStreamThatBreaksOffKeepsTheEarlierBackup() throws IOException {
+    ByteArrayOutputStream whole = new ByteArrayOutputStream();
+    try (RecordStore store = fixture.open()) {
+      store.backup(whole);
+    }
+    byte[] earlier = Files.readAllBytes(file);
+    InputStream cut =
+        new ByteArrayInputStream(Arrays.copyOf(whole.toByteArray(), whole.size() - 1));
+    assertFails(ErrorCode.UNREACHABLE, "broke off", () -> Backup.save(cut, Disk.REAL, file));
+    assertThat(file).hasBinaryContent(earlier);
+  }
+
+  private void assertOpensAt(Position position) throws IOException {
+    try (RecordStore store = fixture.open()) {
+      assertThat(store.position()).isEqualTo(position);
+      assertThat(scan(store.at(position))).hasSize(1000);
+    }
+    assertThat(logIn(fixture.mirror())).hasSameBinaryContentAs(logIn(fixture.store()));
+  }
+
+  private Path setAside() throws IOException {
+    try (Stream<Path> files = Files.list(fixture.store())) {
+      return files.filter(Files::isDirectory).findFirst().orElseThrow();
+    }
+  }
+
+  private void damageBoth(long offset) throws IOException {
+    for (Path folder : fixture.folders()) {
+      flipByte(logIn(folder), offset);
+    }
+  }
+
+  private void wipeBoth() throws IOException {
+    for (Path folder : fixture.folders()) {
+      Folders.delete(folder);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DownloadsTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private final Downloads downloads = new Downloads(nanos::get);
+  private final Response file = Response.json("file");
+
+  @Test
+  void aTicketIsGoodOnceAndForAMinute() {
+    String used = downloads.offer(file);
+    String late = downloads.offer(file);
+    assertThat(downloads.take(used)).isSameAs(file);
+    assertThat(downloads.take(used).status()).isEqualTo(404);
+    nanos.set(Downloads.LIFETIME.toNanos() + 1);
+    assertThat(downloads.take(late).status()).isEqualTo(404);
+  }
+
+  @Test
+  void onlySoManyMayWait() {
+    IntStream.range(0, Downloads.MAX_WAITING).forEach(_ -> downloads.offer(file));
+    assertThatThrownBy(() -> downloads.offer(file)).hasMessageContaining("waiting downloads");
+  }
+}

@@ -1,0 +1,81 @@
+package nearjoin.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import nearjoin.common.disk.FaultyDisk;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
+import nearjoin.records.store.RecordStore;
+
+/** An office's real store behind its real endpoints, with no cluster around it. */
+public final class LoneOffice implements AutoCloseable {
+  private final FaultyDisk disk = new FaultyDisk(1);
+  private final Path storeFolder;
+  private final Path secretFile;
+  private final RecordStore store;
+  private final ApiServer server;
+
+  public LoneOffice(Path parent, String name) throws IOException {
+    Path folder = Files.createTempDirectory(parent, name);
+    Path credentials = folder.resolve("credentials.json");
+    String secret = CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, name));
+    secretFile = Files.writeString(folder.resolve("secret"), secret);
+    storeFolder = folder.resolve("store");
+    store = RecordStore.open(disk, name, List.of(storeFolder));
+    Router router = new Router();
+    router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", name)));
+    new RecordEndpoints(name, () -> store).addTo(router);
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
+  }
+
+  /** The options that point a command at this office, as its writer. */
+  public List<Object> options() {
+    return List.of("--url", "http://127.0.0.1:" + server.port(), "--credential-file", secretFile);
+  }
+
+  /** The live records' fields, by id. */
+  public Map<String, String> records() {
+    Map<String, String> records = new TreeMap<>();
+    store
+        .at(store.position())
+        .scanAfter(0, _ -> true, live -> records.put(live.id(), new String(live.fields(), UTF_8)));
+    return records;
+  }
+
+  public long sequence() {
+    return store.position().sequence();
+  }
+
+  /** 400 characters that the store cannot compress below 300 bytes, so that a disk does fill. */
+  public static String filler(int seed) {
+    byte[] bytes = new byte[300];
+    new Random(seed).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  public void limitDisk(long bytes) {
+    disk.limitRoom(storeFolder, bytes);
+  }
+
+  public void healDisk() {
+    disk.heal();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    store.close();
+  }
+}

@@ -1,0 +1,147 @@
+package nearjoin.server.node;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.server.node.TestCluster.TIMING;
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that hold a valid certificate, but are not, or no longer, members. */
+@SideBySide
+class OutsidersTest {
+  private static final Set<Integer> OPEN_ROUTES =
+      Set.of(NodeCalls.CHECK_IN.route().id(), NodeCalls.NEWER_ROSTER.route().id());
+
+  @TempDir Path folder;
+
+  @Test
+  void anOfficeNeverAdmittedLearnsOnlyWhoTheVotersAre() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      Transport stranger = cluster.network.join("stranger");
+      assertShutOut(stranger, "a");
+      assertShutOut(stranger, "b");
+
+      NodeCalls.CheckIn checkIn = NodeCalls.CHECK_IN.ask(stranger, "a", -1L, TIMING.patience());
+      assertThat(checkIn.member()).isFalse();
+      assertThat(checkIn.news().roster().members()).containsOnlyKeys("a");
+      assertThat(
+              NodeCalls.NEWER_ROSTER.ask(stranger, "b", -1L, TIMING.patience()).roster().members())
+          .containsOnlyKeys("a");
+    }
+  }
+
+  @Test
+  void aRetiredOfficeIsShutOutAtOnceAndAfterARestart() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
+      Transport retired = cluster.parts("c").transport();
+      cluster.control("a").retire("c");
+      assertShutOut(retired, "a");
+      assertShutOut(retired, "b");
+      assertShutOut(cluster.parts("b").transport(), "c");
+
+      cluster.stop("a");
+      cluster.stop("b");
+      cluster.start("b");
+      assertShutOut(retired, "b");
+    }
+  }
+
+  @Test
+  void aVoterThatWasRetiredWhileDownFindsOut() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
+      cluster.stop("c");
+      TestCluster.persistently(
+          () -> {
+            cluster.control("a").replaceVoter("c", "d");
+            cluster.control("a").retire("c");
+            return null;
+          });
+      cluster.start("c");
+      await("c finds out", () -> cluster.node("c").problem().orElse("").contains("not a member"));
+      assertFails(ErrorCode.NOT_ALLOWED, "not a member", () -> cluster.write("c", "1", 1));
+    }
+  }
+
+  @Test
+  void aJoiningOfficeIsAnsweredAtOnceAndLaterNightsSendNoRoster() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.start("new");
+      cluster.control("a").putMember(new Member("new", "localhost:1", "", false, true));
+      assertThat(cluster.control("new").status().nodes()).hasSize(3).allMatch(node -> node.up());
+      cluster.completeRun("new");
+
+      AtomicInteger rosterCalls = new AtomicInteger();
+      cluster.network.intercept(
+          (_, _, route) -> {
+            rosterCalls.addAndGet(route.phase().equals("members") ? 1 : 0);
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+      for (String office : List.of("a", "b", "new")) {
+        cluster.write(office, "1", 1);
+      }
+      assertThat(cluster.completeRun("new").facts().pairs()).isEqualTo(3);
+      assertThat(rosterCalls).hasValue(0);
+    }
+  }
+
+  @Test
+  void aRevocationReachesEveryNodeAndOutlastsRestarts() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      cluster.stop("c");
+      cluster.isolate("d");
+      assertFails(ErrorCode.BAD_INPUT, "hexadecimal", () -> cluster.control("a").revoke("BAD"));
+      cluster.control("a").revoke("bad");
+      assertThat(refusing(cluster, "bad")).containsExactly("a", "b");
+
+      cluster.network.heal();
+      cluster.up();
+      assertThat(refusing(cluster, "bad")).contains("c");
+      cluster.completeRun("a");
+      assertThat(refusing(cluster, "bad")).containsExactly("a", "b", "c", "d");
+
+      cluster.close();
+      cluster.start("b");
+      assertThat(cluster.parts("b").peers().isRevoked("bad")).isTrue();
+      assertThat(refusing(cluster, "600d")).isEmpty();
+    }
+  }
+
+  private static List<String> refusing(TestCluster cluster, String serial) {
+    return List.of("a", "b", "c", "d").stream()
+        .filter(office -> cluster.parts(office).peers().isRevoked(serial))
+        .toList();
+  }
+
+  /** Tries every route id, so that a route added later cannot stay open by oversight. */
+  private static void assertShutOut(Transport caller, String callee) throws InterruptedException {
+    for (int id = 1; id < 128; id++) {
+      if (!OPEN_ROUTES.contains(id)) {
+        assertThat(outcome(caller, callee, new Route(id, "test")))
+            .as("route %d of %s", id, callee)
+            .containsPattern("does not know \\w+ as a (member|voter)|lacks the role");
+      }
+    }
+  }
+
+  private static String outcome(Transport caller, String callee, Route route)
+      throws InterruptedException {
+    try {
+      caller.call(callee, route, new byte[0], TIMING.patience());
+      return "answered";
+    } catch (NearjoinException e) {
+      return e.getMessage();
+    }
+  }
+}

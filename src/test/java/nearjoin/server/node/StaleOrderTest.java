@@ -1,0 +1,116 @@
+package nearjoin.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.lab.workload.Profile;
+import nearjoin.lab.workload.Workload;
+import nearjoin.lab.workload.WorkloadSpec;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Whole nodes renew the token order when, and only when, their data has drifted from it. That pays
+ * only from about half a million records on, so this takes minutes.
+ */
+@EnabledIfSystemProperty(named = "nearjoin.large", matches = "true")
+@Timeout(value = 20, unit = TimeUnit.MINUTES)
+class StaleOrderTest {
+  private static final List<String> OFFICES = List.of("a", "b", "c");
+  private static final int FIRST_RECORDS = 200_000;
+  private static final int DAILY_RECORDS = 12_000;
+  private static final int NIGHTS = 12;
+  private static final int BATCH_RECORDS = 1000;
+
+  /** Words that the order takes for the rarest, so that they fill every new record's prefix. */
+  private static final String NEW_NOTICE =
+      "Filed electronically per Digital Conveyancing Ordinance; biometric attestation retained,"
+          + " cryptographic timestamp verifiable online via portal";
+
+  private final Workload workload =
+      new Workload(
+          WorkloadSpec.of(1_200_000, OFFICES.size(), Profile.REGIONAL, 1).withEqualOffices(true));
+
+  @TempDir Path folder;
+
+  @Test
+  void aNewFormRenewsTheOrderAndThatShortensTheLists() throws Exception {
+    List<RunReport> nights = nights(NEW_NOTICE);
+    int renewal =
+        nights.stream()
+            .map(StaleOrderTest::mode)
+            .toList()
+            .indexOf("from nothing: the stale order has cost as much as a new one");
+    assertThat(renewal).isPositive();
+    assertThat(postingPairs(nights.get(renewal)))
+        .isLessThan(postingPairs(nights.get(renewal - 1)) / 10);
+  }
+
+  @Test
+  void moreOfTheSameRecordsRenewNothing() throws Exception {
+    assertThat(nights("")).extracting(StaleOrderTest::mode).containsOnly("changes only");
+  }
+
+  private List<RunReport> nights(String notice) throws Exception {
+    List<RunReport> nights = new ArrayList<>();
+    try (TestCluster cluster =
+        new TestCluster(folder, OFFICES.size(), 1).joiningWith(Node.join(Tuning.DEFAULT)).up()) {
+      write(cluster, 0, FIRST_RECORDS, "");
+      run(cluster);
+      for (int from = FIRST_RECORDS; nights.size() < NIGHTS; from += DAILY_RECORDS) {
+        write(cluster, from, from + DAILY_RECORDS, notice);
+        nights.add(run(cluster));
+      }
+    }
+    return nights;
+  }
+
+  private static RunReport run(TestCluster cluster) throws Exception {
+    long start = System.nanoTime();
+    RunReport run = cluster.completeRun("a");
+    System.out.printf(
+        "Run %d: %,d records, %.1f s, %,d bytes, %,d pairs of postings, %s%n",
+        run.run(),
+        run.facts().records(),
+        (System.nanoTime() - start) / 1e9,
+        run.facts().traffic().bytesMoved(),
+        postingPairs(run),
+        mode(run));
+    return run;
+  }
+
+  private void write(TestCluster cluster, int from, int to, String notice) throws Exception {
+    for (int office = 0; office < OFFICES.size(); office++) {
+      Node node = cluster.node(OFFICES.get(office));
+      node.requireWritable();
+      List<Change> changes = new ArrayList<>();
+      for (int index = from; index < to; index++) {
+        String fields = new String(workload.record(office, index, 0).fieldsJson(), UTF_8);
+        String withNotice = "{\"notice\":\"" + notice + "\"," + fields.substring(1);
+        changes.add(Change.put(new ValidRecord(Workload.idOf(index), withNotice.getBytes(UTF_8))));
+        if (changes.size() == BATCH_RECORDS || index == to - 1) {
+          node.store().write(List.copyOf(changes));
+          changes.clear();
+        }
+      }
+    }
+  }
+
+  private static String mode(RunReport run) {
+    return run.facts().notes().get("mode");
+  }
+
+  private static long postingPairs(RunReport run) {
+    return Long.parseLong(run.facts().notes().get("posting_pairs"));
+  }
+}

@@ -1,0 +1,224 @@
+package nearjoin.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Timing;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.join.postings.order.Layout;
+import nearjoin.net.transport.Address;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.ValidRecord;
+
+/** Real nodes in one JVM, named a, b, c and so on. The first few are the voters. */
+public final class TestCluster implements AutoCloseable {
+  public static final Timing TIMING = new Timing(Duration.ofMillis(200), Duration.ofMillis(600));
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
+
+  public final MemoryNetwork network = new MemoryNetwork(1);
+  private final Path folder;
+  private final BootstrapConfig founding;
+  private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
+  private final Map<String, NodeContext> parts = new ConcurrentSkipListMap<>();
+  private final Map<String, Disk> disks = new ConcurrentSkipListMap<>();
+  private volatile Timing timing = TIMING;
+  private volatile Duration clockShift = Duration.ZERO;
+  private volatile NodeContext.JoinFactory joinFactory =
+      Node.join(new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS));
+
+  public TestCluster(Path folder, int offices, int voters) {
+    this.folder = folder;
+    founding =
+        BootstrapConfig.of(
+            MatchSettings.DEFAULT,
+            IntStream.range(0, offices)
+                .mapToObj(
+                    i ->
+                        new BootstrapConfig.Member(
+                            Character.toString('a' + i),
+                            new Address("localhost", 1),
+                            URI.create("http://localhost:1"),
+                            i < voters,
+                            true))
+                .toList());
+  }
+
+  public TestCluster joiningWith(NodeContext.JoinFactory factory) {
+    joinFactory = factory;
+    return this;
+  }
+
+  public TestCluster withTiming(Timing timing) {
+    this.timing = timing;
+    return this;
+  }
+
+  public TestCluster withDisk(String office, Disk disk) {
+    disks.put(office, disk);
+    return this;
+  }
+
+  /** Starts the founders that are down, and waits until all are ready. */
+  public TestCluster up() throws Exception {
+    founding.members().stream()
+        .map(BootstrapConfig.Member::office)
+        .filter(office -> !nodes.containsKey(office))
+        .forEach(this::start);
+    await("all nodes are ready", () -> nodes.values().stream().allMatch(Node::isReady));
+    return this;
+  }
+
+  public void start(String office) {
+    Transport transport = network.join(office);
+    parts.put(
+        office,
+        new NodeContext(
+            founding,
+            folder(office).resolve("data"),
+            folder(office).resolve("mirror"),
+            transport,
+            network.traffic(office),
+            new Peers(),
+            disks.getOrDefault(office, Disk.REAL),
+            timing,
+            LogSizes.DEFAULT,
+            () -> Instant.now().plus(clockShift),
+            joinFactory));
+    nodes.put(office, new Node(parts(office)));
+  }
+
+  /** What the office was last started with. */
+  public NodeContext parts(String office) {
+    return parts.get(office);
+  }
+
+  public void stop(String office) {
+    network.down(office);
+    nodes.remove(office).close();
+  }
+
+  public Node node(String office) {
+    return nodes.get(office);
+  }
+
+  public Control control(String office) {
+    return node(office).control();
+  }
+
+  /** Holds the node's data and its mirror. */
+  public Path folder(String office) {
+    return folder.resolve(office);
+  }
+
+  /** Moves a stopped node's disks away, and returns where they went. */
+  public Path wipe(String office) throws IOException {
+    return Files.move(folder(office), folder.resolve("removed-" + UUID.randomUUID()));
+  }
+
+  /** Copies a stopped node's disks. */
+  public Path copy(String office) throws IOException {
+    Path copy = folder.resolve("copy-" + UUID.randomUUID());
+    try (Stream<Path> files = Files.walk(folder(office))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(folder(office).relativize(file)));
+      }
+    }
+    return copy;
+  }
+
+  public void putBack(String office, Path disks) throws IOException {
+    wipe(office);
+    Files.move(disks, folder(office));
+  }
+
+  public void shiftClock(Duration more) {
+    clockShift = clockShift.plus(more);
+  }
+
+  public void isolate(String office) {
+    List<String> others = new ArrayList<>(nodes.keySet());
+    others.remove(office);
+    network.partition(List.of(office), others);
+  }
+
+  public String leader() throws Exception {
+    String[] leader = new String[1];
+    await(
+        "a voter leads",
+        () -> (leader[0] = nodes.values().iterator().next().control().status().leader()) != null);
+    return leader[0];
+  }
+
+  /** Records with the same deed are identical, and those with different deeds share no token. */
+  public void write(String office, String id, int deed) throws InterruptedException {
+    String json = "{\"id\":\"%s\",\"text\":\"lot%2$d road%2$d town%2$d\"}".formatted(id, deed);
+    node(office).requireWritable();
+    node(office).store().write(List.of(Change.put(ValidRecord.parse(json.getBytes(UTF_8)))));
+  }
+
+  public long startRun(String via, Duration deadline) throws Exception {
+    String key = UUID.randomUUID().toString();
+    return persistently(() -> control(via).startRun(key, deadline)).run();
+  }
+
+  public RunReport awaitEnd(String via, long run) throws Exception {
+    Callable<RunReport> watch = () -> control(via).watchRun(run, Duration.ofSeconds(1)).report();
+    await("run " + run + " ends", () -> persistently(watch).finished());
+    return persistently(watch);
+  }
+
+  public RunReport completeRun(String via) throws Exception {
+    RunReport report = awaitEnd(via, startRun(via, LONGEST_WAIT));
+    assertThat(report.state()).as(report.failure()).isEqualTo(RunReport.State.COMPLETE);
+    return report;
+  }
+
+  /** Repeats a request that finds no quorum, as a client would. */
+  public static <T> T persistently(Callable<T> request) throws Exception {
+    for (long end = System.nanoTime() + LONGEST_WAIT.toNanos(); ; Thread.sleep(10)) {
+      try {
+        return request.call();
+      } catch (NearjoinException e) {
+        if (!e.code().mayPass() || System.nanoTime() - end > 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  public static void await(String what, Callable<Boolean> condition) throws Exception {
+    for (long end = System.nanoTime() + LONGEST_WAIT.toNanos();
+        !condition.call();
+        Thread.sleep(10)) {
+      assertThat(end - System.nanoTime()).as("time left until " + what).isPositive();
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(nodes.keySet()).parallelStream().forEach(this::stop);
+  }
+}

@@ -1,0 +1,105 @@
+package nearjoin.server.review;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.server.node.TestCluster;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium from the PATH. Without it or its driver, the test is skipped. */
+final class Browser implements AutoCloseable {
+  private final ChromeDriver driver;
+
+  Browser(Path downloads) {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(onPath("chromium"))
+            .setExperimentalOption(
+                "prefs", Map.of("download.default_directory", downloads.toString()))
+            .addArguments(
+                "--headless",
+                "--window-size=1400,1400",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      // Chromium refuses to start its sandbox as root.
+      options.addArguments("--no-sandbox");
+    }
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+            options);
+  }
+
+  void open(String url) {
+    driver.get(url);
+  }
+
+  void reload() {
+    driver.navigate().refresh();
+  }
+
+  String address() {
+    return driver.getCurrentUrl();
+  }
+
+  WebElement find(String selector) throws Exception {
+    TestCluster.await(selector + " appears", () -> !texts(selector).isEmpty());
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  WebElement focused() {
+    return driver.switchTo().activeElement();
+  }
+
+  /** Read in one step, because the page may replace elements between two. */
+  List<String> texts(String selector) {
+    String script = "return [...document.querySelectorAll(arguments[0])].map(it => it.textContent)";
+    return ((List<?>) driver.executeScript(script, selector))
+        .stream().map(String::valueOf).toList();
+  }
+
+  void awaitText(String selector, String text) throws Exception {
+    TestCluster.await(
+        selector + " shows " + text,
+        () -> texts(selector).stream().anyMatch(it -> it.contains(text)));
+  }
+
+  /** Script errors, refused loads and breaches of the content security policy, since last asked. */
+  List<String> complaints() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private static File onPath(String program) {
+    Optional<File> found =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+            .map(folder -> new File(folder, program))
+            .filter(File::canExecute)
+            .findFirst();
+    assumeTrue(found.isPresent(), program + " is not installed");
+    return found.orElseThrow();
+  }
+}
