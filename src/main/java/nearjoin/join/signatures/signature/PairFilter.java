@@ -1,0 +1,70 @@
+package nearjoin.join.signatures.signature;
+
+import nearjoin.records.tokens.Threshold;
+
+/**
+ * Decides from two signatures whether their records may match: the prefix, length and positional
+ * filters in one test. A pair that passes is <em>in doubt</em>.
+ *
+ * <p>Why no match is lost. The distance of two records is the number of tokens that only one of
+ * them has. At a threshold of p/q they match exactly if {@code distance * (q + p) <= (q - p) *
+ * (sizeX + sizeY)}. Take the lower of the two signatures' last ranks. Up to it, both list all their
+ * tokens, and equal tokens have equal ranks, so each rank that one lists more often than the other
+ * is a token that the other lacks. Beyond it nothing is known, but the record with more tokens left
+ * has at least the difference to itself. The sum of the two counts cannot exceed the distance.
+ */
+public final class PairFilter {
+  private final long p;
+  private final long q;
+
+  public PairFilter(Threshold threshold) {
+    p = threshold.p();
+    q = threshold.q();
+  }
+
+  public boolean inDoubt(SignatureList x, int i, SignatureList y, int j) {
+    return leastDistance(x, i, y, j) <= greatestDistance(x.size(i), y.size(j));
+  }
+
+  /** The greatest distance at which records of these sizes match. */
+  public long greatestDistance(int sizeX, int sizeY) {
+    return (q - p) * ((long) sizeX + sizeY) / (q + p);
+  }
+
+  /** A lower bound on the number of tokens that only one of the two records has. */
+  public static int leastDistance(SignatureList x, int i, SignatureList y, int j) {
+    return leastDistance(
+        x.size(i),
+        x.ranks(),
+        x.start(i),
+        x.length(i),
+        y.size(j),
+        y.ranks(),
+        y.start(j),
+        y.length(j));
+  }
+
+  /** The same, for signatures that lie in arrays. Each has at least one rank. */
+  public static int leastDistance(
+      int sizeX, char[] x, int fromX, int lengthX, int sizeY, char[] y, int fromY, int lengthY) {
+    int i = 0;
+    int j = 0;
+    int common = 0;
+    while (i < lengthX && j < lengthY) {
+      int a = x[fromX + i];
+      int b = y[fromY + j];
+      common += a == b ? 1 : 0;
+      i += a <= b ? 1 : 0;
+      j += b <= a ? 1 : 0;
+    }
+    // The one that has not ended may hold the other's last rank more often.
+    int last = Math.min(x[fromX + lengthX - 1], y[fromY + lengthY - 1]);
+    while (i < lengthX && x[fromX + i] == last) {
+      i++;
+    }
+    while (j < lengthY && y[fromY + j] == last) {
+      j++;
+    }
+    return i + j - 2 * common + Math.abs((sizeX - i) - (sizeY - j));
+  }
+}
