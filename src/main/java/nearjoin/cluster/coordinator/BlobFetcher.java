@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,8 @@ final class BlobFetcher {
 
   private final VoterContext seat;
 
-  private record PartRequest(String digest, long offset) {}
+  private record PartRequest(
+      @JsonProperty("digest") String digest, @JsonProperty("offset") long offset) {}
 
   BlobFetcher(VoterContext seat, BlobStore shelf) {
     this.seat = seat;

@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
@@ -28,7 +29,10 @@ public final class OfficeCalls {
    * @param oldestKept its cutoff in the oldest kept run; versions dead by then may be dropped
    */
   public record CutoffRequest(
-      long run, long identity, @Nullable Position logged, @Nullable Position oldestKept) {}
+      @JsonProperty("run") long run,
+      @JsonProperty("identity") long identity,
+      @JsonProperty("logged") @Nullable Position logged,
+      @JsonProperty("oldestKept") @Nullable Position oldestKept) {}
 
   /**
    * An office's answer.
@@ -36,5 +40,8 @@ public final class OfficeCalls {
    * @param position null if the office has seen another run of this number or a higher one
    * @param lastRun the highest that it has seen
    */
-  public record Cutoff(@Nullable Position position, long lastRun, long rosterVersion) {}
+  public record Cutoff(
+      @JsonProperty("position") @Nullable Position position,
+      @JsonProperty("lastRun") long lastRun,
+      @JsonProperty("rosterVersion") long rosterVersion) {}
 }

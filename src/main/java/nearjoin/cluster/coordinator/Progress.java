@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -8,8 +9,15 @@ import java.util.List;
  * @param owners the nodes that hold a shard
  * @param awaited the offices that hold the run up
  */
-public record Progress(long run, String phase, List<String> owners, List<Awaited> awaited) {
+public record Progress(
+    @JsonProperty("run") long run,
+    @JsonProperty("phase") String phase,
+    @JsonProperty("owners") List<String> owners,
+    @JsonProperty("awaited") List<Awaited> awaited) {
 
   /** An office that the run waits for. */
-  public record Awaited(String office, String reason, long sinceMillis) {}
+  public record Awaited(
+      @JsonProperty("office") String office,
+      @JsonProperty("reason") String reason,
+      @JsonProperty("sinceMillis") long sinceMillis) {}
 }

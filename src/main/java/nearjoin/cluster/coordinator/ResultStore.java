@@ -2,6 +2,7 @@ package nearjoin.cluster.coordinator;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -46,7 +47,11 @@ public final class ResultStore {
    * @param logIndex the voter first applies this much, so it knows of the run and sweeps nothing
    * @param update for a result: the digest of the file that makes it from the base
    */
-  record Holding(long logIndex, String digest, @Nullable String base, @Nullable String update) {
+  record Holding(
+      @JsonProperty("logIndex") long logIndex,
+      @JsonProperty("digest") String digest,
+      @JsonProperty("base") @Nullable String base,
+      @JsonProperty("update") @Nullable String update) {
     static Holding ofFile(long logIndex, String digest) {
       return new Holding(logIndex, digest, null, null);
     }

@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -34,7 +35,11 @@ public final class TrafficMeter {
    * @param leader null if the leader itself lost its counters
    * @param unmarked the nodes that cannot say what they sent
    */
-  public record Question(long run, long base, @Nullable String leader, Set<String> unmarked) {}
+  public record Question(
+      @JsonProperty("run") long run,
+      @JsonProperty("base") long base,
+      @JsonProperty("leader") @Nullable String leader,
+      @JsonProperty("unmarked") Set<String> unmarked) {}
 
   /**
    * A node's share.
@@ -42,11 +47,11 @@ public final class TrafficMeter {
    * @param marked whether the node has been counting since the run began
    */
   public record Reading(
-      boolean marked,
-      Map<String, Long> byPhase,
-      RunTraffic.Link link,
-      long failedRunsBytes,
-      long otherBytes) {}
+      @JsonProperty("marked") boolean marked,
+      @JsonProperty("byPhase") Map<String, Long> byPhase,
+      @JsonProperty("link") RunTraffic.Link link,
+      @JsonProperty("failedRunsBytes") long failedRunsBytes,
+      @JsonProperty("otherBytes") long otherBytes) {}
 
   public TrafficMeter(String self, Traffic traffic) {
     this.self = self;

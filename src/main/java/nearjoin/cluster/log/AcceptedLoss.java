@@ -1,5 +1,7 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /**
  * An operator's decision to go on without some of an office's acknowledged writes.
  *
@@ -8,9 +10,9 @@ package nearjoin.cluster.log;
  * @param survivingSequence the last write that the office still held
  */
 public record AcceptedLoss(
-    String office,
-    int incarnation,
-    long loggedSequence,
-    long survivingSequence,
-    String reason,
-    long acceptedAtMillis) {}
+    @JsonProperty("office") String office,
+    @JsonProperty("incarnation") int incarnation,
+    @JsonProperty("loggedSequence") long loggedSequence,
+    @JsonProperty("survivingSequence") long survivingSequence,
+    @JsonProperty("reason") String reason,
+    @JsonProperty("acceptedAtMillis") long acceptedAtMillis) {}

@@ -1,8 +1,13 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /**
  * One leader's go at a run. Beginning another fences it: its later entries are refused.
  *
  * @param token drawn at random by the leader
  */
-public record Attempt(long run, String leader, long token) {}
+public record Attempt(
+    @JsonProperty("run") long run,
+    @JsonProperty("leader") String leader,
+    @JsonProperty("token") long token) {}

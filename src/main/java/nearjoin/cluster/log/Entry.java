@@ -1,6 +1,8 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
 import nearjoin.records.store.Position;
@@ -10,46 +12,102 @@ import org.jspecify.annotations.Nullable;
  * Everything that can be logged. {@link LogState#apply} gives each its meaning. An entry carries
  * any time that it needs, so that applying it reads no clock, and repeating one does no harm.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "entry")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "entry")
 public sealed interface Entry {
 
   /** Changes nothing. That it commits proves that its leader still had a quorum. */
+  @JsonTypeName("Barrier")
   record Barrier() implements Entry {}
 
-  record Found(List<Member> members, Settings settings, long atMillis) implements Entry {}
+  @JsonTypeName("Found")
+  record Found(
+      @JsonProperty("members") List<Member> members,
+      @JsonProperty("settings") Settings settings,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
 
-  record ChangeSettings(Settings settings, long atMillis) implements Entry {}
+  @JsonTypeName("ChangeSettings")
+  record ChangeSettings(
+      @JsonProperty("settings") Settings settings, @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
 
-  record PutMember(Member member) implements Entry {}
+  @JsonTypeName("PutMember")
+  record PutMember(@JsonProperty("member") Member member) implements Entry {}
 
-  record SetVoter(String office, boolean voter) implements Entry {}
+  @JsonTypeName("SetVoter")
+  record SetVoter(@JsonProperty("office") String office, @JsonProperty("voter") boolean voter)
+      implements Entry {}
 
-  record Retire(String office, long atMillis) implements Entry {}
+  @JsonTypeName("Retire")
+  record Retire(@JsonProperty("office") String office, @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
 
-  record Revoke(String serial) implements Entry {}
+  @JsonTypeName("Revoke")
+  record Revoke(@JsonProperty("serial") String serial) implements Entry {}
 
-  record AcceptLoss(AcceptedLoss loss, Position surviving) implements Entry {}
+  @JsonTypeName("AcceptLoss")
+  record AcceptLoss(
+      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") Position surviving)
+      implements Entry {}
 
-  record PutVerdict(String key, @Nullable String verdict) implements Entry {}
+  @JsonTypeName("PutVerdict")
+  record PutVerdict(
+      @JsonProperty("key") String key, @JsonProperty("verdict") @Nullable String verdict)
+      implements Entry {}
 
-  record RequestRun(String key, long atMillis, long deadlineAtMillis) implements Entry {}
+  @JsonTypeName("RequestRun")
+  record RequestRun(
+      @JsonProperty("key") String key,
+      @JsonProperty("atMillis") long atMillis,
+      @JsonProperty("deadlineAtMillis") long deadlineAtMillis)
+      implements Entry {}
 
-  record RequestNight(long startMillis, RequestRun request) implements Entry {}
+  @JsonTypeName("RequestNight")
+  record RequestNight(
+      @JsonProperty("startMillis") long startMillis, @JsonProperty("request") RequestRun request)
+      implements Entry {}
 
-  record Begin(Attempt attempt) implements Entry {}
+  @JsonTypeName("Begin")
+  record Begin(@JsonProperty("attempt") Attempt attempt) implements Entry {}
 
-  record LogCutoffs(Attempt attempt, Map<String, Position> cutoffs) implements Entry {}
+  @JsonTypeName("LogCutoffs")
+  record LogCutoffs(
+      @JsonProperty("attempt") Attempt attempt,
+      @JsonProperty("cutoffs") Map<String, Position> cutoffs)
+      implements Entry {}
 
-  record Decide(Attempt attempt, String key, byte[] value) implements Entry {}
+  @JsonTypeName("Decide")
+  record Decide(
+      @JsonProperty("attempt") Attempt attempt,
+      @JsonProperty("key") String key,
+      @JsonProperty("value") byte[] value)
+      implements Entry {}
 
-  record SaveFile(Attempt attempt, String name, String digest) implements Entry {}
+  @JsonTypeName("SaveFile")
+  record SaveFile(
+      @JsonProperty("attempt") Attempt attempt,
+      @JsonProperty("name") String name,
+      @JsonProperty("digest") String digest)
+      implements Entry {}
 
+  @JsonTypeName("Publish")
   record Publish(
-      Attempt attempt, RunReport.Published facts, byte[] carry, List<String> owners, long atMillis)
+      @JsonProperty("attempt") Attempt attempt,
+      @JsonProperty("facts") RunReport.Published facts,
+      @JsonProperty("carry") byte[] carry,
+      @JsonProperty("owners") List<String> owners,
+      @JsonProperty("atMillis") long atMillis)
       implements Entry {}
 
   /** Fails a run whose number offices have seen before, and numbers later runs above that. */
-  record SkipNumbers(long upTo, Fail failure) implements Entry {}
+  @JsonTypeName("SkipNumbers")
+  record SkipNumbers(@JsonProperty("upTo") long upTo, @JsonProperty("failure") Fail failure)
+      implements Entry {}
 
-  record Fail(long run, String reason, long atMillis) implements Entry {}
+  @JsonTypeName("Fail")
+  record Fail(
+      @JsonProperty("run") long run,
+      @JsonProperty("reason") String reason,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
 }

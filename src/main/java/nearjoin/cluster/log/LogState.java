@@ -1,6 +1,6 @@
 package nearjoin.cluster.log;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,19 +14,31 @@ import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
 /** What the entries so far add up to. Not thread-safe: see {@link RunLog#read}. */
-@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 public final class LogState {
+  @JsonProperty("roster")
   private Roster roster = Roster.UNFOUNDED;
+
+  @JsonProperty("settings")
   private Settings settings = Settings.DEFAULT;
+
+  @JsonProperty("coveredUntilMillis")
   private long coveredUntilMillis;
+
+  @JsonProperty("runs")
   private final RunStateMachine runs = new RunStateMachine();
+
+  @JsonProperty("verdicts")
   private final VerdictTable verdicts = new VerdictTable();
+
+  @JsonProperty("losses")
   private final List<AcceptedLoss> losses = new ArrayList<>();
 
   /** Kept for retired offices too, so that none can return under its name with other records. */
+  @JsonProperty("positions")
   private final Map<String, Position> positions = new TreeMap<>();
 
   /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
+  @JsonProperty("votersEntry")
   private byte @Nullable [] votersEntry;
 
   public boolean founded() {

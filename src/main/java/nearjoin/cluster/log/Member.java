@@ -1,5 +1,7 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /**
  * An office of the cluster.
  *
@@ -8,7 +10,12 @@ package nearjoin.cluster.log;
  * @param voter whether it holds the run log and the results
  * @param ownerFit whether its link and machine are fit to own a shard
  */
-public record Member(String office, String address, String api, boolean voter, boolean ownerFit) {
+public record Member(
+    @JsonProperty("office") String office,
+    @JsonProperty("address") String address,
+    @JsonProperty("api") String api,
+    @JsonProperty("voter") boolean voter,
+    @JsonProperty("ownerFit") boolean ownerFit) {
 
   Member withVoter(boolean isVoter) {
     return new Member(office, address, api, isVoter, ownerFit);

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +17,10 @@ import nearjoin.common.error.NearjoinException;
  * @param version 0 for the founding members, whom every node knows from its configuration
  * @param revoked the serial numbers of refused certificates
  */
-public record Roster(long version, SortedMap<String, Member> members, Set<String> revoked) {
+public record Roster(
+    @JsonProperty("version") long version,
+    @JsonProperty("members") SortedMap<String, Member> members,
+    @JsonProperty("revoked") Set<String> revoked) {
   static final Roster UNFOUNDED = new Roster(-1, new TreeMap<>(), Set.of());
   private static final int MAX_MEMBERS = 10_000;
 

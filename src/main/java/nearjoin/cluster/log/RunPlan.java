@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
 import java.util.Set;
 
@@ -11,9 +12,9 @@ import java.util.Set;
  * @param files the digests of the files that the join saved, by name
  */
 record RunPlan(
-    Attempt attempt,
-    long identity,
-    Set<String> earlierLeaders,
-    Set<String> offices,
-    Map<String, byte[]> decisions,
-    Map<String, String> files) {}
+    @JsonProperty("attempt") Attempt attempt,
+    @JsonProperty("identity") long identity,
+    @JsonProperty("earlierLeaders") Set<String> earlierLeaders,
+    @JsonProperty("offices") Set<String> offices,
+    @JsonProperty("decisions") Map<String, byte[]> decisions,
+    @JsonProperty("files") Map<String, String> files) {}

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,16 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param published what it found; present exactly when it is complete
  */
 public record RunReport(
-    long run,
-    State state,
-    long base,
-    MatchSettings settings,
-    long requestedAtMillis,
-    long deadlineAtMillis,
-    long finishedAtMillis,
-    SortedMap<String, Position> cutoffs,
-    @Nullable String failure,
-    @Nullable Published published) {
+    @JsonProperty("run") long run,
+    @JsonProperty("state") State state,
+    @JsonProperty("base") long base,
+    @JsonProperty("settings") MatchSettings settings,
+    @JsonProperty("requestedAtMillis") long requestedAtMillis,
+    @JsonProperty("deadlineAtMillis") long deadlineAtMillis,
+    @JsonProperty("finishedAtMillis") long finishedAtMillis,
+    @JsonProperty("cutoffs") SortedMap<String, Position> cutoffs,
+    @JsonProperty("failure") @Nullable String failure,
+    @JsonProperty("published") @Nullable Published published) {
 
   /** A queued run waits for the one before it, so that its cutoff comes after its request. */
   public enum State {
@@ -46,16 +47,16 @@ public record RunReport(
    * @param losses every loss accepted so far at the run's offices
    */
   public record Published(
-      long records,
-      long dataBytes,
-      long pairs,
-      long newPairs,
-      long gonePairs,
-      long largestCluster,
-      String digest,
-      RunTraffic traffic,
-      Map<String, String> notes,
-      List<AcceptedLoss> losses) {
+      @JsonProperty("records") long records,
+      @JsonProperty("dataBytes") long dataBytes,
+      @JsonProperty("pairs") long pairs,
+      @JsonProperty("newPairs") long newPairs,
+      @JsonProperty("gonePairs") long gonePairs,
+      @JsonProperty("largestCluster") long largestCluster,
+      @JsonProperty("digest") String digest,
+      @JsonProperty("traffic") RunTraffic traffic,
+      @JsonProperty("notes") Map<String, String> notes,
+      @JsonProperty("losses") List<AcceptedLoss> losses) {
 
     Published with(RunTraffic other) {
       return new Published(

@@ -1,6 +1,6 @@
 package nearjoin.cluster.log;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,21 +26,33 @@ import org.jspecify.annotations.Nullable;
  *
  * One runs at a time, in order, so the base of a run is still the latest when it is published.
  */
-@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 public final class RunStateMachine {
   private static final int MAX_UNFINISHED = 32;
   private static final int REMEMBERED_RUNS = 1000;
 
+  @JsonProperty("reports")
   private final NavigableMap<Long, RunReport> reports = new TreeMap<>();
+
+  @JsonProperty("runsByKey")
   private final Map<String, Long> runsByKey = new TreeMap<>();
 
   /** The complete runs whose results are kept, oldest first. The last is the published pointer. */
+  @JsonProperty("kept")
   private final List<Long> kept = new ArrayList<>();
 
+  @JsonProperty("publishedFiles")
   private final Map<String, String> publishedFiles = new TreeMap<>();
+
+  @JsonProperty("lastNumber")
   private long lastNumber;
+
+  @JsonProperty("carry")
   private byte[] carry = new byte[0];
+
+  @JsonProperty("owners")
   private List<String> owners = List.of();
+
+  @JsonProperty("plan")
   private @Nullable RunPlan plan;
 
   public RunReport report(long run) {

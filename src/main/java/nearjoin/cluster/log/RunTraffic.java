@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 
@@ -13,15 +14,15 @@ import java.util.Map;
  *     is taken from its receivers, so bytes between two of them are missing.
  */
 public record RunTraffic(
-    long bytesMoved,
-    Map<String, Long> byPhase,
-    Map<String, Link> byNode,
-    long failedRunsBytes,
-    long otherBytes,
-    List<String> estimatedNodes) {
+    @JsonProperty("bytesMoved") long bytesMoved,
+    @JsonProperty("byPhase") Map<String, Long> byPhase,
+    @JsonProperty("byNode") Map<String, Link> byNode,
+    @JsonProperty("failedRunsBytes") long failedRunsBytes,
+    @JsonProperty("otherBytes") long otherBytes,
+    @JsonProperty("estimatedNodes") List<String> estimatedNodes) {
 
   /** The bytes that crossed one node's link. */
-  public record Link(long sent, long received) {}
+  public record Link(@JsonProperty("sent") long sent, @JsonProperty("received") long received) {}
 
   RunTraffic brief() {
     return new RunTraffic(bytesMoved, byPhase, Map.of(), failedRunsBytes, otherBytes, List.of());

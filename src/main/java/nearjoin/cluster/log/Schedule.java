@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -15,7 +16,7 @@ import nearjoin.common.error.NearjoinException;
  * @param time on the local clock, such as {@code 02:30}
  * @param zone such as {@code Europe/Lisbon}
  */
-public record Schedule(String time, String zone) {
+public record Schedule(@JsonProperty("time") String time, @JsonProperty("zone") String zone) {
 
   public Schedule {
     try {

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineSeconds how long a run may take if its request names no deadline
  */
 public record Settings(
-    MatchSettings match, @Nullable Schedule nightly, int keepRuns, long deadlineSeconds) {
+    @JsonProperty("match") MatchSettings match,
+    @JsonProperty("nightly") @Nullable Schedule nightly,
+    @JsonProperty("keepRuns") int keepRuns,
+    @JsonProperty("deadlineSeconds") long deadlineSeconds) {
   public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
   private static final int MOST_KEPT_RUNS = 366;
 

@@ -1,6 +1,6 @@
 package nearjoin.cluster.log;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -9,13 +9,15 @@ import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /** Auditors' verdicts as text by key. They are bounded, since each snapshot holds them all. */
-@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class VerdictTable {
   private static final int MAX_KEY_CHARACTERS = 512;
   private static final int MAX_VERDICT_CHARACTERS = 8192;
   private static final long MAX_TOTAL_CHARACTERS = 32 << 20;
 
+  @JsonProperty("byKey")
   private final ConcurrentSkipListMap<String, String> byKey = new ConcurrentSkipListMap<>();
+
+  @JsonProperty("characters")
   private long characters;
 
   /** Safe to read while entries are applied. */

@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 
@@ -13,7 +14,11 @@ import nearjoin.common.codec.ByteWriter;
  * @param dataBytes the UTF-8 size of the live records' values
  */
 public record Position(
-    int incarnation, long sequence, long runningHash, long records, long dataBytes) {
+    @JsonProperty("incarnation") int incarnation,
+    @JsonProperty("sequence") long sequence,
+    @JsonProperty("runningHash") long runningHash,
+    @JsonProperty("records") long records,
+    @JsonProperty("dataBytes") long dataBytes) {
   /** This form is in stored logs and backups, as well as in messages. */
   public ByteWriter write(ByteWriter out) {
     out.number(incarnation).number(sequence).fixed(runningHash, Long.BYTES);

@@ -1,5 +1,6 @@
 package nearjoin.records.tokens;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -10,7 +11,10 @@ import nearjoin.common.error.NearjoinException;
  * @param tokeniser {@code words} or {@code qgram:N}
  * @param fields the top-level fields that count, in any letter case; empty means all
  */
-public record MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
+public record MatchSettings(
+    @JsonProperty("threshold") Threshold threshold,
+    @JsonProperty("tokeniser") String tokeniser,
+    @JsonProperty("fields") List<String> fields) {
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
   private static final String QGRAM = "qgram:";

@@ -1,12 +1,13 @@
 package nearjoin.records.tokens;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /** The least Jaccard similarity of a match, as the exact fraction p/q in lowest terms. */
-public record Threshold(int p, int q) {
+public record Threshold(@JsonProperty("p") int p, @JsonProperty("q") int q) {
   public static final Threshold DEFAULT = new Threshold(4, 5);
   private static final int SCALE = 10_000;
 

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
@@ -21,7 +22,10 @@ final class CutoffMemory {
   private final SealedFile file;
   private @Nullable Given last;
 
-  private record Given(long run, long identity, Position position) {}
+  private record Given(
+      @JsonProperty("run") long run,
+      @JsonProperty("identity") long identity,
+      @JsonProperty("position") Position position) {}
 
   CutoffMemory(NodeContext parts) {
     file = new SealedFile(parts.disk(), parts.cutoffFile(), new FileFormat("last-cutoff", 1));

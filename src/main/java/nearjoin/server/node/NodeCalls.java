@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
@@ -51,34 +52,41 @@ final class NodeCalls {
    * @param overview from voters only
    */
   record Health(
-      Position position,
-      @Nullable String problem,
-      long run,
-      long sentInRun,
-      @Nullable Overview overview) {}
+      @JsonProperty("position") Position position,
+      @JsonProperty("problem") @Nullable String problem,
+      @JsonProperty("run") long run,
+      @JsonProperty("sentInRun") long sentInRun,
+      @JsonProperty("overview") @Nullable Overview overview) {}
 
   /** The runs as one voter sees them, unconfirmed. */
   record Overview(
-      boolean leads,
-      long applied,
-      @Nullable RunReport latestComplete,
-      @Nullable RunReport newestRun,
-      @Nullable Progress progress,
-      List<String> owners) {}
+      @JsonProperty("leads") boolean leads,
+      @JsonProperty("applied") long applied,
+      @JsonProperty("latestComplete") @Nullable RunReport latestComplete,
+      @JsonProperty("newestRun") @Nullable RunReport newestRun,
+      @JsonProperty("progress") @Nullable Progress progress,
+      @JsonProperty("owners") List<String> owners) {}
 
   /** Holds a roster only if it is newer than the asker's. */
-  record RosterNews(@Nullable Roster roster) {}
+  record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
 
-  record VersionName(int incarnation, long sequence) {}
+  record VersionName(
+      @JsonProperty("incarnation") int incarnation, @JsonProperty("sequence") long sequence) {}
 
   /** What the run log, confirmed by a quorum, says of the office that asks. */
-  record CheckIn(boolean member, @Nullable Position logged, RosterNews news) {}
+  record CheckIn(
+      @JsonProperty("member") boolean member,
+      @JsonProperty("logged") @Nullable Position logged,
+      @JsonProperty("news") RosterNews news) {}
 
-  record Start(String key, @Nullable Long deadlineMillis) {}
+  record Start(
+      @JsonProperty("key") String key,
+      @JsonProperty("deadlineMillis") @Nullable Long deadlineMillis) {}
 
-  record Watch(long run, long waitMillis) {}
+  record Watch(@JsonProperty("run") long run, @JsonProperty("waitMillis") long waitMillis) {}
 
-  record Reports(List<RunReport> reports) {}
+  record Reports(@JsonProperty("reports") List<RunReport> reports) {}
 
-  record Replacement(String leaving, String joining) {}
+  record Replacement(
+      @JsonProperty("leaving") String leaving, @JsonProperty("joining") String joining) {}
 }

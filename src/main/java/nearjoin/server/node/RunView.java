@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.RunReport;
 import org.jspecify.annotations.Nullable;
@@ -10,4 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param report brief until the run is finished, so that watching stays cheap
  * @param progress of the run under way: this one, or the one that it is queued behind
  */
-public record RunView(RunReport report, @Nullable Progress progress) {}
+public record RunView(
+    @JsonProperty("report") RunReport report,
+    @JsonProperty("progress") @Nullable Progress progress) {}

@@ -1,11 +1,13 @@
 package nearjoin.cluster.log.ratis;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** A place in the log, ordered as Raft orders candidates: by term, then by index. */
-record LogPosition(long term, long index) implements Comparable<LogPosition> {
+record LogPosition(@JsonProperty("term") long term, @JsonProperty("index") long index)
+    implements Comparable<LogPosition> {
   /** Ratis's first term is 1, and a candidate with an empty log sends these zeros. */
   static final LogPosition NONE = new LogPosition(0, 0);
 

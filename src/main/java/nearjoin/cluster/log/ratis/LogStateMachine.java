@@ -1,5 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -57,7 +58,10 @@ final class LogStateMachine extends BaseStateMachine {
   private volatile long lastEntryIndex = -1;
 
   /** Where an entry was logged, and why it changed nothing if the state refused it. */
-  record Receipt(LogPosition place, @Nullable ErrorCode refusal, String reason) {}
+  record Receipt(
+      @JsonProperty("place") LogPosition place,
+      @JsonProperty("refusal") @Nullable ErrorCode refusal,
+      @JsonProperty("reason") String reason) {}
 
   /**
    * @param disk must lie over the real one, to which Ratis writes by itself

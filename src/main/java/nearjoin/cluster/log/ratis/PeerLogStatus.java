@@ -1,5 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -12,12 +13,12 @@ import java.util.List;
  *     does not let such a voter stand for election after a start
  */
 record PeerLogStatus(
-    long term,
-    LogPosition last,
-    List<String> voters,
-    boolean leads,
-    boolean lostLog,
-    boolean sidelined) {
+    @JsonProperty("term") long term,
+    @JsonProperty("last") LogPosition last,
+    @JsonProperty("voters") List<String> voters,
+    @JsonProperty("leads") boolean leads,
+    @JsonProperty("lostLog") boolean lostLog,
+    @JsonProperty("sidelined") boolean sidelined) {
 
   /** Whether its disk shows no sign of an earlier log. */
   boolean looksNew() {
