@@ -12,6 +12,7 @@ import nearjoin.lab.local.LocalPlan;
 import nearjoin.net.transport.Link;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Values;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -44,6 +45,12 @@ final class PlanOptions {
       split = ",",
       description = "The fields that count. Default: all.")
   List<String> fields = List.of();
+
+  @Option(
+      names = "--values",
+      paramLabel = "canonical|as-written",
+      description = "Whether 18.00 is 18, and so for dates and truth values. Default: canonical.")
+  String values = MatchSettings.DEFAULT.values().toString();
 
   @Option(
       names = "--link",
@@ -115,7 +122,8 @@ final class PlanOptions {
     Map<String, Link> links = new HashMap<>();
     officeLinks.forEach((office, text) -> links.put(office, Link.parse(text)));
     LocalPlan plan = hosts.isEmpty() ? officesAlone() : officesAlone().hosts(hosts);
-    return plan.settings(new MatchSettings(Threshold.parse(threshold), tokeniser, fields))
+    return plan.settings(
+            new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values)))
         .link(link == null ? null : Link.parse(link))
         .officeLinks(links)
         .basePort(basePort)

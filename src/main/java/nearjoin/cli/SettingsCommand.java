@@ -40,6 +40,12 @@ final class SettingsCommand extends ClusterCall {
   @Option(names = "--all-fields", description = "Let every field count.")
   boolean allFields;
 
+  @Option(
+      names = "--values",
+      paramLabel = "canonical|as-written",
+      description = "Whether 18.00 is 18, and so for dates and truth values.")
+  @Nullable String values;
+
   @Option(names = "--nightly", paramLabel = "HH:MM|off", description = "When to run each night.")
   @Nullable String nightly;
 
@@ -80,6 +86,7 @@ final class SettingsCommand extends ClusterCall {
     given.put("threshold", threshold);
     given.put("tokeniser", tokeniser);
     given.put("fields", allFields ? List.of() : fields);
+    given.put("values", values);
     given.put("keep_runs", keepRuns);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
     given.values().removeIf(Objects::isNull);
@@ -102,6 +109,7 @@ final class SettingsCommand extends ClusterCall {
     table.row("threshold", settings.path("threshold").asText());
     table.row("tokeniser", settings.path("tokeniser").asText());
     table.row("fields", counted.isEmpty() ? "all" : counted);
+    table.row("values", settings.path("values").asText());
     table.row(
         "nightly",
         schedule.isObject()

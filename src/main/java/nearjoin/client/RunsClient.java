@@ -10,6 +10,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and watches runs. A run is the JSON object that {@code nearjoin run --json} prints. */
@@ -60,6 +61,7 @@ public final class RunsClient {
     return new MatchSettings(
         Threshold.parse(run.path("threshold").asText()),
         run.path("tokeniser").asText(),
-        run.path("fields").valueStream().map(JsonNode::asText).toList());
+        run.path("fields").valueStream().map(JsonNode::asText).toList(),
+        Values.parse(run.path("values").asText()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import nearjoin.net.transport.Address;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Values;
 
 /**
  * How a cluster begins: the same file on every node. The voters start the run log from it. After
@@ -17,13 +18,18 @@ import nearjoin.records.tokens.Threshold;
  * @param fields the fields that count; empty means all
  */
 public record BootstrapConfig(
-    Threshold threshold, String tokeniser, List<String> fields, List<Member> members) {
+    Threshold threshold,
+    String tokeniser,
+    List<String> fields,
+    Values values,
+    List<Member> members) {
   public static final String FILE_NAME = "founding.json";
 
   public BootstrapConfig {
     threshold = Objects.requireNonNullElse(threshold, MatchSettings.DEFAULT.threshold());
     tokeniser = Objects.requireNonNullElse(tokeniser, MatchSettings.DEFAULT.tokeniser());
     fields = List.copyOf(Objects.requireNonNullElse(fields, List.of()));
+    values = Objects.requireNonNullElse(values, MatchSettings.DEFAULT.values());
     members = List.copyOf(ConfigFile.require("members", members));
     Set<String> offices = new HashSet<>();
     for (Member member : members) {
@@ -53,7 +59,7 @@ public record BootstrapConfig(
 
   public static BootstrapConfig of(MatchSettings settings, List<Member> members) {
     return new BootstrapConfig(
-        settings.threshold(), settings.tokeniser(), settings.fields(), members);
+        settings.threshold(), settings.tokeniser(), settings.fields(), settings.values(), members);
   }
 
   public static BootstrapConfig read(Path file) {
@@ -65,7 +71,7 @@ public record BootstrapConfig(
   }
 
   public MatchSettings matchSettings() {
-    return new MatchSettings(threshold, tokeniser, fields);
+    return new MatchSettings(threshold, tokeniser, fields, values);
   }
 
   public List<Member> voters() {

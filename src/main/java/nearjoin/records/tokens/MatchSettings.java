@@ -2,6 +2,7 @@ package nearjoin.records.tokens;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Objects;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -14,7 +15,8 @@ import nearjoin.common.error.NearjoinException;
 public record MatchSettings(
     @JsonProperty("threshold") Threshold threshold,
     @JsonProperty("tokeniser") String tokeniser,
-    @JsonProperty("fields") List<String> fields) {
+    @JsonProperty("fields") List<String> fields,
+    @JsonProperty("values") Values values) {
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
   private static final String QGRAM = "qgram:";
@@ -31,6 +33,16 @@ public record MatchSettings(
       throw refusal("A record's id never counts, so 'id' cannot be among the fields that do.");
     }
     fields = List.copyOf(fields);
+    // Settings that 0.3.0 stored have none.
+    values = Objects.requireNonNullElse(values, Values.CANONICAL);
+  }
+
+  public MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
+    this(threshold, tokeniser, fields, Values.CANONICAL);
+  }
+
+  static String tokeniserOf(int gramLength) {
+    return gramLength == 0 ? "words" : QGRAM + gramLength;
   }
 
   /** The characters in a q-gram, or 0 if tokens are whole words. */

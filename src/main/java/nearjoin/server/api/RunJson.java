@@ -69,6 +69,7 @@ public final class RunJson {
   static ObjectNode match(MatchSettings settings) {
     ObjectNode json = Json.object();
     json.put("threshold", settings.threshold().toString()).put("tokeniser", settings.tokeniser());
+    json.put("values", settings.values().toString());
     return json.putPOJO("fields", settings.fields());
   }
 

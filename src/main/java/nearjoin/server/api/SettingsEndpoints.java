@@ -8,6 +8,7 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Values;
 import nearjoin.server.node.Control;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class SettingsEndpoints {
       String threshold,
       String tokeniser,
       List<String> fields,
+      String values,
       @Nullable Schedule nightly,
       int keepRuns,
       long deadlineSeconds) {
@@ -28,13 +30,15 @@ final class SettingsEndpoints {
           match.threshold().toString(),
           match.tokeniser(),
           match.fields(),
+          match.values().toString(),
           settings.nightly(),
           settings.keepRuns(),
           settings.deadlineSeconds());
     }
 
     Settings toSettings() {
-      MatchSettings match = new MatchSettings(Threshold.parse(threshold), tokeniser, fields);
+      MatchSettings match =
+          new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
       return new Settings(match, nightly, keepRuns, deadlineSeconds);
     }
   }

@@ -700,6 +700,7 @@ components:
         seconds: {type: number}
         threshold: {type: string}
         tokeniser: {type: string}
+        values: {enum: [canonical, as-written]}
         fields: {type: array, items: {type: string}}
         progress: {$ref: "#/components/schemas/Progress"}
         failure: {type: string}
@@ -777,6 +778,7 @@ components:
         threshold: {type: string, examples: ["0.8"]}
         tokeniser: {type: string, examples: [words, "qgram:3"]}
         fields: {type: array, items: {type: string}, description: Empty means all.}
+        values: {enum: [canonical, as-written]}
         nightly:
           type: [object, "null"]
           properties:

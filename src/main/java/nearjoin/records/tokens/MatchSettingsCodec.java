@@ -1,0 +1,56 @@
+package nearjoin.records.tokens;
+
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * Match settings between nodes, behind a mark of the rules by which the writer makes tokens and of
+ * its join protocol. Nodes that differ in either would lose pairs silently, so the reader refuses.
+ *
+ * <pre>
+ * mark       4 bytes
+ * threshold  p, then q, as numbers
+ * gram       a number: the N of qgram:N, or 0 for words
+ * values     1 for as-written, 0 for canonical
+ * fields     a count, then each as text
+ * </pre>
+ *
+ * The default settings are the mark and {@code 04 05 00 00 00}.
+ */
+public final class MatchSettingsCodec {
+  private static final int MARK_BYTES = 4;
+
+  private final String rules;
+  private final long mark;
+
+  /**
+   * @param protocol names the join protocol, and changes with anything that nodes must agree on
+   */
+  public MatchSettingsCodec(String protocol) {
+    rules = protocol + ", " + Tokeniser.version();
+    mark = Hashes.digest(new ByteWriter().text(rules).toBytes()) >>> 32;
+  }
+
+  public ByteWriter write(ByteWriter out, MatchSettings settings) {
+    out.fixed(mark, MARK_BYTES).number(settings.threshold().p()).number(settings.threshold().q());
+    out.number(settings.gramLength()).flag(settings.values() == Values.AS_WRITTEN);
+    return out.list(settings.fields(), out::text);
+  }
+
+  public MatchSettings read(ByteReader in) {
+    if (in.fixed(MARK_BYTES) != mark) {
+      throw new NearjoinException(
+          ErrorCode.ORDER_MISMATCH,
+          "This node orders tokens by other rules than the leader ("
+              + rules
+              + "). Run one release of nearjoin on every node.");
+    }
+    Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
+    String tokeniser = MatchSettings.tokeniserOf(in.smallNumber());
+    Values values = in.flag() ? Values.AS_WRITTEN : Values.CANONICAL;
+    return new MatchSettings(threshold, tokeniser, in.list(in::text), values);
+  }
+}
