@@ -1,31 +1,21 @@
 package nearjoin.join.postings;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.join.postings.verify.RecordQueryClient;
+import nearjoin.join.shared.Pivots;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
 
 /** Turns merged groups into blocks: each newcomer travels once, as its difference from a pivot. */
 record BlockGathering(RecordQueryClient inquirer, Merger merger) {
-  private static final int MOST_PIVOT_SAMPLES = 15;
-  private static final int MEMBERS_PER_SAMPLE = 16;
-
   private record Group(List<Integer> baseBlocks, List<String> basePivot, long[] newcomers) {
     /** The members whose common tokens make a new block's pivot, spread over the offices. */
     long[] pivotSample() {
-      int count = Math.min(MOST_PIVOT_SAMPLES, newcomers.length / MEMBERS_PER_SAMPLE | 1);
-      return IntStream.range(0, baseBlocks.isEmpty() ? count : 0)
-          .mapToLong(i -> newcomers[i * (newcomers.length / count)])
-          .toArray();
+      return baseBlocks.isEmpty() ? Pivots.sample(newcomers) : new long[0];
     }
   }
 
@@ -61,16 +51,9 @@ record BlockGathering(RecordQueryClient inquirer, Merger merger) {
         .map(
             group ->
                 group.baseBlocks().isEmpty()
-                    ? majority(pick(group.pivotSample(), names, tokens))
+                    ? Pivots.majority(pick(group.pivotSample(), names, tokens))
                     : group.basePivot())
         .toList();
-  }
-
-  private static List<String> majority(List<List<String>> sets) {
-    Map<String, Long> counts =
-        sets.stream().flatMap(List::stream).collect(groupingBy(t -> t, TreeMap::new, counting()));
-    counts.values().removeIf(count -> 2 * count < sets.size());
-    return List.copyOf(counts.keySet());
   }
 
   private static long[] sorted(List<long[]> names) {

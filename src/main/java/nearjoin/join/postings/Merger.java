@@ -2,9 +2,9 @@ package nearjoin.join.postings;
 
 import java.util.Arrays;
 import java.util.List;
-import nearjoin.join.postings.filters.Components;
 import nearjoin.join.postings.messages.OfficePlan;
-import nearjoin.join.postings.messages.VersionId;
+import nearjoin.join.shared.Components;
+import nearjoin.join.shared.VersionId;
 import nearjoin.results.Blocks;
 
 /**

@@ -7,11 +7,11 @@ import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.postings.messages.Candidates;
-import nearjoin.join.postings.messages.VersionId;
 import nearjoin.join.postings.verify.Matches;
 import nearjoin.join.postings.verify.RecordQueryClient;
 import nearjoin.join.postings.verify.VerificationResult;
 import nearjoin.join.postings.verify.VerifierTask;
+import nearjoin.join.shared.VersionId;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordTable;
 

@@ -10,6 +10,6 @@
  * nearjoin.join.postings.filters.CandidateFilter} finds those that stay in doubt ({@link
  * nearjoin.join.postings.filters.MixedLevelFilter}, where they have revealed unequal amounts), and
  * {@link nearjoin.join.postings.filters.Grouping} turns the survivors into candidates. {@link
- * nearjoin.join.postings.filters.PowerSums} then finds what two near-identical sets differ in.
+ * nearjoin.join.shared.PowerSums} then finds what two near-identical sets differ in.
  */
 package nearjoin.join.postings.filters;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.join.postings.filters.Components;
+import nearjoin.join.shared.Components;
 
 /**
  * What the filters could not refute: single pairs, and disjoint groups that stand for all theirs.

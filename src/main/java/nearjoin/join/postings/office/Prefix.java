@@ -2,6 +2,7 @@ package nearjoin.join.postings.office;
 
 import java.util.function.Consumer;
 import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.shared.TokenisingScan;
 import nearjoin.records.store.Snapshot;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Tokeniser;

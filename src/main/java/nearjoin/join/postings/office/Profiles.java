@@ -9,8 +9,8 @@ import nearjoin.join.postings.filters.Bounds;
 import nearjoin.join.postings.filters.Posting;
 import nearjoin.join.postings.filters.Sketch;
 import nearjoin.join.postings.filters.WideSketch;
-import nearjoin.join.postings.messages.VersionId;
 import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.shared.VersionId;
 
 /**
  * All that the filters need of each record, so that they never go back to the store.

@@ -5,6 +5,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.join.postings.messages.JoinContext;
 import nearjoin.join.postings.messages.SampleRequest;
 import nearjoin.join.postings.order.Sample;
+import nearjoin.join.shared.TokenisingScan;
 import nearjoin.net.transport.Transport;
 
 /** Samples the office's records once, and hands each owner its share. */

@@ -14,8 +14,8 @@ import nearjoin.join.postings.filters.PostingList;
 import nearjoin.join.postings.filters.WideSketch;
 import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.Ranks;
-import nearjoin.join.postings.messages.VersionId;
 import nearjoin.join.scratch.MappedFiles;
+import nearjoin.join.shared.VersionId;
 
 /**
  * The last filter, for records that the ladder cannot tell apart. Each sends one {@link WideSketch}

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import nearjoin.common.codec.RangeDecoder;
 import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.Ranks;
-import nearjoin.join.postings.messages.VersionId;
+import nearjoin.join.shared.VersionId;
 
 /** The question of which records stand behind some postings. */
 final class VersionIdLookup {

@@ -10,8 +10,13 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
-import nearjoin.join.postings.messages.VersionId;
 import nearjoin.join.postings.order.SettingsCode;
+import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.Ids;
+import nearjoin.join.shared.Packing;
+import nearjoin.join.shared.PlainRecordQuery;
+import nearjoin.join.shared.RecordQuery;
+import nearjoin.join.shared.VersionId;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordTable;
@@ -72,8 +77,12 @@ public record RecordQueryClient(
         count /= 2;
         request = request(inquiry, plan, names, questions, from, from + count);
       }
-      byte[] answer = offices.ask(plan.name(), inquiry.route(), Packing.pack(inquiry, request));
-      ByteReader in = Packing.unpack(inquiry, answer);
+      byte[] answer =
+          offices.ask(
+              plan.name(),
+              RecordQueryHandler.routeOf(inquiry),
+              Packing.pack(inquiry.isText(), request));
+      ByteReader in = Packing.unpack(inquiry.isText(), answer);
       int answered = in.below(count + 1);
       if (answered == 0) {
         throw ByteReader.malformed("no answer from " + plan.name());

@@ -6,8 +6,14 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.postings.messages.JoinContext;
+import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.order.SettingsCode;
+import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.Ids;
+import nearjoin.join.shared.Packing;
+import nearjoin.join.shared.RecordQuery;
+import nearjoin.net.transport.Route;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
@@ -24,20 +30,29 @@ public final class RecordQueryHandler {
         List.of(new Sums(), new Remainders(), new Ids(), new Differences())) {
       node.transport()
           .serve(
-              inquiry.route(),
+              routeOf(inquiry),
               (_, request) -> node.cores().compute(() -> answer(node, inquiry, request)));
     }
   }
 
+  static Route routeOf(RecordQuery<?, ?> query) {
+    return switch (query) {
+      case Sums _ -> JoinRoutes.SUMS;
+      case Remainders _ -> JoinRoutes.REMAINDERS;
+      case Ids _ -> JoinRoutes.IDS;
+      default -> JoinRoutes.TOKENS;
+    };
+  }
+
   private static <Q> byte[] answer(JoinContext node, RecordQuery<Q, ?> inquiry, byte[] request) {
-    ByteReader in = Packing.unpack(inquiry, request);
+    ByteReader in = Packing.unpack(inquiry.isText(), request);
     MatchSettings settings = SettingsCode.read(in);
     OfficePlan plan = OfficePlan.read(in);
     long[] sequences = in.ascending();
     Page<Q> page =
         new Page<>(inquiry, settings, sequences, inquiry.readQuestions(in, sequences.length));
     node.snapshots().at(plan.cutoff()).read(sequences, page::add);
-    return Packing.pack(inquiry, page.finish());
+    return Packing.pack(inquiry.isText(), page.finish());
   }
 
   private static final class Page<Q> {

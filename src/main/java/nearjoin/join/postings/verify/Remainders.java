@@ -7,9 +7,8 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
-import nearjoin.join.postings.filters.PowerSums;
-import nearjoin.join.postings.messages.JoinRoutes;
-import nearjoin.net.transport.Route;
+import nearjoin.join.shared.PowerSums;
+import nearjoin.join.shared.RecordQuery;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.TokenSet;
 
@@ -18,23 +17,18 @@ final class Remainders implements RecordQuery<List<char[]>, List<Remainders.Rema
   record Remainder(int removed, byte[] digest) {}
 
   @Override
-  public Route route() {
-    return JoinRoutes.REMAINDERS;
-  }
-
-  @Override
   public boolean isText() {
     return false;
   }
 
   @Override
   public void writeQuestions(List<List<char[]>> questions, ByteWriter out) {
-    questions.forEach(locators -> out.list(locators, each -> Packing.writeElements(each, out)));
+    questions.forEach(locators -> out.list(locators, each -> PowerSums.write(each, out)));
   }
 
   @Override
   public List<List<char[]>> readQuestions(ByteReader in, int count) {
-    return Stream.generate(() -> in.list(() -> Packing.readElements(in))).limit(count).toList();
+    return Stream.generate(() -> in.list(() -> PowerSums.read(in))).limit(count).toList();
   }
 
   @Override

@@ -11,9 +11,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.postings.filters.Bounds;
-import nearjoin.join.postings.filters.PowerSums;
 import nearjoin.join.postings.messages.Candidates;
 import nearjoin.join.postings.verify.Remainders.Remainder;
+import nearjoin.join.shared.PlainRecordQuery;
+import nearjoin.join.shared.PowerSums;
 
 /**
  * Decides a batch of pairs in up to three rounds: power sums, remainders, and tokens.

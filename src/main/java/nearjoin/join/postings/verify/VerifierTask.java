@@ -9,8 +9,8 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.postings.messages.Candidates;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
-import nearjoin.join.postings.messages.VersionId;
 import nearjoin.join.postings.order.SettingsCode;
+import nearjoin.join.shared.VersionId;
 import nearjoin.records.tokens.MatchSettings;
 
 /**

@@ -6,6 +6,10 @@ import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Fuzz;
+import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.Ids;
+import nearjoin.join.shared.Packing;
+import nearjoin.join.shared.RecordQuery;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
@@ -38,8 +42,9 @@ class InquiryFuzzTest {
   /** A message may claim up to 16 MiB. */
   @Test
   void mangledPackedTextIsUnpackedOrRefused() {
-    byte[] packed = Packing.pack(new Ids(), new ByteWriter().text("mill road ".repeat(30)));
-    new Fuzz(1000, 17 << 20).check(packed, bytes -> Packing.unpack(new Ids(), bytes));
+    byte[] packed =
+        Packing.pack(new Ids().isText(), new ByteWriter().text("mill road ".repeat(30)));
+    new Fuzz(1000, 17 << 20).check(packed, bytes -> Packing.unpack(new Ids().isText(), bytes));
   }
 
   private <Q> void fuzzQuestions(RecordQuery<Q, ?> inquiry, Q question) {

@@ -1,21 +1,14 @@
-package nearjoin.join.postings.verify;
+package nearjoin.join.shared;
 
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.join.postings.messages.JoinRoutes;
-import nearjoin.net.transport.Route;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
 import nearjoin.results.RecordRef;
 
 /** Asks how a result should name a record. */
-final class Ids implements PlainRecordQuery<RecordRef> {
+public final class Ids implements PlainRecordQuery<RecordRef> {
   private static final int LONGEST_KIND = 64;
-
-  @Override
-  public Route route() {
-    return JoinRoutes.IDS;
-  }
 
   @Override
   public boolean isText() {

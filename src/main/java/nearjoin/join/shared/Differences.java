@@ -1,4 +1,4 @@
-package nearjoin.join.postings.verify;
+package nearjoin.join.shared;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,20 +10,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.join.postings.messages.JoinRoutes;
-import nearjoin.net.transport.Route;
 import nearjoin.records.store.Version;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta.Member;
 
 /** Asks how a record's tokens differ from a pivot set. With an empty pivot, that ships them all. */
-final class Differences implements RecordQuery<List<String>, Member> {
+public final class Differences implements RecordQuery<List<String>, Member> {
   private final Ids ids = new Ids();
-
-  @Override
-  public Route route() {
-    return JoinRoutes.TOKENS;
-  }
 
   @Override
   public boolean isText() {

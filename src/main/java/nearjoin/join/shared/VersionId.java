@@ -1,4 +1,4 @@
-package nearjoin.join.postings.messages;
+package nearjoin.join.shared;
 
 /** A version of a record in one long: its office's number in the run, above its sequence number. */
 public final class VersionId {

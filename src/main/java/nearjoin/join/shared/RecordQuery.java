@@ -1,19 +1,16 @@
-package nearjoin.join.postings.verify;
+package nearjoin.join.shared;
 
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.net.transport.Route;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Tokeniser;
 
 /** A kind of question Q about one record, with answer A. Both ends of it stand in one class. */
-interface RecordQuery<Q, A> {
+public interface RecordQuery<Q, A> {
   /** What an office needs to answer. */
   record Context(Threshold threshold, Tokeniser tokeniser) {}
-
-  Route route();
 
   /** Whether its messages hold text, which is worth compressing. */
   boolean isText();

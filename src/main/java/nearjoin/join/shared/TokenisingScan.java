@@ -1,4 +1,4 @@
-package nearjoin.join.postings.office;
+package nearjoin.join.shared;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 
 /** Reads versions on one thread, works on batches of them on all cores, and delivers in order. */
-final class TokenisingScan<T> {
+public final class TokenisingScan<T> {
   /** Small, so that the batches in flight die young even in a heap of 64 MB. */
   private static final int BATCH_BYTES = 1 << 15;
 
@@ -27,14 +27,14 @@ final class TokenisingScan<T> {
   private final List<Version> batch = new ArrayList<>();
   private int batchBytes;
 
-  TokenisingScan(
+  public TokenisingScan(
       MatchSettings settings, BiFunction<Version, Tokeniser, T> work, Consumer<T> consumer) {
     this.settings = settings;
     this.work = work;
     this.consumer = consumer;
   }
 
-  void over(Snapshot snapshot, long afterSequence, LongPredicate wanted) {
+  public void over(Snapshot snapshot, long afterSequence, LongPredicate wanted) {
     snapshot.scanAfter(afterSequence, wanted, this::add);
     startBatch();
     deliverAllBut(0);

@@ -1,4 +1,4 @@
-package nearjoin.join.postings.verify;
+package nearjoin.join.shared;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
@@ -6,22 +6,22 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.net.transport.Transport;
 
-/** The parts of a message that several inquiries share. */
-final class Packing {
+/** Compresses a message if it holds text. */
+public final class Packing {
   private static final int ZSTD_LEVEL = 6;
 
   private Packing() {}
 
-  static byte[] pack(RecordQuery<?, ?> inquiry, ByteWriter message) {
+  public static byte[] pack(boolean isText, ByteWriter message) {
     byte[] bytes = message.toBytes();
-    return inquiry.isText()
+    return isText
         ? new ByteWriter().number(bytes.length).raw(Zstd.compress(bytes, ZSTD_LEVEL)).toBytes()
         : bytes;
   }
 
-  static ByteReader unpack(RecordQuery<?, ?> inquiry, byte[] message) {
+  public static ByteReader unpack(boolean isText, byte[] message) {
     ByteReader in = new ByteReader(message);
-    if (!inquiry.isText()) {
+    if (!isText) {
       return in;
     }
     int size = in.below(Transport.MAX_MESSAGE_BYTES / 4);
@@ -30,20 +30,5 @@ final class Packing {
     } catch (ZstdException e) {
       throw ByteReader.malformed("text that does not decompress (" + e.getMessage() + ")");
     }
-  }
-
-  static void writeElements(char[] elements, ByteWriter out) {
-    out.number(elements.length);
-    for (char element : elements) {
-      out.fixed(element, Character.BYTES);
-    }
-  }
-
-  static char[] readElements(ByteReader in) {
-    char[] elements = new char[in.below(Sums.MOST + 1)];
-    for (int i = 0; i < elements.length; i++) {
-      elements[i] = (char) in.fixed(Character.BYTES);
-    }
-    return elements;
   }
 }

@@ -1,12 +1,12 @@
-package nearjoin.join.postings.verify;
+package nearjoin.join.shared;
 
 import java.util.Collections;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 
-/** An inquiry that asks the same of every record. */
-interface PlainRecordQuery<A> extends RecordQuery<Boolean, A> {
+/** A query that asks the same of every record. */
+public interface PlainRecordQuery<A> extends RecordQuery<Boolean, A> {
   static List<Boolean> questions(int count) {
     return Collections.nCopies(count, true);
   }

@@ -1,6 +1,8 @@
-package nearjoin.join.postings.filters;
+package nearjoin.join.shared;
 
 import java.util.Arrays;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 
 /**
  * Finds what two sets differ in, from two bytes for each difference allowed (a BCH syndrome, as in
@@ -8,6 +10,9 @@ import java.util.Arrays;
  * of its elements. Common tokens cancel when two such sums are added.
  */
 public final class PowerSums {
+  /** Decoding takes the square of this, and in sets so large 16-bit tokens begin to collide. */
+  public static final int MOST = 128;
+
   private static final int ORDER = (1 << 16) - 1;
   private static final int PRIMITIVE_POLYNOMIAL = 0x1100b;
   private static final char[] POWER = powers();
@@ -72,6 +77,22 @@ public final class PowerSums {
       value ^= locator[i] == 0 ? 0 : POWER[add(LOGARITHM[locator[i]], exponent)];
     }
     return value == POWER[exponent];
+  }
+
+  /** Sums, or a locator's coefficients. */
+  public static void write(char[] elements, ByteWriter out) {
+    out.number(elements.length);
+    for (char element : elements) {
+      out.fixed(element, Character.BYTES);
+    }
+  }
+
+  public static char[] read(ByteReader in) {
+    char[] elements = new char[in.below(MOST + 1)];
+    for (int i = 0; i < elements.length; i++) {
+      elements[i] = (char) in.fixed(Character.BYTES);
+    }
+    return elements;
   }
 
   /** Every power sum of the difference. Squaring is linear here, so even ones come free. */

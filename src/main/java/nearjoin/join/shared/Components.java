@@ -1,4 +1,4 @@
-package nearjoin.join.postings.filters;
+package nearjoin.join.shared;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
