@@ -1,7 +1,6 @@
 package nearjoin.config;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Objects;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.Identity;
@@ -43,7 +42,7 @@ public record NodeConfig(
     Path credentials,
     @Nullable Rate rateCap,
     @Nullable Link link,
-    Timeouts timeouts) {
+    Timing timeouts) {
   public static final String FILE_NAME = "node.json";
 
   public NodeConfig {
@@ -60,31 +59,7 @@ public record NodeConfig(
       throw ConfigFile.refusal("'https' is needed, because " + http + " is not on loopback.");
     }
     ConfigFile.require("credentials", credentials);
-    timeouts = Objects.requireNonNullElse(timeouts, Timeouts.DEFAULT);
-  }
-
-  /**
-   * Timeouts cost time when they are wrong, never a right answer.
-   *
-   * @param patienceMs how long a peer may stay silent before it counts as unreachable
-   * @param electionMs how long voters go without a leader before they elect one
-   */
-  public record Timeouts(int patienceMs, int electionMs) {
-    public static final Timeouts DEFAULT = new Timeouts(30_000, 10_000);
-
-    public Timeouts {
-      if (patienceMs <= 0 || electionMs <= 0) {
-        throw ConfigFile.refusal("'patience_ms' and 'election_ms' must both be above 0.");
-      }
-    }
-
-    public Duration patience() {
-      return Duration.ofMillis(patienceMs);
-    }
-
-    public Duration election() {
-      return Duration.ofMillis(electionMs);
-    }
+    timeouts = Objects.requireNonNullElse(timeouts, Timing.DEFAULT);
   }
 
   public static NodeConfig read(Path file) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import nearjoin.config.NodeConfig.Timeouts;
+import nearjoin.config.Timing;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
 import nearjoin.lab.local.LocalPlan;
@@ -25,7 +25,7 @@ class ProcessFaultsTest {
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
 
-  private static final Timeouts TIMEOUTS = new Timeouts(2_000, 1_000);
+  private static final Timing TIMEOUTS = new Timing(2_000, 1_000);
   private static final Scenario.Timing TIMING =
       new Scenario.Timing(
           Duration.ofSeconds(4),

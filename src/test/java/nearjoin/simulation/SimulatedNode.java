@@ -6,11 +6,11 @@ import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import nearjoin.cluster.log.LogSizes;
-import nearjoin.cluster.log.Timing;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.net.transport.MemoryNetwork;
@@ -21,7 +21,7 @@ import nearjoin.server.node.NodeContext;
 
 /** One life of a node, from its start to a power cut. */
 final class SimulatedNode {
-  private static final Timing TIMING = new Timing(Duration.ofMillis(150), Duration.ofMillis(200));
+  private static final Timing TIMING = Timing.of(Duration.ofMillis(150), Duration.ofMillis(200));
 
   interface Request<T> {
     T to(Node node) throws InterruptedException;

@@ -10,9 +10,9 @@ import nearjoin.cluster.coordinator.TrafficMeter.Question;
 import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.ControlCodec;
-import nearjoin.cluster.log.Fanout;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
+import nearjoin.common.concurrent.Parallel;
 
 /** Adds up the nodes' {@link TrafficMeter}s at the end of a run. It waits for no absent node. */
 final class TrafficCount {
@@ -62,7 +62,7 @@ final class TrafficCount {
     String leader = unmarked.contains(seat.self()) ? null : seat.self();
     Question question = new Question(run, report().base(), leader, unmarked);
     Map<String, Reading> readings =
-        Fanout.ask(
+        Parallel.askEach(
                 nodes,
                 node ->
                     OfficeCalls.TRAFFIC.ask(

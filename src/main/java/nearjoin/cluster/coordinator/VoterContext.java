@@ -3,7 +3,7 @@ package nearjoin.cluster.coordinator;
 import java.time.InstantSource;
 import java.util.List;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.Timing;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.Transport;
 
 /**

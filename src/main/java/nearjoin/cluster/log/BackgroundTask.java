@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** A step that a background thread repeats until it is closed. Failures only delay it. */

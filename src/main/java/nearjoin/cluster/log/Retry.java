@@ -3,6 +3,7 @@ package nearjoin.cluster.log;
 import java.time.Duration;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
 
 /** Repeats a request for as long as an election may be the reason that it fails. */
 public final class Retry {

@@ -1,10 +1,15 @@
 package nearjoin.common.concurrent;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -15,8 +20,13 @@ import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
-/** Runs blocking steps side by side. The first failure stops the others and is thrown. */
+/**
+ * Runs blocking steps side by side. Unless a method says otherwise, the first failure stops the
+ * others and is thrown.
+ */
 public final class Parallel {
+  private static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
+
   /** One of the steps. */
   public interface Step<T> {
     T run(int index) throws InterruptedException;
@@ -35,6 +45,11 @@ public final class Parallel {
   /** A step of its own kind, with no result. */
   public interface Job {
     void run() throws InterruptedException;
+  }
+
+  /** Puts a question to one node. */
+  public interface Asker<A> {
+    A ask(String node) throws InterruptedException;
   }
 
   public record Both<A, B>(A first, B second) {}
@@ -65,12 +80,8 @@ public final class Parallel {
   public static <T> List<T> map(int count, Step<T> step) throws InterruptedException {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<T> finished = new ExecutorCompletionService<>(threads);
-      List<Future<T>> steps = new ArrayList<>();
+      List<Future<T>> steps = start(count, step, finished);
       try {
-        for (int i = 0; i < count; i++) {
-          int index = i;
-          steps.add(finished.submit(() -> step.run(index)));
-        }
         for (int i = 0; i < count; i++) {
           await(finished.take());
         }
@@ -83,15 +94,56 @@ public final class Parallel {
 
   /** Like {@link #map}, but a failure is thrown only once every step has ended. */
   public static <T> List<T> mapToTheEnd(int count, Step<T> step) throws InterruptedException {
-    List<Callable<T>> steps =
-        IntStream.range(0, count).<Callable<T>>mapToObj(index -> () -> step.run(index)).toList();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<T> results = new ArrayList<>();
-      for (Future<T> ended : threads.invokeAll(steps)) {
-        results.add(await(ended));
-      }
-      return results;
+    List<T> results = new ArrayList<>();
+    for (Future<T> ended : runUntilQuiet(count, FOREVER, step)) {
+      results.add(await(ended));
     }
+    return results;
+  }
+
+  /** Puts one question to many nodes. A node's failure stops no other call. */
+  public static <A> Replies<A> askEach(Collection<String> nodes, Asker<A> asker)
+      throws InterruptedException {
+    return askEachUntilQuiet(nodes, FOREVER, asker);
+  }
+
+  /**
+   * Returns without the rest once no call has ended for this long. So a crowd has all the time that
+   * it needs, and the dead cost only that much more. Their calls run on, and a slow node's
+   * connection is then open for the next question.
+   */
+  public static <A> Replies<A> askEachUntilQuiet(
+      Collection<String> nodes, Duration quiet, Asker<A> asker) throws InterruptedException {
+    List<String> names = List.copyOf(nodes);
+    List<Future<A>> calls = runUntilQuiet(names.size(), quiet, i -> asker.ask(names.get(i)));
+    Replies<A> replies = new Replies<>(new TreeMap<>(), new TreeMap<>());
+    for (int i = 0; i < names.size(); i++) {
+      replies.add(names.get(i), calls.get(i));
+    }
+    return replies;
+  }
+
+  private static <T> List<Future<T>> runUntilQuiet(int count, Duration quiet, Step<T> step)
+      throws InterruptedException {
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    CompletionService<T> ended = new ExecutorCompletionService<>(threads);
+    List<Future<T>> steps = start(count, step, ended);
+    threads.shutdown();
+    try {
+      int open = count;
+      while (open > 0 && ended.poll(NANOSECONDS.convert(quiet), NANOSECONDS) != null) {
+        open--;
+      }
+    } catch (InterruptedException e) {
+      threads.shutdownNow();
+      threads.close();
+      throw e;
+    }
+    return steps;
+  }
+
+  private static <T> List<Future<T>> start(int count, Step<T> step, CompletionService<T> threads) {
+    return IntStream.range(0, count).mapToObj(i -> threads.submit(() -> step.run(i))).toList();
   }
 
   static <T> T await(Future<T> future) throws InterruptedException {

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.config.NodeConfig.Timeouts;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.Link;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class LocalPlan {
   private @Nullable Integer basePort;
   private @Nullable Integer voters;
   private @Nullable Integer owners;
-  private @Nullable Timeouts timeouts;
+  private @Nullable Timing timeouts;
 
   /** Heaps in MB. In a small cluster {@code officeMb} also stands in for the other two. */
   public record Heaps(
@@ -125,7 +125,7 @@ public final class LocalPlan {
     return this;
   }
 
-  public LocalPlan timeouts(@Nullable Timeouts timeouts) {
+  public LocalPlan timeouts(@Nullable Timing timeouts) {
     this.timeouts = timeouts;
     return this;
   }
@@ -188,11 +188,11 @@ public final class LocalPlan {
   /**
    * Quick elections suit a trial, but must outlast a crowded machine's stalls and the link's delay.
    */
-  private Timeouts defaultTimeouts() {
+  private Timing defaultTimeouts() {
     int delayMs = link == null ? 0 : link.delayMs() + link.jitterMs();
     return isSmall()
-        ? new Timeouts(Timeouts.DEFAULT.patienceMs(), 1500 + 10 * delayMs)
-        : Timeouts.DEFAULT;
+        ? new Timing(Timing.DEFAULT.patienceMs(), 1500 + 10 * delayMs)
+        : Timing.DEFAULT;
   }
 
   private boolean isSmall() {

@@ -5,7 +5,7 @@ import java.util.List;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
-import nearjoin.config.NodeConfig.Timeouts;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.Link;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record Manifest(
     Ports ports,
     @Nullable Link link,
-    Timeouts timeouts,
+    Timing timeouts,
     List<String> javaOptions,
     List<LocalNode> nodes) {
 

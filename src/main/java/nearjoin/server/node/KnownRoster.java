@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.ControlCodec;
-import nearjoin.cluster.log.Fanout;
 import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
@@ -73,7 +73,7 @@ final class KnownRoster implements Supplier<Roster> {
   }
 
   void refreshFrom(Collection<String> voters) throws InterruptedException {
-    Fanout.ask(
+    Parallel.askEach(
             voters,
             voter ->
                 NodeCalls.NEWER_ROSTER.ask(

@@ -15,11 +15,11 @@ import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.Fanout;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.OfficeName;
@@ -198,7 +198,7 @@ final class Membership {
     Roster roster = seat.log().read(LogState::roster);
     // This node first, for it needs the address of an office that has just joined.
     for (Collection<String> round : List.of(List.of(seat.self()), offices)) {
-      Fanout.ask(
+      Parallel.askEach(
               round,
               office ->
                   OfficeCalls.ROSTER.ask(

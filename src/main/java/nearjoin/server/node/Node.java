@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.LogSizes;
-import nearjoin.cluster.log.Timing;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -83,7 +82,6 @@ public final class Node implements AutoCloseable {
     Traffic traffic = new Traffic();
     TlsTransport transport = config.openTransport(peers, traffic);
     try {
-      Timing timing = new Timing(config.timeouts().election(), config.timeouts().patience());
       Node node =
           new Node(
               new NodeContext(
@@ -94,7 +92,7 @@ public final class Node implements AutoCloseable {
                   traffic,
                   peers,
                   Disk.REAL,
-                  timing,
+                  config.timeouts(),
                   LogSizes.DEFAULT,
                   InstantSource.system(),
                   join(Tuning.DEFAULT)));

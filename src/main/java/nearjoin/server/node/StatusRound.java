@@ -8,9 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import nearjoin.cluster.log.Fanout;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.ClusterStatus.NodeStatus;
@@ -19,7 +20,7 @@ import nearjoin.server.node.NodeCalls.Overview;
 import org.jspecify.annotations.Nullable;
 
 /** One question to every member, and the status that the answers add up to. It needs no quorum. */
-record StatusRound(Roster roster, Fanout<Health> health) {
+record StatusRound(Roster roster, Replies<Health> health) {
   private static final Overview UNKNOWN = new Overview(false, 0, null, null, null, List.of());
 
   /** Enough for a first handshake over a satellite link, and short enough to wait for. */
@@ -28,7 +29,7 @@ record StatusRound(Roster roster, Fanout<Health> health) {
   static StatusRound ask(NodeContext parts, Roster roster) throws InterruptedException {
     return new StatusRound(
         roster,
-        Fanout.askUntilQuiet(
+        Parallel.askEachUntilQuiet(
             roster.members().keySet(),
             QUIET,
             office ->

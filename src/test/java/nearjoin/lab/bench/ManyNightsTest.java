@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import nearjoin.config.NodeConfig.Timeouts;
+import nearjoin.config.Timing;
 import nearjoin.lab.bench.NightLog.Night;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
@@ -110,7 +110,7 @@ class ManyNightsTest {
   /** A deployment's timeouts, for its heartbeats; and a delay, so that a run can be struck. */
   private LocalPlan plan() {
     return LocalPlan.of(workload.offices().stream().filter(o -> !o.equals(Almanac.JOINER)).toList())
-        .timeouts(Timeouts.DEFAULT)
+        .timeouts(Timing.DEFAULT)
         .link(Link.parse("10mbit/20ms"))
         .javaOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
   }

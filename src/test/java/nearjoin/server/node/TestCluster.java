@@ -19,10 +19,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.log.Timing;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.config.Timing;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.net.transport.Address;
@@ -35,7 +35,7 @@ import nearjoin.records.tokens.ValidRecord;
 
 /** Real nodes in one JVM, named a, b, c and so on. The first few are the voters. */
 public final class TestCluster implements AutoCloseable {
-  public static final Timing TIMING = new Timing(Duration.ofMillis(200), Duration.ofMillis(600));
+  public static final Timing TIMING = Timing.of(Duration.ofMillis(200), Duration.ofMillis(600));
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
 
   public final MemoryNetwork network = new MemoryNetwork(1);

@@ -23,8 +23,8 @@ import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.log.Timing;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.config.Timing;
 import nearjoin.join.Join;
 import nearjoin.net.transport.Transport;
 import nearjoin.results.ListedPairs;
@@ -42,7 +42,7 @@ class VoterFaultsTest {
   /** As a joining voter is after a restart: it has no quorum until that caller has added it. */
   @Test
   void aVoterWithoutAQuorumTakesARosterWithoutWaitingForOne() throws Exception {
-    Timing patient = new Timing(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    Timing patient = Timing.of(Duration.ofMinutes(1), Duration.ofMinutes(1));
     try (TestCluster cluster = new TestCluster(folder, 3, 3).withTiming(patient)) {
       cluster.start("a");
       await(

@@ -17,16 +17,16 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.Fanout;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.Timing;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.Transport;
 
 /**
@@ -231,7 +231,8 @@ public final class RatisRunLog implements RunLog {
     voters.addAll(server.voters());
     voters.add(transport.self());
     Map<String, PeerLogStatus> standings =
-        Fanout.ask(voters, voter -> STANDING.ask(transport, voter, NOTHING, timing.briefPatience()))
+        Parallel.askEach(
+                voters, voter -> STANDING.ask(transport, voter, NOTHING, timing.briefPatience()))
             .answers();
     Optional<String> doubt = admission.heard(standings);
     if (doubt.isEmpty() && admission.floor().isEmpty()) {

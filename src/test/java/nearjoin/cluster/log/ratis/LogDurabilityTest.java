@@ -16,7 +16,7 @@ import java.util.concurrent.TimeoutException;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogSizes;
-import nearjoin.cluster.log.Timing;
+import nearjoin.config.Timing;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 

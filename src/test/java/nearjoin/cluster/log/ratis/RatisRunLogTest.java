@@ -16,8 +16,9 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.Fanout;
 import nearjoin.cluster.log.LogState;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.faults.Folders;
 import nearjoin.server.node.SideBySide;
@@ -99,7 +100,7 @@ class RatisRunLogTest extends RealVoters {
     String deposed = settledLeader();
     List<String> others = othersThan(deposed);
     network.partition(List.of(deposed), others);
-    Fanout<String> uncommitted = Fanout.ask(VOTERS, key -> appendAt(deposed, key));
+    Replies<String> uncommitted = Parallel.askEach(VOTERS, key -> appendAt(deposed, key));
     assertThat(uncommitted.answers()).isEmpty();
     stop(deposed);
     Folders.replace(folder.resolve("old"), folder.resolve(deposed));
@@ -194,8 +195,8 @@ class RatisRunLogTest extends RealVoters {
   }
 
   private Object putAll(List<String> keys) throws InterruptedException {
-    Fanout<String> outcome =
-        Fanout.ask(
+    Replies<String> outcome =
+        Parallel.askEach(
             keys,
             key -> {
               logs.get("a").submit(new Entry.PutVerdict(key, incompressible(key)));

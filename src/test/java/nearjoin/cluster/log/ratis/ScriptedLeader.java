@@ -17,10 +17,10 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Timing;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.server.node.SideBySide;
@@ -50,7 +50,7 @@ abstract class ScriptedLeader {
   /** Long enough for an answer that was not held back. */
   static final Duration A_WHILE = Duration.ofSeconds(1);
 
-  static final Timing TIMING = new Timing(Duration.ofMinutes(5), Duration.ofSeconds(30));
+  static final Timing TIMING = Timing.of(Duration.ofMinutes(5), Duration.ofSeconds(30));
   static final long TERM = 1;
 
   final MemoryNetwork network = new MemoryNetwork(1);

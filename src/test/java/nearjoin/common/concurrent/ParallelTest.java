@@ -1,4 +1,4 @@
-package nearjoin.cluster.log;
+package nearjoin.common.concurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +9,12 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.junit.jupiter.api.Test;
 
-class FanoutTest {
+class ParallelTest {
   @Test
   void aNodeThatNeverAnswersCountsAsUnreachable() throws InterruptedException {
     CountDownLatch tooLate = new CountDownLatch(1);
-    Fanout<String> outcome =
-        Fanout.askUntilQuiet(
+    Replies<String> outcome =
+        Parallel.askEachUntilQuiet(
             List.of("well", "refusing", "silent"),
             Duration.ofSeconds(2),
             node ->

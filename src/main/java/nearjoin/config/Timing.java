@@ -1,0 +1,61 @@
+package nearjoin.config;
+
+import java.time.Duration;
+
+/**
+ * The control plane's waits. They decide how soon a fault is noticed, never whether an answer is
+ * right.
+ *
+ * @param patienceMs how long a peer may stay silent before it counts as absent
+ * @param electionMs the shortest silence of a leader after which another voter stands
+ */
+public record Timing(int patienceMs, int electionMs) {
+  public static final Timing DEFAULT = new Timing(30_000, 10_000);
+
+  public Timing {
+    if (patienceMs <= 0 || electionMs <= 0) {
+      throw ConfigFile.refusal("'patience_ms' and 'election_ms' must both be above 0.");
+    }
+  }
+
+  public static Timing of(Duration election, Duration patience) {
+    return new Timing(Math.toIntExact(patience.toMillis()), Math.toIntExact(election.toMillis()));
+  }
+
+  public Duration patience() {
+    return Duration.ofMillis(patienceMs);
+  }
+
+  public Duration election() {
+    return Duration.ofMillis(electionMs);
+  }
+
+  /** The patience for an answer that the asker can do without. */
+  public Duration briefPatience() {
+    return shorter(patience(), election().multipliedBy(2));
+  }
+
+  /** The rest between two tries, or two looks at local state. */
+  public Duration pause() {
+    return election().dividedBy(20);
+  }
+
+  /** The rest after a peer was absent once more: twice the last, up to a bound. */
+  public Duration longerThan(Duration pause) {
+    return shorter(pause.multipliedBy(2), election());
+  }
+
+  /** How long a request waits for a leader: enough for a few elections. */
+  public Duration leaderWait() {
+    return election().multipliedBy(6);
+  }
+
+  /** How long an idle leader goes between two heartbeats on the wire. */
+  public Duration lull() {
+    return election().multipliedBy(6);
+  }
+
+  private static Duration shorter(Duration one, Duration other) {
+    return one.compareTo(other) < 0 ? one : other;
+  }
+}
