@@ -2,6 +2,8 @@ package nearjoin.config;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.common.identity.Stamp;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.Identity;
 import nearjoin.net.pki.KeyFiles;
@@ -79,6 +81,10 @@ public record NodeConfig(
     Certificates.checkIssued(identity.certificate(), authority);
     Certificates.checkCurrent(identity.certificate());
     return own;
+  }
+
+  public Stamp stamp() {
+    return new Stamp(ClusterId.of(Certificates.read(authority).getPublicKey()), office);
   }
 
   /** Starts to listen for other nodes. */

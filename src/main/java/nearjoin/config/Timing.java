@@ -1,6 +1,7 @@
 package nearjoin.config;
 
 import java.time.Duration;
+import nearjoin.common.retry.RetryPolicy;
 
 /**
  * The control plane's waits. They decide how soon a fault is noticed, never whether an answer is
@@ -40,9 +41,9 @@ public record Timing(int patienceMs, int electionMs) {
     return election().dividedBy(20);
   }
 
-  /** The rest after a peer was absent once more: twice the last, up to a bound. */
-  public Duration longerThan(Duration pause) {
-    return shorter(pause.multipliedBy(2), election());
+  /** For a peer that may stay away for long. */
+  public RetryPolicy retries() {
+    return new RetryPolicy(pause(), election());
   }
 
   /** How long a request waits for a leader: enough for a few elections. */

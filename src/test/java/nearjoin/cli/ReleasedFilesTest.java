@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.ClusterId;
 import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ClusterAccess;
@@ -172,6 +173,7 @@ class ReleasedFilesTest {
     Node node =
         new Node(
             new NodeContext(
+                new ClusterId(1),
                 BootstrapConfig.read(config.founding()),
                 config.data(),
                 config.mirror(),

@@ -9,6 +9,7 @@ import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.ClusterId;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
@@ -46,6 +47,7 @@ final class SimulatedNode {
     this.disk = disk;
     parts =
         new NodeContext(
+            new ClusterId(1),
             founding,
             data,
             mirror,

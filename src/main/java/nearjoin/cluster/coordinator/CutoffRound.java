@@ -17,6 +17,7 @@ import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
@@ -68,6 +69,7 @@ final class CutoffRound {
         seat.log().append(new Entry.LogCutoffs(attempt, batch));
         unlogged.keySet().removeAll(batch.keySet());
       }
+      asking.values().forEach(Parallel::throwIfFailed);
       // An office also stops being missed when an operator retires it.
       Set<String> missing = missing();
       for (String office : Set.copyOf(asking.keySet())) {

@@ -33,7 +33,7 @@ record LoggedControl(VoterContext seat, Attempt attempt, ResultStore archive, Pr
     Optional<String> digest = seat.log().read(state -> state.runs().file(attempt, name));
     return digest.isEmpty()
         ? Optional.empty()
-        : board.insistUnlessUnreadable(seat.self(), () -> archive.file(digest.get()));
+        : board.insist(seat.self(), () -> archive.file(digest.get()));
   }
 
   @Override

@@ -1,16 +1,12 @@
 package nearjoin.cluster.coordinator;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress.Awaited;
-import nearjoin.cluster.log.Retry;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
 
 /** Keeps track of where one run stands, and of who holds it up since when. */
 final class ProgressBoard {
@@ -42,32 +38,15 @@ final class ProgressBoard {
     report(newPhase, owners, Map.of());
   }
 
-  /** Repeats a request to a node until it succeeds, and names the node as awaited meanwhile. */
-  <T> T insist(String node, Retry.Request<T> request) throws InterruptedException {
-    return insist(node, request, Set.of());
-  }
-
-  /** For reading a file. Waiting does not mend one that passes its checksum and makes no sense. */
-  <T> T insistUnlessUnreadable(String node, Retry.Request<T> request) throws InterruptedException {
-    return insist(node, request, Set.of(ErrorCode.DAMAGED, ErrorCode.UNSUPPORTED_VERSION));
-  }
-
-  private <T> T insist(String node, Retry.Request<T> request, Set<ErrorCode> hopeless)
-      throws InterruptedException {
+  /** Repeats a request to a node while that can help, and names the node as awaited meanwhile. */
+  <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
     long sinceMillis = seat.clock().millis();
-    for (Duration pause = seat.timing().pause(); ; pause = seat.timing().longerThan(pause)) {
-      try {
-        T answer = request.make();
-        arrived(node);
-        return answer;
-      } catch (NearjoinException e) {
-        if (hopeless.contains(e.code())) {
-          throw e;
-        }
-        await(node, String.valueOf(e.getMessage()), sinceMillis);
-      }
-      Thread.sleep(pause);
-    }
+    T answer =
+        seat.timing()
+            .retries()
+            .untilAnswered(request, e -> await(node, String.valueOf(e.getMessage()), sinceMillis));
+    arrived(node);
+    return answer;
   }
 
   /** Names a node that has neither answered nor failed yet. */

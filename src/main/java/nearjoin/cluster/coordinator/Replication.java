@@ -2,12 +2,16 @@ package nearjoin.cluster.coordinator;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.common.concurrent.Parallel;
 
 /** Has a file that the leader holds synced on a majority of voters. */
 record Replication(VoterContext seat, ProgressBoard board) {
@@ -18,27 +22,38 @@ record Replication(VoterContext seat, ProgressBoard board) {
    */
   void spread(ResultStore.Holding holding) throws InterruptedException {
     List<String> voters = seat.voters();
-    CountDownLatch majority = new CountDownLatch(voters.size() / 2 + 1);
     CountDownLatch firstTries = new CountDownLatch(voters.size());
     Set<String> tried = ConcurrentHashMap.newKeySet();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
+        CompletionService<Nothing> copies = new ExecutorCompletionService<>(threads);
         for (String voter : voters) {
           var _ =
-              threads.submit(
-                  () -> {
-                    board.insist(voter, () -> ask(voter, holding, tried, firstTries));
-                    majority.countDown();
-                    return null;
-                  });
+              copies.submit(
+                  () -> board.insist(voter, () -> ask(voter, holding, tried, firstTries)));
         }
-        majority.await();
+        awaitMajority(copies, voters.size());
         var _ = firstTries.await(seat.timing().briefPatience().toMillis(), TimeUnit.MILLISECONDS);
       } finally {
         threads.shutdownNow();
       }
     }
     voters.forEach(board::arrived);
+  }
+
+  /** Throws once so many voters have failed for good that no majority is left. */
+  private static void awaitMajority(CompletionService<Nothing> copies, int voters)
+      throws InterruptedException {
+    int needed = voters / 2 + 1;
+    int spare = voters - needed;
+    while (needed > 0) {
+      Future<Nothing> copy = copies.take();
+      if (copy.state() == Future.State.SUCCESS) {
+        needed--;
+      } else if (--spare < 0) {
+        Parallel.throwIfFailed(copy);
+      }
+    }
   }
 
   private Nothing ask(

@@ -124,7 +124,7 @@ final class RunDriver implements Runnable {
     try {
       // The file first: the other voters cannot build on a result that is only in this one's cache.
       return waits
-          .insistUnlessUnreadable(
+          .insist(
               seat.self(),
               () -> archive.secure(digest) ? archive.result(digest) : Optional.<Result>empty())
           .map(result -> new Base(latest.get(), result));

@@ -1,7 +1,6 @@
 package nearjoin.cluster.log;
 
 import java.lang.System.Logger.Level;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
@@ -15,9 +14,9 @@ public final class BackgroundTask implements AutoCloseable {
   private final Semaphore wakings = new Semaphore(0);
   private volatile @Nullable String trouble;
 
-  /** One turn of a chore. */
+  /** One turn of the task. */
   public interface Step {
-    /** Returns whether nothing is left to do until the chore is woken. */
+    /** Returns whether nothing is left to do until the task is woken. */
     boolean take() throws InterruptedException;
   }
 
@@ -63,14 +62,14 @@ public final class BackgroundTask implements AutoCloseable {
 
   private void repeat(Step step, Timing timing) {
     try {
-      Duration pause = timing.pause();
+      int failures = 0;
       while (true) {
         wakings.drainPermits();
         if (tryOnce(step)) {
           wakings.acquire();
         }
-        pause = trouble == null ? timing.pause() : timing.longerThan(pause);
-        Thread.sleep(pause);
+        failures = trouble == null ? 0 : failures + 1;
+        Thread.sleep(timing.retries().pause(failures));
       }
     } catch (InterruptedException e) {
       // Closed.

@@ -146,6 +146,13 @@ public final class Parallel {
     return IntStream.range(0, count).mapToObj(i -> threads.submit(() -> step.run(i))).toList();
   }
 
+  /** Throws a step's failure, if it has ended with one. */
+  public static void throwIfFailed(Future<?> step) {
+    if (step.state() == Future.State.FAILED) {
+      throw explain(step.exceptionNow());
+    }
+  }
+
   static <T> T await(Future<T> future) throws InterruptedException {
     try {
       return future.get();

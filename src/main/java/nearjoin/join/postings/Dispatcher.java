@@ -11,6 +11,7 @@ import nearjoin.common.codec.Hashes;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.Backoff;
 import nearjoin.join.RunControl;
 import nearjoin.join.postings.messages.Generation;
 import nearjoin.join.postings.messages.JoinContext;
@@ -71,18 +72,15 @@ final class Dispatcher {
             .map(in -> new Assignment(in.text(), in.smallNumber()))
             .orElse(new Assignment(preferred, 0));
     long digest = Hashes.digest(instruction);
-    for (int failures = 0; ; failures++) {
+    for (Backoff backoff = node.tuning().retries().start(); ; ) {
       TaskRequest.Id id = new TaskRequest.Id(generation, kind, index, assignment.attempt(), digest);
       try {
         Output output = new Output(assignment.owner(), follow(assignment.owner(), id, instruction));
         progress.finished(index);
         return output;
       } catch (NearjoinException e) {
-        if (e.code() == ErrorCode.STATE_LOST) {
-          throw e;
-        }
         progress.stuck(index, assignment.owner(), String.valueOf(e.getMessage()));
-        Thread.sleep(node.tuning().retryDelay(failures));
+        backoff.after(e);
         assignment = new Assignment(replacement(assignment.owner()), assignment.attempt() + 1);
         control.decide(
             key, new ByteWriter().text(assignment.owner()).number(assignment.attempt()).toBytes());
@@ -134,7 +132,7 @@ final class Dispatcher {
           throw e;
         }
         progress.stuck(request.id().index(), owner, String.valueOf(e.getMessage()));
-        Thread.sleep(node.tuning().retryDelay(failures));
+        Thread.sleep(node.tuning().retries().pause(failures));
       }
     }
   }

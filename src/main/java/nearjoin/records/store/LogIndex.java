@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 
 /**
@@ -21,6 +23,7 @@ final class LogIndex {
   private final NavigableMap<Long, byte[]> dictionaries = new TreeMap<>();
   private final IdTable liveIds = new IdTable();
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
+  private final IntArrayList deadIdHashes = new IntArrayList();
   private final LongLongHashMap diedAt = new LongLongHashMap();
   private Position position = Positions.START;
   private Position horizon = Positions.START;
@@ -79,7 +82,19 @@ final class LogIndex {
     return found == null ? NO_DICTIONARY : found;
   }
 
-  synchronized long[] candidatesFor(String id) {
+  /** The versions that were live after the write of this number, and whose ids hash as this one. */
+  synchronized long[] candidatesFor(String id, long sequence) {
+    int idHash = IdTable.hash(id);
+    LongStream diedSince =
+        IntStream.range(deathsUpTo(sequence), deadIdHashes.size())
+            .filter(death -> deadIdHashes.get(death) == idHash)
+            .mapToLong(deadInOrderOfDeath::get);
+    return LongStream.concat(LongStream.of(liveIds.candidates(idHash)), diedSince)
+        .filter(version -> version <= sequence)
+        .toArray();
+  }
+
+  synchronized long[] liveCandidatesFor(String id) {
     return liveIds.candidates(IdTable.hash(id));
   }
 
@@ -126,6 +141,7 @@ final class LogIndex {
         throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
       }
       deadInOrderOfDeath.add(entry.replaced());
+      deadIdHashes.add(entry.idHash());
       diedAt.put(entry.replaced(), entry.sequence());
     }
     if (!entry.deletion()) {

@@ -75,7 +75,16 @@ final class LogReader implements AutoCloseable {
   }
 
   Optional<Version> liveVersion(String id) {
-    for (long candidate : index().candidatesFor(id)) {
+    return find(id, index().liveCandidatesFor(id));
+  }
+
+  /** The record's version that was live after the write of this number. */
+  Optional<Version> versionAt(String id, long sequence) {
+    return find(id, index().candidatesFor(id, sequence));
+  }
+
+  private Optional<Version> find(String id, long[] candidates) {
+    for (long candidate : candidates) {
       Optional<Version> found = version(candidate).filter(version -> version.id().equals(id));
       if (found.isPresent()) {
         return found;

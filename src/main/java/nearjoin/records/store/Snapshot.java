@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -13,4 +14,7 @@ public interface Snapshot {
 
   /** The versions that were live at {@code sequence} and are not in this snapshot, ascending. */
   long[] diedAfter(long sequence);
+
+  /** The version that the record had at this position, unless it had none or was deleted. */
+  Optional<Version> get(String id);
 }

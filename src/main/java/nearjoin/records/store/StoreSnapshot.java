@@ -2,6 +2,7 @@ package nearjoin.records.store;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -48,6 +49,13 @@ record StoreSnapshot(Supplier<LogReader> readers, long cutoff) implements Snapsh
       requireRetained(reader.index(), sequence);
       long[] dead = reader.index().diedBetween(sequence, cutoff);
       return Arrays.stream(dead).filter(version -> version <= sequence).sorted().toArray();
+    }
+  }
+
+  @Override
+  public Optional<Version> get(String id) {
+    try (LogReader reader = open()) {
+      return reader.versionAt(id, cutoff);
     }
   }
 

@@ -8,6 +8,7 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -79,4 +80,10 @@ public interface Control {
    * latest result opened here.
    */
   SortedMap<String, String> verdicts();
+
+  /**
+   * Voters only: a record as it was at its office's cutoff in a run. Throws {@code NOT_FOUND} if
+   * there was none, or if the office no longer keeps that cutoff.
+   */
+  Version fetchRecord(String office, String id, Position cutoff) throws InterruptedException;
 }

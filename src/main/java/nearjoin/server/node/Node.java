@@ -85,6 +85,7 @@ public final class Node implements AutoCloseable {
       Node node =
           new Node(
               new NodeContext(
+                  config.stamp().cluster(),
                   founding,
                   config.data(),
                   config.mirror(),

@@ -6,6 +6,8 @@ import java.util.List;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.common.identity.Stamp;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Timing;
 import nearjoin.join.Join;
@@ -22,6 +24,7 @@ import nearjoin.records.store.Snapshots;
  * @param disk for all files but the run log's, which Ratis writes by itself
  */
 public record NodeContext(
+    ClusterId cluster,
     BootstrapConfig founding,
     Path data,
     Path mirror,
@@ -37,6 +40,11 @@ public record NodeContext(
   /** Makes a node's half of the join. One that is {@link AutoCloseable} is closed with the node. */
   public interface JoinFactory {
     Join create(Transport transport, Snapshots snapshots, Path workFolder);
+  }
+
+  /** What this node puts on its files, and expects to find there. */
+  public Stamp stamp() {
+    return new Stamp(cluster, office());
   }
 
   public Path storeFolder() {

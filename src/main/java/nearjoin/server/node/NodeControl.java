@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,14 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   @Override
   public void putVerdict(String key, @Nullable String verdict) throws InterruptedException {
     post.require().log().submit(new Entry.PutVerdict(key, verdict));
+  }
+
+  @Override
+  public Version fetchRecord(String office, String id, Position cutoff)
+      throws InterruptedException {
+    RecordAtCutoff request = new RecordAtCutoff(id, cutoff);
+    return RecordAtCutoff.CALL.ask(
+        parts.transport(), office, request, parts.timing().briefPatience());
   }
 
   @Override

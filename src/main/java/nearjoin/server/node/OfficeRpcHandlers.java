@@ -50,6 +50,7 @@ final class OfficeRpcHandlers {
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
     OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
     NodeCalls.VERSION.serve(voters, (_, name) -> version(name));
+    RecordAtCutoff.CALL.serve(voters, (_, request) -> record(request));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
   }
 
@@ -104,6 +105,11 @@ final class OfficeRpcHandlers {
             () ->
                 new NearjoinException(
                     ErrorCode.NOT_FOUND, office + " no longer keeps that version of the record."));
+  }
+
+  private Version record(RecordAtCutoff request) throws InterruptedException {
+    gate.requireOpen();
+    return request.answer(office, store);
   }
 
   /** Begins the incarnation after the logged one, with the records that are left. */

@@ -65,6 +65,20 @@ class RecordStoreTest {
   }
 
   @Test
+  void aSnapshotFindsARecordByIdAsItWasThen() {
+    try (RecordStore store = fixture.open()) {
+      List<Snapshot> snapshots = new ArrayList<>(List.of(store.at(store.position())));
+      for (Change change :
+          List.of(put("a", "first"), put("a", "second"), Change.delete("a"), put("a", "third"))) {
+        store.write(List.of(change, put("b", "other " + snapshots.size())));
+        snapshots.add(store.at(store.position()));
+      }
+      assertThat(snapshots.stream().map(then -> then.get("a").map(Version::sequence).orElse(0L)))
+          .containsExactly(0L, 1L, 3L, 0L, 7L);
+    }
+  }
+
+  @Test
   void deadVersionsStayReadableByNumber() {
     try (RecordStore store = fixture.open()) {
       store.write(List.of(put("a", "first"), put("a", "second"), Change.delete("a")));

@@ -21,6 +21,7 @@ import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.ClusterId;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Timing;
 import nearjoin.join.postings.messages.Tuning;
@@ -96,6 +97,7 @@ public final class TestCluster implements AutoCloseable {
     parts.put(
         office,
         new NodeContext(
+            new ClusterId(1),
             founding,
             folder(office).resolve("data"),
             folder(office).resolve("mirror"),

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.Backoff;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
@@ -46,18 +47,16 @@ public final class RetryingOfficeClient {
     long since = System.nanoTime();
     waits.put(office, new Wait(since, ""));
     try {
-      for (int failures = 0; ; failures++) {
+      for (Backoff backoff = tuning.retries().start(); ; ) {
         try {
-          return transport.call(office, route, request.apply(failures), tuning.officePatience());
+          return transport.call(
+              office, route, request.apply(backoff.failures()), tuning.officePatience());
         } catch (NearjoinException e) {
           if (e.code() == ErrorCode.STATE_LOST) {
             lostState.add(office);
           }
-          if (e.code() == ErrorCode.STATE_LOST || e.code() == ErrorCode.SUPERSEDED) {
-            throw e;
-          }
           waits.put(office, new Wait(since, String.valueOf(e.getMessage())));
-          Thread.sleep(tuning.retryDelay(failures));
+          backoff.after(e);
         }
       }
     } finally {

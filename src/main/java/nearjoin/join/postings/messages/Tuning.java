@@ -1,6 +1,7 @@
 package nearjoin.join.postings.messages;
 
 import java.time.Duration;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.join.postings.order.Layout;
 
 /**
@@ -44,8 +45,7 @@ public record Tuning(Duration tick, int recordsPerShard, int hashBits) {
     return tick.multipliedBy(180);
   }
 
-  /** The pause after this many failures in a row. */
-  public Duration retryDelay(int failures) {
-    return tick.multipliedBy(1L << Math.min(failures, 5)).dividedBy(16);
+  public RetryPolicy retries() {
+    return new RetryPolicy(tick.dividedBy(16), tick.multipliedBy(2));
   }
 }

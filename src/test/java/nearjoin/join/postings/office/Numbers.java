@@ -2,6 +2,7 @@ package nearjoin.join.postings.office;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -29,6 +30,11 @@ record Numbers(int records, int tokens) implements Snapshot {
 
   @Override
   public long[] diedAfter(long sequence) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Optional<Version> get(String id) {
     throw new UnsupportedOperationException();
   }
 }
