@@ -49,10 +49,17 @@ final class WorkloadOptions {
       description = "Members of each of storm's two clusters. Default: 50000, or records / 20.")
   @Nullable Integer stormSize;
 
+  @Option(
+      names = "--notice-words",
+      paramLabel = "N",
+      description = "The length of a notice day's notice. Default: 30.")
+  int noticeWords = WorkloadSpec.USUAL_NOTICE_WORDS;
+
   Workload workload() {
     WorkloadSpec spec =
         WorkloadSpec.of(records, offices, profile, seed)
             .withEqualOffices(equalOffices)
+            .withNoticeWords(noticeWords)
             .withDays(
                 days == null ? dayKinds.size() : days,
                 dayKinds.isEmpty() ? List.of(DayKind.ORDINARY) : dayKinds);

@@ -9,7 +9,9 @@ public enum DayKind {
   CORRECTIONS(0.0125, 0.90, 0.02),
   NO_CHANGE(0, 0, 0),
   /** An ordinary day, from which on new and corrected records carry a word never seen before. */
-  DRIFT(0.0125, 0.15, 0.05);
+  DRIFT(0.0125, 0.15, 0.05),
+  /** An ordinary day, from which on new records carry a notice whose words were never seen. */
+  NOTICE(0.0125, 0.15, 0.05);
 
   /** As a share of the live records. */
   final double changes;

@@ -27,6 +27,10 @@ final class Draft {
         field -> field.name().equals(name) ? new Field(name, change.apply(field.value())) : field);
   }
 
+  boolean has(String name) {
+    return fields.stream().anyMatch(field -> field.name().equals(name));
+  }
+
   List<Field> fields() {
     return fields;
   }

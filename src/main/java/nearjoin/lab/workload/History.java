@@ -36,9 +36,9 @@ final class History {
     return sharesByDay.get(day).draw(dice);
   }
 
-  /** The latest drift day up to this one, or 0. */
-  int latestDrift(int day) {
-    return spec.days().subList(0, day).lastIndexOf(DayKind.DRIFT) + 1;
+  /** The latest day of the kind up to this one, or 0. */
+  int latest(DayKind kind, int day) {
+    return spec.days().subList(0, day).lastIndexOf(kind) + 1;
   }
 
   /** Sizes are evenly spaced on a log scale, which puts the largest under 4 times the mean. */

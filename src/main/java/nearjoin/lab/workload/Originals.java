@@ -14,6 +14,7 @@ final class Originals {
   private final Boilerplate deedText;
   private final Boilerplate parcelText;
   private final Boilerplate ownerText;
+  private final MixedLengths mixed;
 
   Originals(WorkloadSpec spec, History history) {
     this.spec = spec;
@@ -23,15 +24,36 @@ final class Originals {
     deedText = Boilerplate.of("deed", dense);
     parcelText = Boilerplate.of("parcel", dense);
     ownerText = Boilerplate.of("owner", dense);
+    mixed = new MixedLengths(spec.seed());
   }
 
   Draft write(int office, int index) {
     Dice dice = Dice.of(spec.seed(), "original", office, index);
     double draw = dice.unit();
     String kind = draw < 0.45 ? "deed" : draw < 0.75 ? "parcel" : "owner";
-    if (spec.profile() == Profile.ZIPF) {
-      return unstructured(kind, dice);
+    return switch (spec.profile()) {
+      case ZIPF -> unstructured(kind, dice);
+      case TABULAR -> TableRows.row(office, index, region(office, dice), dice);
+      case MIXED -> ofAnyLength(kind, office, index, dice);
+      default -> ordinary(kind, office, index, dice);
+    };
+  }
+
+  /** 20% forms, 20% index entries, 15% long instruments and 45% ordinary records. */
+  private Draft ofAnyLength(String kind, int office, int index, Dice dice) {
+    double draw = dice.unit();
+    if (draw < 0.2) {
+      return mixed.form(office, index, dice);
     }
+    if (draw < 0.4) {
+      return mixed.indexEntry(office, index, region(office, dice), dice);
+    }
+    return draw < 0.55
+        ? mixed.lengthen(deed(office, index, dice), dice)
+        : ordinary(kind, office, index, dice);
+  }
+
+  private Draft ordinary(String kind, int office, int index, Dice dice) {
     return switch (kind) {
       case "deed" -> deed(office, index, dice);
       case "parcel" -> parcel(office, dice);
@@ -119,7 +141,7 @@ final class Originals {
   }
 
   private int region(int office, Dice dice) {
-    return spec.profile() == Profile.NATIONAL ? dice.below(spec.offices()) : office;
+    return spec.profile().hasNationalPlaces() ? dice.below(spec.offices()) : office;
   }
 
   private int drawParcel(int office, Dice dice) {

@@ -92,6 +92,15 @@ final class Phrases {
         + (1 + dice.below(400));
   }
 
+  /** Distinct words that occur nowhere else, not even in another day's notice. */
+  static String notice(int day, int words) {
+    var notice = new StringJoiner(" ");
+    for (int word = 0; word < words; word++) {
+      notice.add(Vocabulary.NOTICE_WORDS.word(day * words + word));
+    }
+    return notice.toString();
+  }
+
   /** Three-character codes, such as zoning and construction classes. */
   static String codes(int count, Dice dice) {
     var codes = new StringJoiner(" ");

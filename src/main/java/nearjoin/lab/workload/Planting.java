@@ -48,10 +48,21 @@ final class Planting {
 
   /** Makes a record written on this day cite the statute of the latest drift day, if any. */
   void citeStatute(Draft draft, int day) {
-    int drift = history.latestDrift(day);
+    int drift = history.latest(DayKind.DRIFT, day);
     if (drift > 0) {
       String statute = " " + Vocabulary.STATUTES.word(drift) + " Act.";
+      if (!draft.has("text")) {
+        draft.add("text", "Under");
+      }
       draft.edit("text", text -> text.endsWith(statute) ? text : text + statute);
+    }
+  }
+
+  /** Gives a record added on this day the notice of the latest notice day, if any. */
+  private void addNotice(Draft draft, int day) {
+    int since = history.latest(DayKind.NOTICE, day);
+    if (since > 0) {
+      draft.add("notice", Phrases.notice(since, spec.noticeWords()));
     }
   }
 
@@ -72,6 +83,7 @@ final class Planting {
   private Draft original(Place place) {
     Draft draft = originals.write(place.office(), place.index());
     citeStatute(draft, dayAdded(place));
+    addNotice(draft, dayAdded(place));
     return draft;
   }
 

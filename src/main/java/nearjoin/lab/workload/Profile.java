@@ -15,8 +15,16 @@ public enum Profile {
   DENSE,
   /** Regional, with two huge clusters of copies. */
   STORM,
+  /** One family of records, as in an assessor's table, with no standard text. */
+  TABULAR,
+  /** From 10 to 500 tokens, with long shared passages and forms that differ in little. */
+  MIXED,
   /** Words drawn from one Zipf vocabulary, with no structure. */
   ZIPF;
+
+  boolean hasNationalPlaces() {
+    return this == NATIONAL || this == TABULAR || this == MIXED;
+  }
 
   /** The name that users type. */
   @JsonValue

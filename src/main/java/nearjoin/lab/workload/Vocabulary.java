@@ -2,6 +2,7 @@ package nearjoin.lab.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Words by rank. The most frequent are real; the others are coined from syllables, with endings
@@ -30,6 +31,8 @@ final class Vocabulary {
   static final Vocabulary COUNTIES = new Vocabulary(List.of(), "shire");
   static final Vocabulary PLAIN_WORDS = new Vocabulary(List.of(), "a e o y is en");
   static final Vocabulary STATUTES = new Vocabulary(List.of(), "worth");
+  static final Vocabulary NOTICE_WORDS = new Vocabulary(List.of(), "uxt");
+  static final Vocabulary LEGAL_WORDS = new Vocabulary(wordsOfDeeds(), "ance ment ure ation");
 
   private final List<String> common;
   private final List<String> endings;
@@ -55,6 +58,11 @@ final class Vocabulary {
   private static Vocabulary withCommon(String name, String endings) {
     List<String> lines = Resources.lines("common-" + name + ".txt");
     return new Vocabulary(words(String.join(" ", lines)), endings);
+  }
+
+  private static List<String> wordsOfDeeds() {
+    String text = String.join(" ", Resources.lines("deed-forms.txt")).toLowerCase(Locale.ROOT);
+    return words(text.replaceAll("[,.;]", "")).stream().distinct().toList();
   }
 
   private static List<String> words(String text) {

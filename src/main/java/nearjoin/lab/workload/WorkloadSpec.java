@@ -12,6 +12,7 @@ import nearjoin.common.error.NearjoinException;
  * @param stormSize the members of each of the storm profile's two clusters on day 0
  * @param days the days after day 0
  * @param equalOffices whether all offices start with as many records, instead of spreading 32-fold
+ * @param noticeWords the length of a notice day's notice
  */
 public record WorkloadSpec(
     int records,
@@ -20,7 +21,11 @@ public record WorkloadSpec(
     long seed,
     int stormSize,
     List<DayKind> days,
-    boolean equalOffices) {
+    boolean equalOffices,
+    int noticeWords) {
+  public static final int USUAL_NOTICE_WORDS = 30;
+
+  private static final int MAX_NOTICE_WORDS = 1_000;
   private static final int MAX_RECORDS = 500_000_000;
   private static final int MAX_OFFICES = 10_000;
   private static final int MAX_DAYS = 100;
@@ -30,6 +35,7 @@ public record WorkloadSpec(
     requireWithin("The number of records", records, 0, MAX_RECORDS);
     requireWithin("The number of offices", offices, 1, MAX_OFFICES);
     requireWithin("The number of days", days.size(), 0, MAX_DAYS);
+    requireWithin("The number of words in a notice", noticeWords, 1, MAX_NOTICE_WORDS);
     requireWithin("The storm size for " + records + " records", stormSize, 0, records / 4);
     if (stormSize > 0 && profile != Profile.STORM) {
       throw new NearjoinException(
@@ -42,11 +48,13 @@ public record WorkloadSpec(
   /** A workload of day 0 alone. */
   public static WorkloadSpec of(int records, int offices, Profile profile, long seed) {
     int stormSize = profile == Profile.STORM ? Math.min(USUAL_STORM_SIZE, records / 20) : 0;
-    return new WorkloadSpec(records, offices, profile, seed, stormSize, List.of(), false);
+    return new WorkloadSpec(
+        records, offices, profile, seed, stormSize, List.of(), false, USUAL_NOTICE_WORDS);
   }
 
   public WorkloadSpec withDays(List<DayKind> laterDays) {
-    return new WorkloadSpec(records, offices, profile, seed, stormSize, laterDays, equalOffices);
+    return new WorkloadSpec(
+        records, offices, profile, seed, stormSize, laterDays, equalOffices, noticeWords);
   }
 
   /** With so many later days, whose kinds go round the cycle. */
@@ -57,11 +65,16 @@ public record WorkloadSpec(
   }
 
   public WorkloadSpec withStormSize(int members) {
-    return new WorkloadSpec(records, offices, profile, seed, members, days, equalOffices);
+    return new WorkloadSpec(
+        records, offices, profile, seed, members, days, equalOffices, noticeWords);
   }
 
   public WorkloadSpec withEqualOffices(boolean equal) {
-    return new WorkloadSpec(records, offices, profile, seed, stormSize, days, equal);
+    return new WorkloadSpec(records, offices, profile, seed, stormSize, days, equal, noticeWords);
+  }
+
+  public WorkloadSpec withNoticeWords(int words) {
+    return new WorkloadSpec(records, offices, profile, seed, stormSize, days, equalOffices, words);
   }
 
   private static void requireWithin(String what, int found, int least, int most) {

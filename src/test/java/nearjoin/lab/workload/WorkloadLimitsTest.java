@@ -13,6 +13,7 @@ import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,7 +25,9 @@ class WorkloadLimitsTest {
   private final Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ZIPF")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"ZIPF", "MIXED"})
   void recordsHaveTheSizeAndTokensOfRealOnes(Profile profile) {
     List<SyntheticRecord> records = largestOffice(million(profile), 10_000);
 
@@ -35,9 +38,19 @@ class WorkloadLimitsTest {
     assertThat(tokens).isGreaterThanOrEqualTo(profile == Profile.DENSE ? 85 : 68);
   }
 
+  @Test
+  void mixedRecordsRangeFromTenTokensToFiveHundred() {
+    List<SyntheticRecord> records = largestOffice(million(Profile.MIXED), 10_000);
+
+    var sizes = records.stream().mapToInt(r -> tokens(r).size()).summaryStatistics();
+
+    assertThat(sizes.getMin()).isBetween(8, 10);
+    assertThat(sizes.getMax()).isBetween(440, 520);
+  }
+
   /** Fewer records compress worse, so this is stricter than the limit at 50,000. */
   @ParameterizedTest
-  @EnumSource(names = {"REGIONAL", "NATIONAL", "DENSE"})
+  @EnumSource(names = {"REGIONAL", "NATIONAL", "DENSE", "MIXED"})
   void fewRecordsAlreadyCompressLikeRealOnes(Profile profile) throws IOException {
     assertThat(xzShare(largestOffice(million(profile), 4_000))).isLessThan(xzLimit(profile));
   }
@@ -60,7 +73,14 @@ class WorkloadLimitsTest {
     Rarity rarity = rarity(workload);
     double xzShare = xzShare(largestOffice(workload, 50_000));
 
-    System.out.println(profile + ": " + rarity + ", xz " + xzShare);
+    List<SyntheticRecord> some = largestOffice(workload, 50_000);
+    System.out.printf(
+        "%s: %s, xz %.3f, bytes %s, tokens %s%n",
+        profile,
+        rarity,
+        xzShare,
+        some.stream().mapToInt(r -> Fields.valueBytes(r.fieldsJson())).summaryStatistics(),
+        some.stream().mapToInt(r -> tokens(r).size()).summaryStatistics());
     assertThat(rarity.unique()).isLessThanOrEqualTo(4);
     assertThat(rarity.mainlyLocal()).isLessThanOrEqualTo(9);
     assertThat(xzShare).isLessThan(xzLimit(profile));

@@ -71,6 +71,21 @@ class WorkloadTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {15, 30, 58})
+  void noticeBringsItsUnseenWordsIntoNewRecords(int words) {
+    var spec = WorkloadSpec.of(10_000, 1, Profile.TABULAR, 3).withNoticeWords(words);
+    var workload = new Workload(spec.withDays(List.of(DayKind.NOTICE)));
+    String notice = Phrases.notice(1, words);
+    List<String> unseen = List.of(notice.split(" "));
+
+    assertThat(unseen).hasSize(words).doesNotHaveDuplicates();
+    assertThat(workload.live(0, 0).map(SyntheticRecord::valuesLine))
+        .noneMatch(line -> unseen.stream().anyMatch(line::contains));
+    assertThat(workload.writes(0, 1).filter(record -> record.valuesLine().contains(notice)))
+        .hasSizeGreaterThan(95);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void replayingTheDaysGivesTheLiveRecordsOfAnotherInstance(Profile profile) {
     WorkloadSpec spec = WorkloadSpec.of(2_000, 3, profile, 5).withDays(12, WEEK);
