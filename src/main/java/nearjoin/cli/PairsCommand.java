@@ -7,7 +7,7 @@ import java.io.OutputStream;
 import java.util.Locale;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
-import nearjoin.results.PairFormat;
+import nearjoin.results.query.PairFormat;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

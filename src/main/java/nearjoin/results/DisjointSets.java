@@ -11,7 +11,7 @@ public final class DisjointSets {
     parents = IntStream.range(0, size).toArray();
   }
 
-  int parent(int number) {
+  public int parent(int number) {
     return parents[number];
   }
 

@@ -14,11 +14,11 @@ public final class ListedPairs {
     this.pairs = pairs;
   }
 
-  RecordTable records() {
+  public RecordTable records() {
     return records;
   }
 
-  PairTable pairs() {
+  public PairTable pairs() {
     return pairs;
   }
 

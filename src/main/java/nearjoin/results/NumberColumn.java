@@ -13,7 +13,7 @@ import java.util.function.IntToLongFunction;
  * excess over that in as many bytes as the largest needs. So ascending indexes and scores take a
  * byte or two, and a growing column is never copied.
  */
-final class NumberColumn {
+public final class NumberColumn {
   private static final int PAGE_BITS = 10;
   private static final int PAGE_SIZE = 1 << PAGE_BITS;
   private static final VarHandle LONGS =
@@ -65,7 +65,7 @@ final class NumberColumn {
   /**
    * Of some ascending numbers, the index of the first that is at least this one, or their count.
    */
-  static int firstAtLeast(long number, int count, IntToLongFunction ascending) {
+  public static int firstAtLeast(long number, int count, IntToLongFunction ascending) {
     int from = 0;
     for (int to = count; from < to; ) {
       int middle = (from + to) >>> 1;

@@ -37,35 +37,35 @@ public final class OfficeRecords {
     return records.build();
   }
 
-  String office() {
+  public String office() {
     return office;
   }
 
-  int size() {
+  public int size() {
     return sequences.size();
   }
 
-  long sequence(int place) {
+  public long sequence(int place) {
     return sequences.get(place);
   }
 
   /** The place of a version, or {@link RecordTable#ABSENT}. */
-  int find(long sequence) {
+  public int find(long sequence) {
     int place = NumberColumn.firstAtLeast(sequence, size(), sequences::get);
     return place < size() && sequence(place) == sequence ? place : RecordTable.ABSENT;
   }
 
   /** All ids in UTF-8, one after the other. Readers must not change them. */
-  byte[] idBytes() {
+  public byte[] idBytes() {
     return ids;
   }
 
   /** Where an id starts in {@link #idBytes}, and the one before it ends. */
-  int idStart(int place) {
+  public int idStart(int place) {
     return idStarts.getInt(place);
   }
 
-  String id(int place) {
+  public String id(int place) {
     return new String(ids, idStart(place), idStart(place + 1) - idStart(place), UTF_8);
   }
 
@@ -73,16 +73,16 @@ public final class OfficeRecords {
     return Arrays.equals(ids, idStart(place), idStart(place + 1), bytes, from, to);
   }
 
-  boolean hasIdOf(int place, OfficeRecords other, int otherPlace) {
+  public boolean hasIdOf(int place, OfficeRecords other, int otherPlace) {
     return hasId(place, other.ids, other.idStart(otherPlace), other.idStart(otherPlace + 1));
   }
 
   /** In the order in which they first occur. */
-  List<String> kinds() {
+  public List<String> kinds() {
     return kinds;
   }
 
-  int kindNumber(int place) {
+  public int kindNumber(int place) {
     return kindNumbers.getInt(place);
   }
 
@@ -111,13 +111,13 @@ public final class OfficeRecords {
     }
 
     /** Returns the version's new place. */
-    int add(OfficeRecords source, int place) {
+    public int add(OfficeRecords source, int place) {
       int from = source.idStart(place);
       add(source.sequence(place), source.ids, from, source.idStart(place + 1), source.kind(place));
       return sequences.size() - 1;
     }
 
-    void add(long sequence, byte[] id, int from, int to, String kind) {
+    public void add(long sequence, byte[] id, int from, int to, String kind) {
       if (sequence <= lastSequence) {
         throw malformed("versions out of order");
       }

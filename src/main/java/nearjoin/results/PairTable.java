@@ -7,14 +7,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import nearjoin.records.tokens.Threshold;
-import nearjoin.results.Columns.Name;
 
 /**
  * The listed pairs of a result, sorted by their first record and then by their second. They take
  * about 8 bytes each.
  */
-final class PairTable {
-  static final PairTable EMPTY = new Builder().build();
+public final class PairTable {
+  public static final PairTable EMPTY = new Builder().build();
   private static final int LOOKUPS_AHEAD = 256;
 
   private final NumberColumn firsts;
@@ -33,11 +32,11 @@ final class PairTable {
     unions = built.unions.build();
   }
 
-  int size() {
+  public int size() {
     return firsts.size();
   }
 
-  void forEach(PairSink sink) {
+  public void forEach(PairSink sink) {
     for (int pair = 0; pair < size(); pair++) {
       report(pair, sink);
     }
@@ -47,7 +46,7 @@ final class PairTable {
    * For a sink that looks each second record up in a large array. They lie all over it, so it would
    * wait for memory one pair at a time. Making a batch's lookups first lets the waits overlap.
    */
-  void forEach(IntToLongFunction lookup, PairSink sink) {
+  public void forEach(IntToLongFunction lookup, PairSink sink) {
     long sum = 0;
     for (int from = 0, to = 0; from < size(); from = to) {
       to = from + Math.min(LOOKUPS_AHEAD, size() - from);
@@ -61,7 +60,7 @@ final class PairTable {
     lookedUp = sum;
   }
 
-  Optional<Score> score(int a, int b) {
+  public Optional<Score> score(int a, int b) {
     int pair = find(key(a, b));
     return pair < 0
         ? Optional.empty()
@@ -69,7 +68,7 @@ final class PairTable {
   }
 
   /** These pairs and others, which must come in the table's order. Each is kept once. */
-  PairTable with(Consumer<PairSink> others) {
+  public PairTable with(Consumer<PairSink> others) {
     Builder merged = new Builder();
     Cursor mine = new Cursor();
     others.accept(
@@ -81,7 +80,7 @@ final class PairTable {
     return merged.build();
   }
 
-  void requireMatches(RecordTable records, Threshold threshold) {
+  public void requireMatches(RecordTable records, Threshold threshold) {
     forEach(
         (a, b, overlap, union) -> {
           if (records.officeNumber(a) == records.officeNumber(b)
@@ -90,40 +89,6 @@ final class PairTable {
             throw malformed("a pair within one office or below the threshold");
           }
         });
-  }
-
-  /** A pair's second record is a gap from the last second record if both share their first. */
-  void write(Columns.Writer out) {
-    out.column(Name.STRUCTURE).number(size());
-    int lastA = 0;
-    int lastB = 0;
-    for (int pair = 0; pair < size(); pair++) {
-      int a = firsts.getInt(pair);
-      int b = seconds.getInt(pair);
-      out.column(Name.FIRST_RECORDS).number(a - lastA);
-      out.column(Name.SECOND_RECORDS).number(b - (a == lastA ? lastB : a));
-      out.column(Name.UNIONS).number(unions.get(pair));
-      out.column(Name.DISTANCES).number(unions.get(pair) - overlaps.get(pair));
-      lastA = a;
-      lastB = b;
-    }
-  }
-
-  static PairTable read(Columns.Reader in, RecordTable records, Threshold threshold) {
-    Builder read = new Builder();
-    int a = 0;
-    int b = 0;
-    for (int left = in.countOf(Name.UNIONS); left > 0; left--) {
-      int step = in.column(Name.FIRST_RECORDS).below(records.size() - a);
-      a += step;
-      b = step == 0 ? b : a;
-      b += in.column(Name.SECOND_RECORDS).below(records.size() - b);
-      int union = in.column(Name.UNIONS).smallNumber();
-      read.accept(a, b, union - in.column(Name.DISTANCES).below(union), union);
-    }
-    PairTable table = read.build();
-    table.requireMatches(records, threshold);
-    return table;
   }
 
   private static long key(int a, int b) {
@@ -145,11 +110,11 @@ final class PairTable {
   }
 
   /** A place in the table, for one thread that goes through it mostly in order. */
-  final class Cursor {
+  public final class Cursor {
     private int next;
 
     /** Needs no search if the pair follows the last one found. */
-    boolean finds(int a, int b) {
+    public boolean finds(int a, int b) {
       int pair = next < size() && keyAt(next) == key(a, b) ? next : find(key(a, b));
       next = pair < 0 ? next : pair + 1;
       return pair >= 0;
@@ -163,7 +128,7 @@ final class PairTable {
   }
 
   /** Takes pairs in the table's order, and ignores a repeat. */
-  static final class Builder implements PairSink {
+  public static final class Builder implements PairSink {
     private final NumberColumn.Builder firsts = new NumberColumn.Builder();
     private final NumberColumn.Builder seconds = new NumberColumn.Builder();
     private final NumberColumn.Builder overlaps = new NumberColumn.Builder();
@@ -181,7 +146,7 @@ final class PairTable {
       }
     }
 
-    PairTable build() {
+    public PairTable build() {
       return new PairTable(this);
     }
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class RecordTable {
   public static final int ABSENT = -1;
-  static final Comparator<String> BYTEWISE =
+  public static final Comparator<String> BYTEWISE =
       Comparator.comparing(office -> office.getBytes(UTF_8), Arrays::compareUnsigned);
   private static final int STRIDE_BITS = 8;
 
@@ -58,7 +58,7 @@ public final class RecordTable {
   }
 
   /** Takes versions in any order, and names each once. */
-  static RecordTable naming(Stream<RecordRef> versions) {
+  public static RecordTable naming(Stream<RecordRef> versions) {
     return of(
         versions.collect(Collectors.groupingBy(RecordRef::office)).values().parallelStream()
             .map(OfficeRecords::naming)
@@ -127,30 +127,30 @@ public final class RecordTable {
     return place == ABSENT ? ABSENT : officeStarts[number] + place;
   }
 
-  int officeNumber(int record) {
+  public int officeNumber(int record) {
     return officeFrom(officeOfStride[record >>> STRIDE_BITS], record);
   }
 
-  OfficeRecords part(int officeNumber) {
+  public OfficeRecords part(int officeNumber) {
     return parts[officeNumber];
   }
 
   /** Empty if the table does not name the office. */
-  OfficeRecords part(String office) {
+  public OfficeRecords part(String office) {
     int number = officeNumbers.getOrDefault(office, ABSENT);
     return number == ABSENT ? new OfficeRecords.Builder(office).build() : parts[number];
   }
 
   /** The index of an office's first record. */
-  int start(int officeNumber) {
+  public int start(int officeNumber) {
     return officeStarts[officeNumber];
   }
 
-  int start(String office) {
+  public int start(String office) {
     return officeStarts[officeNumbers.getOrDefault(office, 0)];
   }
 
-  long checksum(int record) {
+  public long checksum(int record) {
     return PairChecksum.ofRecord(office(record), id(record));
   }
 

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Numbers distinct texts in the order in which they are first seen. */
-final class Vocabulary {
+public final class Vocabulary {
   private final ObjectIntHashMap<String> numbers = new ObjectIntHashMap<>();
   private final List<String> texts = new ArrayList<>();
 
-  int numberOf(String text) {
+  public int numberOf(String text) {
     int number = numbers.getOrDefault(text, texts.size());
     if (number == texts.size()) {
       numbers.put(text, number);
@@ -18,7 +18,7 @@ final class Vocabulary {
     return number;
   }
 
-  List<String> texts() {
+  public List<String> texts() {
     return List.copyOf(texts);
   }
 }

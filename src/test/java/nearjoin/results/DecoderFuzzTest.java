@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultFile;
+import nearjoin.results.update.ResultUpdate;
 import org.junit.jupiter.api.Test;
 
 /** Damaged bytes give an error or the right result: never a crash, a hang or another result. */

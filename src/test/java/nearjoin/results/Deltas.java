@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.query.Result;
+import nearjoin.results.update.ResultUpdate;
 
 /** Deltas of a chosen shape and size, for tests and benchmarks. */
 public final class Deltas {
@@ -55,7 +57,7 @@ public final class Deltas {
   /**
    * Like {@link #lonePairs}, with no object for each, so that a heap's size measures the result.
    */
-  ListedPairs lonePairsInColumns(int count) {
+  public ListedPairs lonePairsInColumns(int count) {
     Map<String, OfficeRecords.Builder> offices = new HashMap<>();
     Stream.generate(this::record)
         .limit(2L * count)

@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 
 /** A pair as a test writes it down. */
 public record ListedPair(RecordRef a, RecordRef b, int overlap, int union) {
-  static ListedPairs inColumns(List<ListedPair> pairs) {
+  public static ListedPairs inColumns(List<ListedPair> pairs) {
     RecordTable records = RecordTable.naming(pairs.stream().flatMap(it -> Stream.of(it.a, it.b)));
     ListedPairs.Builder columns = new ListedPairs.Builder(records);
     for (ListedPair pair : pairs) {

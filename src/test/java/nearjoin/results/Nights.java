@@ -15,12 +15,13 @@ import java.util.stream.IntStream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.query.Result;
 
 /**
  * A seeded registry that changes night by night. It finds its pairs by brute force, and hands them
  * over as a join might: some listed, and some in blocks that grow, merge and are often loose.
  */
-final class Nights {
+public final class Nights {
   private static final List<String> OFFICES = List.of("Zug", "aarau", "bern", "chur", "über");
   private static final List<String> IDS = List.of("", "0", "=1+", "a,\"b\"\n", "é");
 
@@ -202,7 +203,7 @@ final class Nights {
     return changes;
   }
 
-  static Member member(RecordRef record, Set<String> tokens, List<String> pivot) {
+  public static Member member(RecordRef record, Set<String> tokens, List<String> pivot) {
     return new Member(
         record,
         IntStream.range(0, pivot.size()).filter(at -> !tokens.contains(pivot.get(at))).toArray(),

@@ -12,6 +12,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.results.Nights.Name;
+import nearjoin.results.query.Cluster;
+import nearjoin.results.query.PairDiffCounts;
+import nearjoin.results.query.PairDifference;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultFile;
+import nearjoin.results.update.ResultUpdate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

@@ -9,6 +9,14 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
+import nearjoin.results.query.Cluster;
+import nearjoin.results.query.PairDiffCounts;
+import nearjoin.results.query.PairFormat;
+import nearjoin.results.query.PairWriter;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultFile;
+import nearjoin.results.query.ResultSummary;
+import nearjoin.results.update.ResultUpdate;
 
 /**
  * Times a storm result from first run to reader. The arguments are the number of listed pairs, and

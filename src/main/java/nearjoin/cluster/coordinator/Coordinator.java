@@ -9,6 +9,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.join.Join;
 import org.jspecify.annotations.Nullable;
 

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.resultstore.Publisher;
+import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.join.RunControl;
 
 /** What the run log does for the join of one attempt. */
@@ -23,17 +25,14 @@ record LoggedControl(VoterContext seat, Attempt attempt, ResultStore archive, Pr
 
   @Override
   public void saveFile(String name, byte[] content) throws InterruptedException {
-    String digest = archive.addFile(content);
-    new Replication(seat, board).spread(ResultStore.Holding.ofFile(seat.log().applied(), digest));
+    String digest = new Publisher(archive, board).saveFile(content);
     seat.log().append(new Entry.SaveFile(attempt, name, digest));
   }
 
   @Override
   public Optional<byte[]> file(String name) throws InterruptedException {
     Optional<String> digest = seat.log().read(state -> state.runs().file(attempt, name));
-    return digest.isEmpty()
-        ? Optional.empty()
-        : board.insist(seat.self(), () -> archive.file(digest.get()));
+    return digest.isEmpty() ? Optional.empty() : new Publisher(archive, board).file(digest.get());
   }
 
   @Override

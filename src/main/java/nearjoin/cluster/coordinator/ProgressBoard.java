@@ -6,10 +6,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress.Awaited;
+import nearjoin.cluster.resultstore.Waits;
 import nearjoin.common.retry.RetryPolicy;
 
 /** Keeps track of where one run stands, and of who holds it up since when. */
-final class ProgressBoard {
+final class ProgressBoard implements Waits {
   private static final int NAMED_IN_A_REASON = 5;
 
   private final VoterContext seat;
@@ -39,7 +40,8 @@ final class ProgressBoard {
   }
 
   /** Repeats a request to a node while that can help, and names the node as awaited meanwhile. */
-  <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
+  @Override
+  public <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
     long sinceMillis = seat.clock().millis();
     T answer =
         seat.timing()
@@ -54,7 +56,8 @@ final class ProgressBoard {
     awaited.putIfAbsent(node, new Awaited(node, "It has not answered.", sinceMillis));
   }
 
-  synchronized void arrived(String node) {
+  @Override
+  public synchronized void arrived(String node) {
     awaited.remove(node);
   }
 

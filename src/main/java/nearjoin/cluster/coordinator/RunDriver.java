@@ -16,14 +16,15 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
+import nearjoin.cluster.resultstore.Publisher;
+import nearjoin.cluster.resultstore.Publisher.Base;
+import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.Join;
 import nearjoin.join.RunInput;
 import nearjoin.records.store.Position;
-import nearjoin.results.PairDiffCounts;
-import nearjoin.results.Result;
-import nearjoin.results.ResultUpdate;
+import nearjoin.results.query.Result;
 
 /** One attempt to take a run from its plan to its publication. */
 final class RunDriver implements Runnable {
@@ -34,8 +35,6 @@ final class RunDriver implements Runnable {
   private final Join join;
   private final Attempt attempt;
   private final ProgressBoard board;
-
-  private record Base(RunReport report, Result result) {}
 
   private record RollCall(RunReport run, Set<String> absent) {
     static RollCall of(RunStateMachine runs, Attempt attempt) {
@@ -75,16 +74,14 @@ final class RunDriver implements Runnable {
 
     RunReport run = report();
     board.enter("join");
-    Optional<Base> base = base(board);
+    Publisher publisher = new Publisher(archive, board);
+    Optional<Base> base = publisher.base();
     Join.Outcome outcome =
         join.run(input(run, base), new LoggedControl(seat, attempt, archive, board));
 
     board.enter("publish");
-    Result before = base.map(Base::result).orElse(Result.EMPTY);
-    ResultUpdate update = ResultUpdate.prepare(before, outcome.delta(), run.settings().threshold());
-    replicate(update, base);
-    PairDiffCounts turnover = PairDiffCounts.between(before, update.result());
-    publish(outcome, update.result(), turnover, count.collect(outcome.carry().length));
+    Publisher.Prepared prepared = publisher.prepare(run, base, outcome.delta());
+    publish(outcome, prepared, count.collect(outcome.carry().length));
   }
 
   private void collectCutoffs() throws InterruptedException {
@@ -106,35 +103,11 @@ final class RunDriver implements Runnable {
       ProgressBoard unseen = new ProgressBoard(seat, attempt.run());
       RollCall roll = seat.log().read(state -> RollCall.of(state.runs(), attempt));
       join.headStart(
-          input(roll.run(), base(unseen)),
+          input(roll.run(), new Publisher(archive, unseen).base()),
           roll.absent(),
           new LoggedControl(seat, attempt, archive, unseen));
     } catch (InterruptedException | NearjoinException _) {
       // The run itself does what is left, and meets any fault again.
-    }
-  }
-
-  /** A base that no voter has any more costs a run from nothing, and no more. */
-  private Optional<Base> base(ProgressBoard waits) throws InterruptedException {
-    Optional<RunReport> latest = seat.log().read(state -> state.runs().latestComplete());
-    if (latest.isEmpty()) {
-      return Optional.empty();
-    }
-    String digest = latest.get().facts().digest();
-    try {
-      // The file first: the other voters cannot build on a result that is only in this one's cache.
-      return waits
-          .insist(
-              seat.self(),
-              () -> archive.secure(digest) ? archive.result(digest) : Optional.<Result>empty())
-          .map(result -> new Base(latest.get(), result));
-    } catch (NearjoinException e) {
-      throw new NearjoinException(
-          e.code(),
-          ("The result of run %d cannot be read. %s Use the release that wrote it. Or, to start from"
-                  + " nothing, stop all voters and delete results/%s on each.")
-              .formatted(latest.get().run(), e.getMessage(), digest),
-          e);
     }
   }
 
@@ -157,29 +130,18 @@ final class RunDriver implements Runnable {
     return offices.stream().filter(one -> one.ownerFit() || !anyFit).map(Member::office).toList();
   }
 
-  private void replicate(ResultUpdate update, Optional<Base> base) throws InterruptedException {
-    archive.addResult(update.result());
-    new Replication(seat, board)
-        .spread(
-            new ResultStore.Holding(
-                seat.log().applied(),
-                update.result().digest(),
-                base.map(it -> it.result().digest()).orElse(null),
-                archive.addFile(update.bytes())));
-  }
-
-  private void publish(
-      Join.Outcome outcome, Result result, PairDiffCounts turnover, RunTraffic traffic)
+  private void publish(Join.Outcome outcome, Publisher.Prepared prepared, RunTraffic traffic)
       throws InterruptedException {
     RunReport run = report();
+    Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();
     RunReport.Published facts =
         new RunReport.Published(
             cutoffs.stream().mapToLong(Position::records).sum(),
             cutoffs.stream().mapToLong(Position::dataBytes).sum(),
             result.summary().pairs(),
-            turnover.newPairs(),
-            turnover.gonePairs(),
+            prepared.changes().newPairs(),
+            prepared.changes().gonePairs(),
             result.summary().largestCluster(),
             result.digest(),
             traffic,
@@ -190,7 +152,12 @@ final class RunDriver implements Runnable {
     seat.log()
         .append(
             new Entry.Publish(
-                attempt, facts, outcome.carry(), board.progress().owners(), seat.clock().millis()));
+                attempt,
+                facts,
+                outcome.carry(),
+                board.progress().owners(),
+                seat.clock().millis(),
+                prepared.rerun()));
   }
 
   private RunReport report() {

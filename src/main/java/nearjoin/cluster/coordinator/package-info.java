@@ -5,9 +5,5 @@
  * unfinished run. The driver logs every office's cutoff, calls the join, has the result synced on a
  * majority of voters, counts the bytes, and publishes with one entry. It remembers nothing that the
  * run log does not hold, so the next leader just starts a driver of its own.
- *
- * <p>Results and the join's files are named by the digest of their content, in the {@link
- * nearjoin.cluster.coordinator.ResultStore}. A deposed leader can thus add a file, but never change
- * one.
  */
 package nearjoin.cluster.coordinator;

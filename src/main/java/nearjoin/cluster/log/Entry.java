@@ -96,7 +96,8 @@ public sealed interface Entry {
       @JsonProperty("facts") RunReport.Published facts,
       @JsonProperty("carry") byte[] carry,
       @JsonProperty("owners") List<String> owners,
-      @JsonProperty("atMillis") long atMillis)
+      @JsonProperty("atMillis") long atMillis,
+      @JsonProperty("rerun") boolean rerun)
       implements Entry {}
 
   /** Fails a run whose number offices have seen before, and numbers later runs above that. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run as the run log holds it. Times are the leader's wall clock; no promise rests on them.
  *
- * @param base the run that was the latest complete one when this one began, or 0
+ * @param base the run that began the night before, against which pairs are new or gone; or 0
  * @param cutoffs those logged so far; empty in lists of runs, and once the run is no longer kept
  * @param finishedAtMillis 0 until the run is complete or failed
  * @param failure why it failed
@@ -113,8 +113,8 @@ public record RunReport(
     return changed(state, 0, all, null, null);
   }
 
-  RunReport completed(Published facts, long atMillis) {
-    return changed(State.COMPLETE, atMillis, cutoffs, null, facts);
+  RunReport completed(long nightBefore, Published facts, long atMillis) {
+    return begun(nightBefore, settings).changed(State.COMPLETE, atMillis, cutoffs, null, facts);
   }
 
   RunReport failed(String reason, long atMillis) {

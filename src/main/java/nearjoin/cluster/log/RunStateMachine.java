@@ -1,6 +1,7 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public final class RunStateMachine {
   /** The complete runs whose results are kept, oldest first. The last is the published pointer. */
   @JsonProperty("kept")
   private final List<Long> kept = new ArrayList<>();
+
+  @JsonProperty("retention")
+  private final Retention retention = new Retention();
 
   @JsonProperty("publishedFiles")
   private final Map<String, String> publishedFiles = new TreeMap<>();
@@ -83,6 +87,25 @@ public final class RunStateMachine {
 
   public Optional<RunReport> latestComplete() {
     return kept.isEmpty() ? Optional.empty() : Optional.of(report(kept.getLast()));
+  }
+
+  /** Whether a complete run has begun the night in which this one was asked for. */
+  public boolean isRerun(RunReport run, @Nullable Schedule nightly) {
+    if (nightly == null || kept.isEmpty()) {
+      return false;
+    }
+    long begun = report(retention.nights(kept).getLast()).requestedAtMillis();
+    return nightly
+        .latestStart(Instant.ofEpochMilli(run.requestedAtMillis()))
+        .equals(nightly.latestStart(Instant.ofEpochMilli(begun)));
+  }
+
+  /** The run against which the next one to complete counts its pairs as new or gone. */
+  public Optional<RunReport> nightBefore(boolean rerun) {
+    return retention.nights(kept).reversed().stream()
+        .skip(rerun ? 1 : 0)
+        .findFirst()
+        .map(this::report);
   }
 
   /** What the latest complete run's join left for the next. */
@@ -206,14 +229,12 @@ public final class RunStateMachine {
     }
     long run = entry.attempt().run();
     publishedFiles.putAll(planOf(entry.attempt()).files());
-    put(report(run).completed(entry.facts(), entry.atMillis()));
-    kept.add(run);
+    long nightBefore = nightBefore(entry.rerun()).map(RunReport::run).orElse(0L);
+    put(report(run).completed(nightBefore, entry.facts(), entry.atMillis()));
     carry = entry.carry();
     owners = entry.owners();
     plan = null;
-    while (kept.size() > keepRuns) {
-      put(report(kept.removeFirst()).brief());
-    }
+    retention.add(kept, run, entry.rerun(), keepRuns).forEach(old -> put(report(old).brief()));
   }
 
   /** Does nothing to a finished run. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster's settings. A change holds from the next run that is planned.
  *
  * @param nightly when to run unasked, or null for never
- * @param keepRuns how many complete runs stay readable, with the record versions that they name
+ * @param keepRuns how many nights' runs stay readable, with the record versions that they name
  * @param deadlineSeconds how long a run may take if its request names no deadline
  */
 public record Settings(

@@ -4,13 +4,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Progress;
-import nearjoin.cluster.coordinator.ResultRepairer;
-import nearjoin.cluster.coordinator.ResultStore;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
+import nearjoin.cluster.resultstore.ResultRepairer;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.Join;
@@ -26,8 +27,9 @@ final class Voter implements AutoCloseable {
 
   Voter(NodeContext parts, VoterContext seat, Join join) {
     this.seat = seat;
-    archive = new ResultStore(seat, parts.disk(), parts.resultsFolder());
-    archivist = new ResultRepairer(seat, archive);
+    StoreContext stores = new StoreContext(seat.transport(), seat.log(), seat.timing());
+    archive = new ResultStore(stores, parts.disk(), parts.resultsFolder());
+    archivist = new ResultRepairer(stores, archive);
     coordinator = new Coordinator(seat, archive, join);
     membership = new Membership(seat);
     NodeCalls.OVERVIEW.serve(seat.transport(), (_, _) -> overview());

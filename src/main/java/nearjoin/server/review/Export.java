@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.json.Json;
-import nearjoin.results.PairFormat;
 import nearjoin.results.RecordTable;
+import nearjoin.results.query.PairFormat;
 import nearjoin.server.node.PinnedResult;
 
 /**

@@ -5,11 +5,11 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import nearjoin.results.PairDifference;
-import nearjoin.results.PairFormat;
 import nearjoin.results.PairSink;
-import nearjoin.results.PairWriter;
-import nearjoin.results.Result;
+import nearjoin.results.query.PairDifference;
+import nearjoin.results.query.PairFormat;
+import nearjoin.results.query.PairWriter;
+import nearjoin.results.query.Result;
 
 /**
  * Some pairs, ready to be streamed.

@@ -100,6 +100,6 @@ class LogStateTest {
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
-    return new Entry.Publish(attempt, facts, new byte[0], List.of(), 1);
+    return new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false);
   }
 }

@@ -40,7 +40,7 @@ class StoredNamesTest {
       names.add(field.getName(), field.getGenericType());
     }
     names.add("receipt", Class.forName("nearjoin.cluster.log.ratis.LogStateMachine$Receipt"));
-    names.add("part", Class.forName("nearjoin.cluster.coordinator.BlobFetcher$PartRequest"));
+    names.add("part", Class.forName("nearjoin.cluster.resultstore.BlobFetcher$PartRequest"));
 
     assertThat(names.paths()).contains("CUTOFF.run");
     assertThat(names.unpinned()).isEmpty();

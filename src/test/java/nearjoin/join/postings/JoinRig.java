@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.logging.Handler;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.join.Join;
@@ -25,8 +26,8 @@ import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.results.Result;
-import nearjoin.results.ResultUpdate;
+import nearjoin.results.query.Result;
+import nearjoin.results.update.ResultUpdate;
 
 /** The join alone, on real stores and a network in memory, with a map in place of the run log. */
 final class JoinRig implements AutoCloseable {

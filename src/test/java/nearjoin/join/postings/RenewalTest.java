@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import nearjoin.join.RunInput;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.results.Result;
+import nearjoin.results.query.Result;
 import org.junit.jupiter.api.Test;
 
 /** When a run starts from nothing by choice. The base run has two offices of 1,000 records. */

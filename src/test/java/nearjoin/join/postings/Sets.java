@@ -14,7 +14,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.RecordTable;
-import nearjoin.results.Result;
+import nearjoin.results.query.Result;
 
 /** Writes records as plain words to a rig, and knows their pairs by brute force. */
 final class Sets {

@@ -1,0 +1,103 @@
+package nearjoin.cluster.resultstore;
+
+import java.util.Optional;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.PairDiffCounts;
+import nearjoin.results.query.Result;
+import nearjoin.results.update.ResultUpdate;
+
+/** The leader's way from a join's delta to a result that the run log can name. */
+public record Publisher(ResultStore store, Waits waits) {
+  /** A complete run, and its result. */
+  public record Base(RunReport report, Result result) {}
+
+  /**
+   * A result that a majority of the voters holds.
+   *
+   * @param rerun whether an earlier run began this night
+   * @param changes since the night before
+   */
+  public record Prepared(Result result, boolean rerun, PairDiffCounts changes) {}
+
+  /** The latest complete run. One that no voter has any more costs a run from nothing. */
+  public Optional<Base> base() throws InterruptedException {
+    return open(log().read(state -> state.runs().latestComplete()));
+  }
+
+  /** Builds a run's result and replicates it. It stays until the run ends, or the log drops it. */
+  public Prepared prepare(RunReport run, Optional<Base> base, ResultDelta delta)
+      throws InterruptedException {
+    boolean rerun = log().read(state -> state.runs().isRerun(run, state.settings().nightly()));
+    Result before = resultOf(base);
+    ResultUpdate update = ResultUpdate.prepare(before, delta, run.settings().threshold());
+    store.addResult(update.result());
+    new Replication(store.context(), waits)
+        .spread(
+            new ResultStore.Holding(
+                log().applied(),
+                update.result().digest(),
+                base.map(it -> it.result().digest()).orElse(null),
+                store.addFile(update.bytes())));
+    Result nightBefore = resultOf(open(log().read(state -> state.runs().nightBefore(rerun))));
+    return new Prepared(
+        update.result(), rerun, PairDiffCounts.between(nightBefore, update.result()));
+  }
+
+  /**
+   * Builds a result on this voter alone. Another fetches it by its digest, when someone reads it
+   * there. It stays until the next interim result is built, or for as long as the log names it.
+   */
+  public Result interim(Optional<Base> base, ResultDelta delta, Threshold threshold)
+      throws InterruptedException {
+    Result result = ResultUpdate.prepare(resultOf(base), delta, threshold).result();
+    store.addResult(result);
+    return result;
+  }
+
+  /** Replicates a file of the join's, and returns its digest. */
+  public String saveFile(byte[] content) throws InterruptedException {
+    String digest = store.addFile(content);
+    new Replication(store.context(), waits)
+        .spread(ResultStore.Holding.ofFile(log().applied(), digest));
+    return digest;
+  }
+
+  /** Empty if no voter has the file any more. */
+  public Optional<byte[]> file(String digest) throws InterruptedException {
+    return waits.insist(store.context().self(), () -> store.file(digest));
+  }
+
+  private Optional<Base> open(Optional<RunReport> run) throws InterruptedException {
+    if (run.isEmpty()) {
+      return Optional.empty();
+    }
+    String digest = run.get().facts().digest();
+    try {
+      // The file first: the other voters cannot build on a result that is only in this one's cache.
+      return waits
+          .insist(
+              store.context().self(),
+              () -> store.secure(digest) ? store.result(digest) : Optional.<Result>empty())
+          .map(result -> new Base(run.get(), result));
+    } catch (NearjoinException e) {
+      throw new NearjoinException(
+          e.code(),
+          ("The result of run %d cannot be read. %s Use the release that wrote it. Or, to start from"
+                  + " nothing, stop all voters and delete results/%s on each.")
+              .formatted(run.get().run(), e.getMessage(), digest),
+          e);
+    }
+  }
+
+  private static Result resultOf(Optional<Base> base) {
+    return base.map(Base::result).orElse(Result.EMPTY);
+  }
+
+  private RunLog log() {
+    return store.context().log();
+  }
+}

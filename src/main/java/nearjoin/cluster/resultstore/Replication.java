@@ -1,0 +1,71 @@
+package nearjoin.cluster.resultstore;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.common.concurrent.Parallel;
+
+/** Has a file that the leader holds synced on a majority of voters. */
+record Replication(StoreContext context, Waits waits) {
+
+  /**
+   * The other voters get a moment more, unless they have failed already. That keeps their copies
+   * inside the run's byte count, and spares them a repair.
+   */
+  void spread(ResultStore.Holding holding) throws InterruptedException {
+    List<String> voters = context.voters();
+    CountDownLatch firstTries = new CountDownLatch(voters.size());
+    Set<String> tried = ConcurrentHashMap.newKeySet();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        CompletionService<Nothing> copies = new ExecutorCompletionService<>(threads);
+        for (String voter : voters) {
+          var _ =
+              copies.submit(
+                  () -> waits.insist(voter, () -> ask(voter, holding, tried, firstTries)));
+        }
+        awaitMajority(copies, voters.size());
+        var _ =
+            firstTries.await(context.timing().briefPatience().toMillis(), TimeUnit.MILLISECONDS);
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+    voters.forEach(waits::arrived);
+  }
+
+  /** Throws once so many voters have failed for good that no majority is left. */
+  private static void awaitMajority(CompletionService<Nothing> copies, int voters)
+      throws InterruptedException {
+    int needed = voters / 2 + 1;
+    int spare = voters - needed;
+    while (needed > 0) {
+      Future<Nothing> copy = copies.take();
+      if (copy.state() == Future.State.SUCCESS) {
+        needed--;
+      } else if (--spare < 0) {
+        Parallel.throwIfFailed(copy);
+      }
+    }
+  }
+
+  private Nothing ask(
+      String voter, ResultStore.Holding holding, Set<String> tried, CountDownLatch firstTries)
+      throws InterruptedException {
+    try {
+      return ResultStore.HOLD.ask(context.transport(), voter, holding, context.timing().patience());
+    } finally {
+      if (tried.add(voter)) {
+        firstTries.countDown();
+      }
+    }
+  }
+}

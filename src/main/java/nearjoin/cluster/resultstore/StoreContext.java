@@ -1,0 +1,17 @@
+package nearjoin.cluster.resultstore;
+
+import java.util.List;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.config.Timing;
+import nearjoin.net.transport.Transport;
+
+/** What a voter's stores work with. */
+public record StoreContext(Transport transport, RunLog log, Timing timing) {
+  String self() {
+    return transport.self();
+  }
+
+  List<String> voters() {
+    return log.read(state -> state.roster().voters());
+  }
+}

@@ -1,0 +1,16 @@
+package nearjoin.results.blocks;
+
+import java.util.Arrays;
+
+/**
+ * The pairs found between classes of {@link EquivalenceClasses}.
+ *
+ * @param partners by class, how many of those pairs each of its members is in
+ */
+record TwinCounts(PairTotals totals, int[] partners) {
+  TwinCounts absorb(TwinCounts other) {
+    totals.add(other.totals, 1);
+    Arrays.setAll(partners, at -> partners[at] + other.partners[at]);
+    return this;
+  }
+}

@@ -1,0 +1,49 @@
+package nearjoin.results.format;
+
+import nearjoin.records.tokens.Threshold;
+import nearjoin.results.PairTable;
+import nearjoin.results.RecordTable;
+import nearjoin.results.format.Columns.Name;
+
+/**
+ * A {@link PairTable} as {@link Columns}. A pair's first record is a gap from the last first one.
+ * Its second is a gap from the last second one if both share their first, and else from its first.
+ */
+public final class PairColumns {
+  private int lastA;
+  private int lastB;
+
+  private PairColumns() {}
+
+  public static void write(PairTable pairs, Columns.Writer out) {
+    out.column(Name.STRUCTURE).number(pairs.size());
+    PairColumns columns = new PairColumns();
+    pairs.forEach((a, b, overlap, union) -> columns.write(a, b, overlap, union, out));
+  }
+
+  public static PairTable read(Columns.Reader in, RecordTable records, Threshold threshold) {
+    PairTable.Builder read = new PairTable.Builder();
+    int a = 0;
+    int b = 0;
+    for (int left = in.countOf(Name.UNIONS); left > 0; left--) {
+      int step = in.column(Name.FIRST_RECORDS).below(records.size() - a);
+      a += step;
+      b = step == 0 ? b : a;
+      b += in.column(Name.SECOND_RECORDS).below(records.size() - b);
+      int union = in.column(Name.UNIONS).smallNumber();
+      read.accept(a, b, union - in.column(Name.DISTANCES).below(union), union);
+    }
+    PairTable table = read.build();
+    table.requireMatches(records, threshold);
+    return table;
+  }
+
+  private void write(int a, int b, int overlap, int union, Columns.Writer out) {
+    out.column(Name.FIRST_RECORDS).number(a - lastA);
+    out.column(Name.SECOND_RECORDS).number(b - (a == lastA ? lastB : a));
+    out.column(Name.UNIONS).number(union);
+    out.column(Name.DISTANCES).number(union - overlap);
+    lastA = a;
+    lastB = b;
+  }
+}

@@ -1,0 +1,104 @@
+package nearjoin.results.query;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import nearjoin.results.Score;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
+
+/**
+ * How a pair becomes a line of text. A line is made of pieces that {@link PairWriter} can reuse:
+ * the start, the first record, the middle, the second record and the score.
+ */
+public enum PairFormat {
+  /** Exact values, for programs. */
+  CSV("text/csv", "csv"),
+  JSONL("application/jsonl", "jsonl"),
+  /** CSV in which an apostrophe precedes any text that a spreadsheet might take for a formula. */
+  SPREADSHEET("text/csv", "csv");
+
+  private static final CSVFormat QUOTE_ALL =
+      CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
+
+  private final String mediaType;
+  private final String extension;
+
+  PairFormat(String mediaType, String extension) {
+    this.mediaType = mediaType;
+    this.extension = extension;
+  }
+
+  public String mediaType() {
+    return mediaType + "; charset=utf-8";
+  }
+
+  public String extension() {
+    return extension;
+  }
+
+  /** Text as one cell, or as the inside of a JSON string. */
+  public String cell(String text) {
+    return switch (this) {
+      case CSV -> csvCell(CSVFormat.RFC4180, text);
+      case JSONL -> new String(JsonStringEncoder.getInstance().quoteAsString(text));
+      case SPREADSHEET -> csvCell(QUOTE_ALL, startsPlainly(text) ? text : "'" + text);
+    };
+  }
+
+  /** Whether some UTF-8 is its own {@link #cell}, as most ids are. It may say no when in doubt. */
+  boolean isOwnCell(byte[] text, int from, int to) {
+    if (this == SPREADSHEET) {
+      return false;
+    }
+    for (int at = from; at < to; at++) {
+      if (Byte.toUnsignedInt(text[at]) <= ',' || text[at] == '\\') {
+        return false;
+      }
+    }
+    return from < to;
+  }
+
+  String header() {
+    return this == JSONL ? "" : "office_a,id_a,office_b,id_b,overlap,union,jaccard\n";
+  }
+
+  String beforeFirstOffice() {
+    return this == JSONL ? "{\"office_a\":\"" : "";
+  }
+
+  String beforeSecondOffice() {
+    return this == JSONL ? "\",\"office_b\":\"" : ",";
+  }
+
+  String beforeId(char side) {
+    return this == JSONL ? "\",\"id_" + side + "\":\"" : ",";
+  }
+
+  String ending(Score score) {
+    return this == JSONL
+        ? "\",\"overlap\":"
+            + score.overlap()
+            + ",\"union\":"
+            + score.union()
+            + ",\"jaccard\":"
+            + score.jaccard()
+            + "}\n"
+        : "," + score.overlap() + "," + score.union() + "," + score.jaccard() + "\n";
+  }
+
+  /** Naming what is safe covers the blanks and full-width signs that lists of dangers forget. */
+  private static boolean startsPlainly(String text) {
+    return text.isEmpty() || Character.isLetterOrDigit(text.codePointAt(0));
+  }
+
+  private static String csvCell(CSVFormat format, String text) {
+    StringBuilder cell = new StringBuilder(text.length() + 2);
+    try {
+      format.print(text, cell, true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return cell.toString();
+  }
+}

@@ -1,0 +1,125 @@
+package nearjoin.results.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import nearjoin.results.PairSink;
+import nearjoin.results.RecordTable;
+
+/**
+ * Writes pairs as lines, in memory that never follows their number. A block's members recur, so
+ * their lines are copied together from remembered pieces. Other pairs go to other cores, in
+ * batches.
+ */
+public final class PairWriter implements PairSink {
+  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int MOST_MEMBER_SLOTS = 1 << 21;
+  private static final int BATCHES_AHEAD = 16;
+
+  private final RecordTable records;
+  private final LinePieces pieces;
+  private final OutputStream out;
+  private final Lines lines = new Lines(2 * BUFFER_BYTES);
+  private final BitSet blockMembers = new BitSet();
+
+  /** A member has one possible slot, and takes it from any other. */
+  private final int[] memberOfSlot;
+
+  private final byte[][] secondPieces;
+  private int first = RecordTable.ABSENT;
+  private byte[] firstPiece = new byte[0];
+
+  private final Queue<CompletableFuture<Lines>> formatting = new ArrayDeque<>();
+  private PairBatch batch;
+
+  private PairWriter(Result result, PairFormat format, OutputStream out) {
+    this.out = out;
+    records = result.records();
+    pieces = new LinePieces(records, format);
+    batch = new PairBatch(records, pieces);
+    result
+        .countedBlocks()
+        .forEach(it -> Arrays.stream(it.block().records()).forEach(blockMembers::set));
+    memberOfSlot =
+        new int
+            [Integer.highestOneBit(Math.clamp(2L * blockMembers.length(), 1, MOST_MEMBER_SLOTS))];
+    Arrays.fill(memberOfSlot, RecordTable.ABSENT);
+    secondPieces = new byte[memberOfSlot.length][];
+  }
+
+  /** Writes the header, and then the pairs of this result that {@code pairs} reports. */
+  public static void write(
+      Result result, Consumer<PairSink> pairs, PairFormat format, OutputStream out)
+      throws IOException {
+    out.write(format.header().getBytes(UTF_8));
+    out.flush();
+    PairWriter writer = new PairWriter(result, format, out);
+    try {
+      pairs.accept(writer);
+      writer.finish();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public void accept(int a, int b, int overlap, int union) {
+    if (blockMembers.get(b)) {
+      lines.append(firstPiece(a));
+      lines.append(secondPiece(b));
+      lines.append(pieces.ending(overlap, union));
+      if (lines.size() >= BUFFER_BYTES) {
+        drain(lines);
+      }
+    } else if (batch.add(a, b, overlap, union)) {
+      formatting.add(CompletableFuture.supplyAsync(batch::format));
+      batch = new PairBatch(records, pieces);
+      drainBatchesBeyond(BATCHES_AHEAD);
+    }
+  }
+
+  private byte[] firstPiece(int record) {
+    if (record != first) {
+      first = record;
+      firstPiece = pieces.first().of(record);
+    }
+    return firstPiece;
+  }
+
+  private byte[] secondPiece(int member) {
+    int slot = member & (memberOfSlot.length - 1);
+    if (memberOfSlot[slot] != member) {
+      memberOfSlot[slot] = member;
+      secondPieces[slot] = pieces.second().of(member);
+    }
+    return secondPieces[slot];
+  }
+
+  private void finish() {
+    drainBatchesBeyond(0);
+    drain(batch.format());
+    drain(lines);
+  }
+
+  private void drainBatchesBeyond(int ahead) {
+    while (formatting.size() > ahead) {
+      drain(formatting.remove().join());
+    }
+  }
+
+  private void drain(Lines full) {
+    try {
+      full.moveTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package nearjoin.results.update;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.results.ListedPairs;
+import nearjoin.results.PairTable;
+import nearjoin.results.RecordRef;
+import nearjoin.results.RecordTable;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultDelta.BlockChange;
+import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.blocks.Block;
+import nearjoin.results.blocks.TokenSets;
+import nearjoin.results.query.Result;
+
+/** Turns a delta into {@link Changes}. The order in which a delta gives things has no effect. */
+final class DeltaCompiler {
+  private final ResultDelta delta;
+  private final RecordMerge named;
+
+  private DeltaCompiler(ResultDelta delta) {
+    this.delta = delta;
+    RecordTable listed = delta.pairs().records();
+    BitSet all = new BitSet();
+    all.set(0, listed.size());
+    named = new RecordMerge(listed, all, addedMembers());
+  }
+
+  static Changes compile(Result base, ResultDelta delta, Threshold threshold) {
+    DeltaCompiler compiler = new DeltaCompiler(delta);
+    return new Changes(
+        threshold,
+        compiler.removedFrom(base.records()),
+        compiler.named.records(),
+        compiler.pairs(threshold),
+        compiler.merges());
+  }
+
+  private RecordTable addedMembers() {
+    return RecordTable.naming(
+        delta.blocks().stream().flatMap(block -> block.added().stream()).map(Member::record));
+  }
+
+  private BitSet removedFrom(RecordTable base) {
+    BitSet removed = new BitSet();
+    removed.set(0, base.size(), delta.fromNothing());
+    delta.droppedOffices().forEach(office -> base.ofOffice(office).forEach(removed::set));
+    delta
+        .deadVersions()
+        .forEach(
+            (office, sequences) ->
+                Arrays.stream(sequences)
+                    .mapToInt(sequence -> base.find(office, sequence))
+                    .filter(record -> record != RecordTable.ABSENT)
+                    .forEach(removed::set));
+    return removed;
+  }
+
+  private PairTable pairs(Threshold threshold) {
+    ListedPairs listed = delta.pairs();
+    listed.pairs().requireMatches(listed.records(), threshold);
+    int[] index = named.fromBase();
+    PairTable.Builder table = new PairTable.Builder();
+    listed
+        .pairs()
+        .forEach((a, b, overlap, union) -> table.accept(index[a], index[b], overlap, union));
+    return table.build();
+  }
+
+  private List<Changes.Merge> merges() {
+    return delta.blocks().stream()
+        .filter(change -> !change.added().isEmpty() || change.baseBlocks().size() > 1)
+        .map(this::merge)
+        .toList();
+  }
+
+  private Changes.Merge merge(BlockChange change) {
+    SortedMap<Integer, Member> members = new TreeMap<>();
+    change.added().forEach(member -> members.put(index(member.record()), member));
+    TokenSets.Builder sets = new TokenSets.Builder(change.pivot());
+    members.values().forEach(member -> sets.add(member.missing(), member.extra()));
+    int[] indexes = members.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return new Changes.Merge(change.baseBlocks(), new Block(indexes, sets.build()));
+  }
+
+  private int index(RecordRef record) {
+    return named.records().find(record.office(), record.sequence());
+  }
+}

@@ -1,0 +1,68 @@
+package nearjoin.cluster.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private static final Schedule AT_TWO = new Schedule("02:00", "UTC");
+
+  private LogState state = new LogState();
+
+  @Test
+  void rerunsNeitherEvictANightNorBecomeTheBase() {
+    found(AT_TWO);
+    assertThat(runAtHour(2).base()).isZero();
+    assertThat(runAtHour(26).base()).isEqualTo(1);
+    for (int hour = 33; hour < 37; hour++) {
+      assertThat(runAtHour(hour).base()).isEqualTo(1);
+    }
+    assertThat(kept()).containsExactly(1L, 2L, 5L, 6L);
+
+    assertThat(runAtHour(50).base()).as("what the reruns found is still new").isEqualTo(2);
+    assertThat(kept()).containsExactly(2L, 5L, 6L, 7L);
+    assertThat(runAtHour(83).base()).as("a run by hand after a missed night").isEqualTo(7);
+    assertThat(kept()).containsExactly(7L, 8L);
+  }
+
+  @Test
+  void withoutAScheduleEveryRunIsANight() {
+    found(null);
+    for (int run = 1; run <= 4; run++) {
+      assertThat(runAtHour(9).base()).isEqualTo(run - 1);
+    }
+    assertThat(kept()).containsExactly(3L, 4L);
+  }
+
+  private void found(@Nullable Schedule nightly) {
+    apply(new Entry.Found(List.of(), new Settings(Settings.DEFAULT.match(), nightly, 2, 60), 0));
+  }
+
+  private RunReport runAtHour(int hour) {
+    long at = Duration.ofHours(hour).toMillis();
+    apply(new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1));
+    RunReport run = state.runs().unfinished().getFirst();
+    Attempt attempt = new Attempt(run.run(), "a", 1);
+    apply(new Entry.Begin(attempt));
+    boolean rerun = state.runs().isRerun(run, state.settings().nightly());
+    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+    RunReport.Published facts =
+        new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
+    apply(new Entry.Publish(attempt, facts, new byte[0], List.of(), at, rerun));
+    return state.runs().report(run.run());
+  }
+
+  private List<Long> kept() {
+    return state.runs().kept().stream().map(RunReport::run).toList();
+  }
+
+  private void apply(Entry entry) {
+    state.apply(entry);
+    state = ControlCodec.decode(ControlCodec.encode(state), LogState.class);
+  }
+}

@@ -1,0 +1,155 @@
+package nearjoin.results.update;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.results.Deltas;
+import nearjoin.results.ListedPair;
+import nearjoin.results.ListedPairs;
+import nearjoin.results.RecordRef;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultDelta.BlockChange;
+import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.blocks.PairTotals;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultFile;
+import nearjoin.results.query.ResultSummary;
+import org.junit.jupiter.api.Test;
+
+class ResultUpdateTest {
+  private static final RecordRef BERN = new RecordRef("bern", 1, "007", "deed");
+  private static final RecordRef CHUR = new RecordRef("chur", 1, "7", "");
+
+  @Test
+  void aLonePairTravelsInUnderTwentyBytes() {
+    List<ListedPair> pairs = new Deltas(1).lonePairs(20_000);
+    assertThat(prepare(Result.EMPTY, Deltas.adding(pairs, List.of())).bytes().length)
+        .isLessThan(20 * pairs.size());
+  }
+
+  @Test
+  void columnsOfManyPagesAndFramesComeBackWhole() {
+    ListedPairs pairs = new Deltas(5).lonePairsInColumns(300_000);
+    ResultUpdate update =
+        prepare(Result.EMPTY, new ResultDelta(true, Set.of(), Map.of(), pairs, List.of()));
+
+    Result read =
+        ResultFile.decode(ResultFile.encode(ResultUpdate.apply(Result.EMPTY, update.bytes())));
+
+    assertThat(read.digest()).isEqualTo(update.result().digest());
+    assertThat(read.summary()).isEqualTo(update.result().summary());
+    assertThat(read.summary().pairs()).isEqualTo(pairs.pairs().size());
+    assertThat(IntStream.range(0, pairs.records().size()))
+        .allMatch(at -> read.records().ref(at).equals(pairs.records().ref(at)));
+  }
+
+  @Test
+  void deadVersionsThatNoPairNamesCostNothing() {
+    Deltas deltas = new Deltas(2);
+    Result base = Deltas.resultOf(deltas.lonePairs(1000), List.of(deltas.copies(500, 3)));
+    long[] dead = new Random(2).longs(50_000, 1L << 30, 1L << 40).sorted().toArray();
+    ResultDelta delta =
+        new ResultDelta(false, Set.of(), Map.of("office-1000", dead), ListedPairs.NONE, List.of());
+
+    ResultUpdate update = prepare(base, delta);
+
+    assertThat(update.bytes().length).isLessThan(128);
+    assertThat(update.result().summary()).isEqualTo(base.summary());
+  }
+
+  @Test
+  void aLargeBlockIsCountedAsItsExpansionAndItsTallyTravels() {
+    Deltas deltas = new Deltas(3);
+    ResultUpdate first =
+        prepare(Result.EMPTY, Deltas.adding(List.of(), List.of(deltas.copies(10_000, 9))));
+    Result voter = ResultUpdate.apply(Result.EMPTY, first.bytes());
+    ResultUpdate second =
+        prepare(voter, Deltas.adding(List.of(), List.of(deltas.copies(500, 9, 0))));
+    Result result = ResultUpdate.apply(first.result(), second.bytes());
+
+    long[] checksums = IntStream.range(0, 10_500).mapToLong(result.records()::checksum).toArray();
+    PairTotals expanded = new PairTotals();
+    result.forEachPair(
+        (a, b, overlap, union) -> expanded.add(overlap, union, 1, checksums[a] * checksums[b]));
+    assertThat(expanded.pairs())
+        .isBetween(5_000_000L, 50_000_000L)
+        .isEqualTo(result.summary().pairs());
+    assertThat(expanded.checksum()).isEqualTo(result.summary().checksum());
+    assertThat(ResultFile.encode(result).length).isLessThan(40 * 10_500);
+  }
+
+  @Test
+  void exactCopiesAreCountedPastTwoBillionPairs() {
+    BlockChange copies = new Deltas(4).copies(70_000, 0);
+    long withinOffices =
+        copies.added().stream()
+            .collect(Collectors.groupingBy(it -> it.record().office(), Collectors.counting()))
+            .values()
+            .stream()
+            .mapToLong(count -> count * (count - 1) / 2)
+            .sum();
+    ResultSummary summary = Deltas.resultOf(List.of(), List.of(copies)).summary();
+    assertThat(summary.pairs()).isEqualTo(70_000L * 69_999 / 2 - withinOffices);
+    assertThat(summary.largestCluster()).isEqualTo(70_000);
+  }
+
+  @Test
+  void refusesAnUpdateMadeForAnotherBase() {
+    Result base = Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 4, 5)), List.of());
+    byte[] bytes = prepare(base, Deltas.adding(List.of(), List.of())).bytes();
+    assertThatThrownBy(() -> ResultUpdate.apply(Result.EMPTY, bytes))
+        .hasMessageContaining("base result");
+  }
+
+  @Test
+  void refusesDeltasThatWouldMakeAWrongResult() {
+    BlockChange block = block(List.of(), new Member(BERN, new int[0], List.of()));
+    Member addsPivotToken = new Member(CHUR, new int[0], List.of("A"));
+    assertThatThrownBy(
+            () -> Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 39, 49)), List.of()))
+        .hasMessageContaining("below the threshold");
+    assertThatThrownBy(() -> Deltas.resultOf(List.of(new ListedPair(BERN, BERN, 5, 5)), List.of()))
+        .hasMessageContaining("within one office");
+    assertThatThrownBy(() -> Deltas.resultOf(List.of(), List.of(block, block)))
+        .hasMessageContaining("in two blocks");
+    assertThatThrownBy(() -> Deltas.resultOf(List.of(), List.of(block(List.of(), addsPivotToken))))
+        .hasMessageContaining("adds what it has");
+    assertThatThrownBy(
+            () -> Deltas.resultOf(List.of(), List.of(block(List.of(0), block.added().getFirst()))))
+        .hasMessageContaining("unknown block");
+    Result base = Deltas.resultOf(List.of(), List.of(block));
+    assertThatThrownBy(
+            () ->
+                ResultUpdate.prepare(
+                    base, Deltas.adding(List.of(), List.of()), new Threshold(1, 2)))
+        .hasMessageContaining("another threshold");
+  }
+
+  @Test
+  void onlyVersionsThatTheBaseDidNotNameAreFresh() {
+    Result base = Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 4, 5)), List.of());
+    ListedPair corrected = new ListedPair(BERN, new RecordRef("chur", 2, "7", ""), 5, 5);
+    Result result =
+        prepare(
+                base,
+                new ResultDelta(
+                    true, Set.of(), Map.of(), ListedPair.inColumns(List.of(corrected)), List.of()))
+            .result();
+    assertThat(List.of(result.isFresh(0), result.isFresh(1))).containsExactly(false, true);
+  }
+
+  private static BlockChange block(List<Integer> baseBlocks, Member member) {
+    return new BlockChange(baseBlocks, List.of("A", "B"), List.of(member));
+  }
+
+  private static ResultUpdate prepare(Result base, ResultDelta delta) {
+    return ResultUpdate.prepare(base, delta, Threshold.DEFAULT);
+  }
+}
