@@ -40,7 +40,7 @@ final class CredentialCommand {
     @Parameters(index = "1", paramLabel = "NAME", description = "Who holds it.")
     String name;
 
-    @Option(names = "--role", required = true, description = "writer, auditor or admin.")
+    @Option(names = "--role", required = true, description = "writer, monitor, auditor or admin.")
     Role role;
 
     @Option(names = "--office", description = "The office whose records a writer keeps.")

@@ -66,7 +66,13 @@ final class Rehearsal {
         secret, CredentialFile.add(credentials, new Credential("actor", Role.ADMIN, null)));
 
     Router router = new Router();
-    COMMANDS.values().forEach(path -> router.get(path, Access.ADMIN, _ -> Response.json(Map.of())));
+    COMMANDS
+        .values()
+        .forEach(
+            path ->
+                router
+                    .get(path, Access.ADMIN, _ -> Response.json(Map.of()))
+                    .takes("office", "id", "limit"));
     ApiServer server =
         new ApiServer(
             new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),

@@ -4,7 +4,9 @@ package nearjoin.config.access;
 public enum Role {
   /** Reads and writes the records of one office. */
   WRITER,
-  /** Reads results and records, and gives verdicts. */
+  /** Reads status, runs and metrics, and neither records nor pairs. */
+  MONITOR,
+  /** Reads results and the records that they name, and gives verdicts. */
   AUDITOR,
   /** Does everything. */
   ADMIN

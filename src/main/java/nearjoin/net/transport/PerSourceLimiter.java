@@ -18,13 +18,13 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits, in number and in time, the virtual threads that serve strangers. Nobody is refused: when
- * the room is full, the source that holds the most places loses its oldest. So a flood evicts only
- * itself. Eviction is an interrupt, which closes the socket that the thread waits on.
+ * Limits, in number and in time, the connections of clients that have not yet shown who they are.
+ * Nobody is refused: when all places are taken, the source that holds the most loses its oldest. So
+ * a flood evicts only itself.
  */
 public final class PerSourceLimiter {
   /**
-   * Sources that hold no more than this count as equal. Otherwise a room full of single strangers
+   * Sources that hold no more than this count as equal. Otherwise many sources with one place each
    * would evict a browser's second connection at once.
    */
   static final int MODEST_SHARE = 8;
@@ -33,7 +33,7 @@ public final class PerSourceLimiter {
 
   private final int places;
   private final Duration longestStay;
-  private final SequencedMap<Thread, Stay> stays = new LinkedHashMap<>();
+  private final SequencedMap<Object, Stay> stays = new LinkedHashMap<>();
   private final Map<ByteBuffer, SequencedSet<Stay>> bySource = new HashMap<>();
   private final NavigableSet<SequencedSet<Stay>> largestFirst =
       new TreeSet<>(
@@ -47,19 +47,28 @@ public final class PerSourceLimiter {
   private long arrivals;
   private boolean watched;
 
-  private record Stay(Thread thread, ByteBuffer source, long number, long sinceNanos) {}
+  private record Stay(
+      Object holder, Runnable eviction, ByteBuffer source, long number, long sinceNanos) {}
 
   public PerSourceLimiter(int places, Duration longestStay) {
     this.places = places;
     this.longestStay = longestStay;
   }
 
-  /** Gives the current thread a place. It must {@link #leave} before it ends. */
+  /**
+   * Gives the current virtual thread a place. It must {@link #leave()} before it ends. Eviction is
+   * an interrupt, which closes the socket that the thread waits on.
+   */
   public void enter(InetAddress from) {
+    enter(Thread.currentThread(), from, Thread.currentThread()::interrupt);
+  }
+
+  /** Gives a connection a place. {@code eviction} must end it without blocking. */
+  public void enter(Object holder, InetAddress from, Runnable eviction) {
     lock.lock();
     try {
-      Stay stay = new Stay(Thread.currentThread(), sourceOf(from), arrivals++, System.nanoTime());
-      stays.put(stay.thread(), stay);
+      Stay stay = new Stay(holder, eviction, sourceOf(from), arrivals++, System.nanoTime());
+      stays.put(holder, stay);
       SequencedSet<Stay> group =
           bySource.computeIfAbsent(stay.source(), _ -> new LinkedHashSet<>());
       if (!group.isEmpty()) {
@@ -79,11 +88,16 @@ public final class PerSourceLimiter {
     }
   }
 
-  /** False if the current thread has no place. This room never interrupts it afterwards. */
+  /** False if the current thread has no place. It is never interrupted afterwards. */
   public boolean leave() {
+    return leave(Thread.currentThread());
+  }
+
+  /** False if the holder has no place. It is never evicted afterwards. */
+  public boolean leave(Object holder) {
     lock.lock();
     try {
-      Stay stay = stays.get(Thread.currentThread());
+      Stay stay = stays.get(holder);
       if (stay != null) {
         remove(stay);
       }
@@ -109,7 +123,7 @@ public final class PerSourceLimiter {
   private void watch() {
     try {
       for (Stay oldest = evictOverdue(); oldest != null; oldest = evictOverdue()) {
-        boolean _ = oldest.thread().join(timeLeft(oldest));
+        Thread.sleep(timeLeft(oldest));
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("Nobody knows this thread.", e);
@@ -122,7 +136,7 @@ public final class PerSourceLimiter {
     try {
       while (!stays.isEmpty()) {
         Stay oldest = stays.firstEntry().getValue();
-        if (timeLeft(oldest).isPositive() && oldest.thread().isAlive()) {
+        if (timeLeft(oldest).isPositive()) {
           return oldest;
         }
         evict(oldest);
@@ -140,11 +154,11 @@ public final class PerSourceLimiter {
 
   private void evict(Stay stay) {
     remove(stay);
-    stay.thread().interrupt();
+    stay.eviction().run();
   }
 
   private void remove(Stay stay) {
-    stays.remove(stay.thread());
+    stays.remove(stay.holder());
     bySource.compute(
         stay.source(),
         (_, group) -> {

@@ -13,7 +13,11 @@ public enum Access {
    */
   TICKET,
   ANY_ROLE,
-  /** Auditors, admins, and the writers of the office in the path. */
+  /** All but writers: how the cluster and its runs are doing, which names no record. */
+  MONITOR,
+  /** As {@link #MONITOR}, and the writers of the office in the path. */
+  READ_POSITION,
+  /** Admins, and the writers of the office in the path. Auditors see only records that matched. */
   READ_RECORDS,
   /** Admins, and the writers of the office in the path. */
   WRITE_RECORDS,
@@ -21,13 +25,18 @@ public enum Access {
   READ_RESULTS,
   ADMIN;
 
+  boolean needsCredential() {
+    return this != PUBLIC && this != TICKET;
+  }
+
   boolean admits(Credential caller, @Nullable String office) {
     boolean ownOffice = office != null && office.equals(caller.office());
     return caller.role() == Role.ADMIN
         || switch (this) {
           case PUBLIC, TICKET, ANY_ROLE -> true;
-          case READ_RECORDS -> ownOffice || caller.role() == Role.AUDITOR;
-          case WRITE_RECORDS -> ownOffice;
+          case MONITOR -> caller.role() != Role.WRITER;
+          case READ_POSITION -> ownOffice || caller.role() != Role.WRITER;
+          case READ_RECORDS, WRITE_RECORDS -> ownOffice;
           case READ_RESULTS -> caller.role() == Role.AUDITOR;
           case ADMIN -> false;
         };

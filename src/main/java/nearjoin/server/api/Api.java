@@ -1,6 +1,7 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -22,7 +23,10 @@ public final class Api {
     } catch (IOException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "The API cannot listen on " + config.http() + ": " + e.getMessage(),
+          "The API cannot listen on "
+              + config.http()
+              + ": "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
           e);
     }
   }

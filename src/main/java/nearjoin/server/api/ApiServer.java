@@ -1,61 +1,43 @@
 package nearjoin.server.api;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import javax.net.ssl.SSLContext;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.CredentialFile;
-import nearjoin.net.transport.GuardedListener;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.VirtualThreadPool;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a router on the JDK's HTTP server, with a virtual thread for each request. */
+/** Serves a router on Jetty, with a virtual thread for each request. */
 public final class ApiServer implements AutoCloseable {
-  /**
-   * Of the JDK's server, which only this machine can reach: plain HTTP is for loopback, and HTTPS
-   * goes through the {@link Porch}.
-   */
-  static final int MAX_CONNECTIONS = Math.clamp(GuardedListener.maxOpenFiles() / 4, 1, 8192);
-
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
-  private static final Duration SILENCE_CHECK = Duration.ofSeconds(1);
-  private static final int BACKLOG = 1024;
-
-  /**
-   * The JDK's server has no limit on connections or time unless these are set. It reads them once,
-   * when the first server of a process is made. A value given with -D wins.
-   */
-  private static final Map<String, Object> LIMITS =
-      Map.of(
-          "jdk.httpserver.maxConnections",
-          MAX_CONNECTIONS,
-          "sun.net.httpserver.idleInterval",
-          LONGEST_SILENCE.toSeconds(),
-          "sun.net.httpserver.clockTick",
-          SILENCE_CHECK.toMillis(),
-          "sun.net.httpserver.maxReqHeaderSize",
-          32 << 10,
-          "sun.net.httpserver.maxReqTime",
-          Duration.ofMinutes(10).toSeconds(),
-          "sun.net.httpserver.maxRspTime",
-          Duration.ofHours(6).toSeconds(),
-          // A refused upload is read to its end, or its client would see a reset, not the reason.
-          "sun.net.httpserver.drainAmount",
-          64 << 20,
-          "sun.net.httpserver.nodelay",
-          true);
+  /** Held here, since java.util.logging forgets the level of a logger that nobody holds. */
+  private static final Logger JETTY = Logger.getLogger("org.eclipse.jetty");
 
   private static final Duration TIME_WITHOUT_CREDENTIAL = Duration.ofSeconds(10);
 
-  private final HttpServer server;
-  private final @Nullable Porch porch;
+  /** How long a client with a credential may neither send nor read. */
+  private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
+
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final int INPUT_BUFFER_BYTES = 32 << 10;
+  private static final int POOLED_BYTES = 256 << 10;
+
+  private final Server server;
+  private final ClientConnections connections;
 
   /** Starts serving. Without {@code tls}, only a loopback address is accepted. */
   public ApiServer(
@@ -64,7 +46,7 @@ public final class ApiServer implements AutoCloseable {
       CredentialFile credentials,
       Router router)
       throws IOException {
-    this(address, tls, credentials, router, new Lobby(TIME_WITHOUT_CREDENTIAL));
+    this(address, tls, credentials, router, TIME_WITHOUT_CREDENTIAL);
   }
 
   ApiServer(
@@ -72,38 +54,37 @@ public final class ApiServer implements AutoCloseable {
       @Nullable SSLContext tls,
       CredentialFile credentials,
       Router router,
-      Lobby lobby)
+      Duration timeWithoutCredential)
       throws IOException {
-    LIMITS.forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
     if (tls == null) {
-      server = plain(address);
-      porch = null;
-    } else {
-      porch = new Porch(address, LONGEST_SILENCE);
-      server = behind(porch, tls, lobby);
+      requireLoopback(address);
     }
-    server.createContext("/", new RequestHandler(router, credentials, lobby));
-    server.setExecutor(lobby);
-    server.start();
-    if (porch != null) {
-      porch.open(server.getAddress());
-    }
+    JETTY.setLevel(Level.WARNING);
+    server =
+        new Server(
+            new VirtualThreadPool(0),
+            null,
+            new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
+    connections = new ClientConnections(server, address, timeWithoutCredential, protocols(tls));
+    connections.setIdleTimeout(LONGEST_STALL.toMillis());
+    server.addConnector(connections);
+    server.setHandler(new RequestHandler(new Dispatch(router, credentials)));
+    server.setErrorHandler(RequestHandler::refuseMalformed);
+    connections.open();
+    LifeCycle.start(server);
   }
 
   public int port() {
-    return porch == null ? server.getAddress().getPort() : porch.port();
+    return connections.getLocalPort();
   }
 
   /** Requests under way are not interrupted: that would close the files that they share. */
   @Override
   public void close() {
-    if (porch != null) {
-      porch.close();
-    }
-    server.stop(0);
+    LifeCycle.stop(server);
   }
 
-  private static HttpServer plain(InetSocketAddress address) throws IOException {
+  private static void requireLoopback(InetSocketAddress address) {
     if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
@@ -111,21 +92,25 @@ public final class ApiServer implements AutoCloseable {
               + address.getHostString()
               + ", which is not loopback.");
     }
-    return HttpServer.create(address, BACKLOG);
   }
 
-  private static HttpServer behind(Porch porch, SSLContext tls, Lobby lobby) throws IOException {
-    HttpsServer server =
-        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), BACKLOG);
-    server.setHttpsConfigurator(
-        new HttpsConfigurator(tls) {
-          // The server calls this on a new connection's thread, before it reads anything.
-          @Override
-          public void configure(HttpsParameters parameters) {
-            porch.sourceOf(parameters.getClientAddress()).ifPresent(lobby::cameFrom);
-            super.configure(parameters);
-          }
-        });
-    return server;
+  private static ConnectionFactory[] protocols(@Nullable SSLContext tls) {
+    HttpConfiguration settings = new HttpConfiguration();
+    settings.setSendServerVersion(false);
+    settings.setRequestHeaderSize(MAX_HEADER_BYTES);
+    settings.setInputBufferSize(INPUT_BUFFER_BYTES);
+    // The cache of parsed headers would cost each connection 100 KB.
+    settings.setHeaderCacheSize(0);
+    // An id may be ".." or hold a slash. Paths are split before they are decoded, and name no file.
+    settings.setUriCompliance(UriCompliance.UNSAFE);
+    HttpConnectionFactory http = new HttpConnectionFactory(settings);
+    if (tls == null) {
+      return new ConnectionFactory[] {http};
+    }
+    // Behind a proxy, the Host header need not be a name on the certificate.
+    settings.addCustomizer(new SecureRequestCustomizer(false));
+    SslContextFactory.Server secure = new SslContextFactory.Server();
+    secure.setSslContext(tls);
+    return new ConnectionFactory[] {new SslConnectionFactory(secure, http.getProtocol()), http};
   }
 }

@@ -27,7 +27,7 @@ final class Downloads {
   synchronized String offer(Response response) {
     dropExpired();
     if (waiting.size() == MAX_WAITING) {
-      throw RequestHandler.busy(MAX_WAITING + " waiting downloads");
+      throw RequestSlots.busy(MAX_WAITING + " waiting downloads");
     }
     String ticket = UUID.randomUUID().toString();
     waiting.put(ticket, new Waiting(response, nanoClock.getAsLong()));

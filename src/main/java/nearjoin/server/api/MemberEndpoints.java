@@ -29,7 +29,7 @@ final class MemberEndpoints {
   }
 
   void addTo(Router router) {
-    router.get("/v1/members", Access.READ_RESULTS, _ -> members());
+    router.get("/v1/members", Access.MONITOR, _ -> members());
     router.put("/v1/members/{office}", Access.ADMIN, this::join);
     router.delete("/v1/members/{office}", Access.ADMIN, this::retire);
     router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);

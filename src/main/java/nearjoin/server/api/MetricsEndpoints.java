@@ -19,7 +19,7 @@ final class MetricsEndpoints {
 
   void addTo(Router router) {
     router.get("/metrics", Access.ANY_ROLE, _ -> ofNode());
-    router.get("/metrics/runs", Access.READ_RESULTS, _ -> ofRuns());
+    router.get("/metrics/runs", Access.MONITOR, _ -> ofRuns());
   }
 
   private Response ofNode() {

@@ -47,7 +47,7 @@ final class RecordEndpoints {
   }
 
   void addTo(Router router) {
-    router.get(OFFICE, Access.READ_RECORDS, this::position);
+    router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests);
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get);
@@ -141,7 +141,7 @@ final class RecordEndpoints {
         return handler.handle(request);
       }
       if (!largeWrites.tryAcquire(1, TimeUnit.SECONDS)) {
-        throw RequestHandler.busy(maxLargeWrites + " large writes");
+        throw RequestSlots.busy(maxLargeWrites + " large writes");
       }
       try {
         return handler.handle(request);

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.RecordComponent;
@@ -22,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   private static final int MAX_JSON_BYTES = 256 << 10;
 
-  private final HttpExchange exchange;
+  private final Exchange exchange;
   private final Map<String, String> variables;
   private final Map<String, String> query;
   private final @Nullable Credential caller;
 
-  Request(HttpExchange exchange, Map<String, String> variables, @Nullable Credential caller) {
+  Request(Exchange exchange, Map<String, String> variables, @Nullable Credential caller) {
     this.exchange = exchange;
     this.variables = variables;
-    this.query = UrlParts.query(exchange.getRequestURI());
+    this.query = exchange.query();
     this.caller = caller;
   }
 
@@ -89,7 +88,7 @@ public final class Request {
   }
 
   public Optional<String> header(String name) {
-    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+    return exchange.header(name);
   }
 
   /** Who calls. A public route has no caller. */
@@ -99,7 +98,7 @@ public final class Request {
 
   /** The body as a stream. It throws if the client breaks off, so a cut line is never seen. */
   public InputStream body() {
-    return exchange.getRequestBody();
+    return exchange.body();
   }
 
   public byte[] body(int maxBytes) throws IOException {

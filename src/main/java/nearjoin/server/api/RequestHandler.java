@@ -1,146 +1,78 @@
 package nearjoin.server.api;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
+import java.nio.ByteBuffer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.config.access.Credential;
-import nearjoin.config.access.CredentialFile;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
 
-/** Takes a request from its route, through its credential and handler, to its answer. */
-final class RequestHandler implements HttpHandler {
+/** Sends each request's answer, or its failure as JSON. An answer that breaks off is cut. */
+final class RequestHandler extends Handler.Abstract {
   private static final System.Logger LOG = System.getLogger(RequestHandler.class.getName());
-  private static final String BEARER = "Bearer ";
-  static final int MAX_OPEN_REQUESTS = 64;
 
-  private final List<Router.Route> routes;
-  private final CredentialFile credentials;
-  private final Lobby lobby;
-  private final Semaphore slots = new Semaphore(MAX_OPEN_REQUESTS);
+  private final Dispatch dispatch;
+  private final RequestSlots slots = new RequestSlots();
 
-  /** Only a request that has shown a credential or a ticket gets time, and one of the slots. */
-  private final class Pass implements AutoCloseable {
-    private final HttpExchange exchange;
-    private boolean hasSlot;
-
-    private Pass(HttpExchange exchange) {
-      this.exchange = exchange;
-    }
-
-    void grant() throws IOException {
-      lobby.admit();
-      exchange.getResponseHeaders().remove("Connection");
-      hasSlot = slots.tryAcquire();
-      if (!hasSlot) {
-        throw busy(MAX_OPEN_REQUESTS + " requests");
-      }
-    }
-
-    @Override
-    public void close() {
-      if (hasSlot) {
-        slots.release();
-      }
-    }
-  }
-
-  RequestHandler(Router router, CredentialFile credentials, Lobby lobby) {
-    this.lobby = lobby;
-    this.routes = router.routes();
-    this.credentials = credentials;
+  RequestHandler(Dispatch dispatch) {
+    this.dispatch = dispatch;
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    // A stranger may not keep its connection. Admission takes this back.
-    exchange.getResponseHeaders().set("Connection", "close");
-    try (Pass pass = new Pass(exchange)) {
-      ResponseStream.send(exchange, answer(exchange, pass));
+  public boolean handle(
+      org.eclipse.jetty.server.Request request,
+      org.eclipse.jetty.server.Response response,
+      Callback done) {
+    try (Exchange exchange = new Exchange(request, slots)) {
+      answer(exchange, response);
+      exchange.discardBody();
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
-      if (exchange.getResponseCode() != -1) {
-        // Closing the exchange would end the body as if it were whole. On an Exception, but not
-        // on an Error, the JDK's server cuts the connection instead.
-        boolean clientLeft = e instanceof IOException || e instanceof UncheckedIOException;
-        LOG.log(clientLeft ? Level.DEBUG : Level.WARNING, "An answer broke off", e);
-        throw new IOException(e);
-      }
-      send(exchange, failure(e));
+      boolean clientLeft = e instanceof IOException || e instanceof UncheckedIOException;
+      LOG.log(clientLeft ? Level.DEBUG : Level.WARNING, "An answer broke off", e);
+      done.failed(new org.eclipse.jetty.server.Request.Handler.AbortException(e));
+      return true;
     }
+    done.succeeded();
+    return true;
   }
 
-  static NearjoinException busy(String limit) {
-    return new NearjoinException(
-        ErrorCode.NOT_READY, "This node is serving its limit of " + limit + ". Try again.");
-  }
-
-  private Response answer(HttpExchange exchange, Pass pass)
+  /** Answers what Jetty could not parse as HTTP. */
+  static boolean refuseMalformed(
+      org.eclipse.jetty.server.Request request,
+      org.eclipse.jetty.server.Response response,
+      Callback done)
       throws IOException, InterruptedException {
-    List<String> segments = UrlParts.segments(exchange.getRequestURI());
-    Set<String> otherMethods = new TreeSet<>();
-    for (Router.Route route : routes) {
-      Optional<Map<String, String>> variables = route.match(segments);
-      if (variables.isPresent() && route.method().equals(exchange.getRequestMethod())) {
-        return call(route, variables.get(), exchange, pass);
-      }
-      variables.ifPresent(_ -> otherMethods.add(route.method()));
-    }
-    if (otherMethods.isEmpty()) {
-      return Response.error(ErrorCode.NOT_FOUND, "No such path. /openapi.yaml lists them all.");
-    }
-    String allowed = String.join(", ", otherMethods);
-    return Response.error(ErrorCode.BAD_INPUT, "This path takes " + allowed + ".")
-        .withStatus(405)
-        .withHeader("Allow", allowed);
+    int status = response.getStatus();
+    boolean tooLong =
+        status == HttpStatus.URI_TOO_LONG_414
+            || status == HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431;
+    String message =
+        "The request cannot be read: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE) + ".";
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Response.error(tooLong ? ErrorCode.OVER_LIMIT : ErrorCode.BAD_INPUT, message)
+        .body()
+        .writeTo(body);
+    response.getHeaders().put("Content-Type", Response.JSON);
+    response.write(true, ByteBuffer.wrap(body.toByteArray()), done);
+    return true;
   }
 
-  private Response call(
-      Router.Route route, Map<String, String> variables, HttpExchange exchange, Pass pass)
+  private void answer(Exchange exchange, org.eclipse.jetty.server.Response response)
       throws IOException, InterruptedException {
-    if (route.access() == Access.PUBLIC || route.access() == Access.TICKET) {
-      Response response = route.handler().handle(new Request(exchange, variables, null));
-      if (route.access() == Access.TICKET && response.status() == 200) {
-        pass.grant();
+    try {
+      ResponseStream.send(dispatch.answer(exchange), exchange, response);
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      if (response.isCommitted()) {
+        throw e;
       }
-      return response;
+      response.reset();
+      ResponseStream.send(failure(e), exchange, response);
     }
-    Credential caller = callerOf(exchange).orElse(null);
-    if (caller == null) {
-      return Response.error(
-              ErrorCode.NOT_ALLOWED,
-              "This node does not know the credential. Send 'Authorization: Bearer SECRET'.")
-          .withStatus(401)
-          .withHeader("WWW-Authenticate", "Bearer");
-    }
-    pass.grant();
-    if (!route.access().admits(caller, variables.get("office"))) {
-      return Response.error(
-          ErrorCode.NOT_ALLOWED,
-          "The credential %s (%s%s) may not %s %s."
-              .formatted(
-                  caller.name(),
-                  caller.role().name().toLowerCase(Locale.ROOT),
-                  caller.office() == null ? "" : " for " + caller.office(),
-                  route.method(),
-                  route.path().replace("{office}", variables.getOrDefault("office", ""))));
-    }
-    return route.handler().handle(new Request(exchange, variables, caller));
-  }
-
-  private Optional<Credential> callerOf(HttpExchange exchange) throws IOException {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
-    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-        ? credentials.holderOf(header.substring(BEARER.length()).strip())
-        : Optional.empty();
   }
 
   private static Response failure(Throwable cause) {
@@ -157,13 +89,5 @@ final class RequestHandler implements HttpHandler {
         yield Response.error(ErrorCode.INTERNAL, "The request failed. The node's log says why.");
       }
     };
-  }
-
-  private static void send(HttpExchange exchange, Response error) throws IOException {
-    try {
-      ResponseStream.send(exchange, error);
-    } catch (InterruptedException e) {
-      throw new IOException(e);
-    }
   }
 }

@@ -33,8 +33,8 @@ public record Response(int status, Map<String, String> headers, long length, Bod
   }
 
   /**
-   * The body is always run, once, so it may release what the handler pinned. What it throws before
-   * its first byte is sent as an ordinary error.
+   * What the body throws before its first byte is sent as an ordinary error. For an HTTP/1.0 client
+   * it is run twice, first to learn its length. It is not run at all if no download slot is free.
    */
   public static Response stream(String contentType, Body body) {
     return new Response(200, Map.of("Content-Type", contentType), STREAMED, body);

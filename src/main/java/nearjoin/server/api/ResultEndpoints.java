@@ -34,41 +34,51 @@ final class ResultEndpoints {
   }
 
   void addTo(Router router) {
-    router.get("/v1/pairs", Access.READ_RESULTS, this::pairs);
-    router.get("/v1/summary", Access.READ_RESULTS, this::summary);
+    router
+        .get("/v1/pairs", Access.READ_RESULTS, this::pairs)
+        .takes(ResultQuery.LISTING)
+        .takes(ResultQuery.SELECTION)
+        .takes("compression");
+    router.get("/v1/summary", Access.READ_RESULTS, this::summary).takes("run");
     list(
-        router,
-        "/v1/clusters",
-        (review, query) ->
-            review.clusters(
-                query.selection(),
-                query.choice("show", RunReview.Show.values()).orElse(RunReview.Show.ALL),
-                query.window(MAX_ROWS)));
+            router,
+            "/v1/clusters",
+            (review, query) ->
+                review.clusters(
+                    query.selection(),
+                    query.choice("show", RunReview.Show.values()).orElse(RunReview.Show.ALL),
+                    query.window(MAX_ROWS)))
+        .takes(ResultQuery.SELECTION)
+        .takes("show");
     list(
         router,
         "/v1/clusters/{cluster}",
         (review, query) ->
             review.cluster(query.request().pathNumber("cluster"), query.window(MAX_ROWS)));
     list(
-        router,
-        "/v1/partners",
-        (review, query) ->
-            review.partners(
-                query.required("office"), query.required("id"), query.window(MAX_PARTNERS)));
+            router,
+            "/v1/partners",
+            (review, query) ->
+                review.partners(
+                    query.required("office"), query.required("id"), query.window(MAX_PARTNERS)))
+        .takes("office", "id");
     list(
-        router,
-        "/v1/lookup",
-        (review, query) -> review.lookUp(query.required("id"), query.window(MAX_ROWS)));
+            router,
+            "/v1/lookup",
+            (review, query) -> review.lookUp(query.required("id"), query.window(MAX_ROWS)))
+        .takes("id");
   }
 
-  private void list(Router router, String path, BiFunction<RunReview, ResultQuery, Object> view) {
-    router.get(
-        path,
-        Access.READ_RESULTS,
-        request -> {
-          ResultQuery query = new ResultQuery(request, results);
-          return Response.json(view.apply(new RunReview(query.pin(), control), query));
-        });
+  private Route list(Router router, String path, BiFunction<RunReview, ResultQuery, Object> view) {
+    return router
+        .get(
+            path,
+            Access.READ_RESULTS,
+            request -> {
+              ResultQuery query = new ResultQuery(request, results);
+              return Response.json(view.apply(new RunReview(query.pin(), control), query));
+            })
+        .takes(ResultQuery.WINDOW);
   }
 
   private Response pairs(Request request) throws InterruptedException {
@@ -83,7 +93,6 @@ final class ResultEndpoints {
     return response.withHeader("Nearjoin-Run", Long.toString(pinned.report().run()));
   }
 
-  /** The HTTP server cuts a stream into 4 KiB chunks, which cost more than compressing does. */
   private static void writeCompressed(PairListing listing, PairFormat format, OutputStream out)
       throws IOException {
     try (ZstdOutputStreamNoFinalizer zstd = new ZstdOutputStreamNoFinalizer(out, ZSTD_LEVEL)) {

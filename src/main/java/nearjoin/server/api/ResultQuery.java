@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,11 @@ import nearjoin.server.review.Window;
 
 /** The query parameters that all readers of results share. */
 record ResultQuery(Request request, ResultQuery.Results results) {
+  static final List<String> WINDOW = List.of("run", "offset", "limit");
+  static final List<String> SELECTION = List.of("office", "kind", "min_percent");
+  static final List<String> LISTING = List.of("run", "format", "only", "cluster");
+  static final List<String> PAIR = List.of("run", "office_a", "id_a", "office_b", "id_b");
+
   private static final long DEFAULT_LIMIT = 50;
   private static final long ALL_PERCENT = 100;
 

@@ -40,11 +40,23 @@ final class ReviewEndpoints {
     router.get("/", Access.PUBLIC, _ -> Response.redirect("/review"));
     router.get("/review", Access.PUBLIC, _ -> pageFile(PageFile.INDEX));
     router.get("/review/{file}", Access.PUBLIC, request -> pageFile(request.path("file")));
-    router.get("/v1/comparison", Access.READ_RESULTS, this::compare);
-    router.put(
-        "/v1/verdicts", Access.READ_RESULTS, request -> judge(request, request.json(Given.class)));
-    router.delete("/v1/verdicts", Access.READ_RESULTS, request -> judge(request, null));
-    router.post("/v1/exports", Access.READ_RESULTS, this::offerExport);
+    router.get("/v1/comparison", Access.READ_RESULTS, this::compare).takes(ResultQuery.PAIR);
+    router
+        .put(
+            "/v1/verdicts",
+            Access.READ_RESULTS,
+            request -> judge(request, request.json(Given.class)))
+        .takes(ResultQuery.PAIR)
+        .takes("cluster");
+    router
+        .delete("/v1/verdicts", Access.READ_RESULTS, request -> judge(request, null))
+        .takes(ResultQuery.PAIR)
+        .takes("cluster");
+    router
+        .post("/v1/exports", Access.READ_RESULTS, this::offerExport)
+        .takes(ResultQuery.LISTING)
+        .takes(ResultQuery.SELECTION)
+        .takes("content");
     router.get(
         "/v1/exports/{ticket}", Access.TICKET, request -> downloads.take(request.path("ticket")));
   }

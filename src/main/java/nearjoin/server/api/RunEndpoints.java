@@ -28,9 +28,9 @@ final class RunEndpoints {
 
   void addTo(Router router) {
     router.post("/v1/runs", Access.ADMIN, this::start);
-    router.get("/v1/runs", Access.READ_RESULTS, this::list);
-    router.get("/v1/runs/latest", Access.READ_RESULTS, _ -> latest());
-    router.get("/v1/runs/{run}", Access.READ_RESULTS, this::watch);
+    router.get("/v1/runs", Access.MONITOR, this::list).takes("limit");
+    router.get("/v1/runs/latest", Access.MONITOR, _ -> latest());
+    router.get("/v1/runs/{run}", Access.MONITOR, this::watch).takes("wait");
     router.post("/v1/runs/{run}/cancel", Access.ADMIN, this::cancel);
   }
 

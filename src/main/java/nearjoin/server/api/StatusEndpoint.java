@@ -25,7 +25,7 @@ final class StatusEndpoint {
   }
 
   void addTo(Router router) {
-    router.get("/v1/status", Access.READ_RESULTS, _ -> Response.json(toJson(control.status())));
+    router.get("/v1/status", Access.MONITOR, _ -> Response.json(toJson(control.status())));
   }
 
   private static ObjectNode toJson(ClusterStatus status) {

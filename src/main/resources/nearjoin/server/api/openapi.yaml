@@ -48,7 +48,7 @@ paths:
   /metrics/runs:
     get:
       summary: Metrics of the latest runs, from the leader
-      x-access: READ_RESULTS
+      x-access: MONITOR
       responses:
         "200":
           description: Prometheus text.
@@ -70,7 +70,7 @@ paths:
   /v1/offices/{office}:
     get:
       summary: The office's position
-      x-access: READ_RECORDS
+      x-access: READ_POSITION
       parameters:
         - $ref: "#/components/parameters/office"
       responses:
@@ -212,7 +212,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       summary: List runs, newest first
-      x-access: READ_RESULTS
+      x-access: MONITOR
       parameters:
         - {name: limit, in: query, description: "How many.", schema: {type: integer, default: 20, maximum: 1000}}
       responses:
@@ -225,7 +225,7 @@ paths:
   /v1/runs/latest:
     get:
       summary: The latest complete run, confirmed with a quorum
-      x-access: READ_RESULTS
+      x-access: MONITOR
       responses:
         "200":
           description: The run.
@@ -236,7 +236,7 @@ paths:
   /v1/runs/{run}:
     get:
       summary: Watch a run
-      x-access: READ_RESULTS
+      x-access: MONITOR
       parameters:
         - $ref: "#/components/parameters/run"
         - {name: wait, in: query, description: "Seconds to wait for its end.", schema: {type: integer, default: 0, maximum: 30}}
@@ -263,7 +263,7 @@ paths:
   /v1/status:
     get:
       summary: Every node, the run under way, and what to do next
-      x-access: READ_RESULTS
+      x-access: MONITOR
       responses:
         "200":
           description: The status.
@@ -299,7 +299,7 @@ paths:
   /v1/members:
     get:
       summary: List the offices
-      x-access: READ_RESULTS
+      x-access: MONITOR
       responses:
         "200":
           description: The members.

@@ -77,13 +77,18 @@ class ApiServerTest {
             Access.PUBLIC,
             Access.TICKET,
             Access.ANY_ROLE,
-            Access.READ_RECORDS,
+            Access.MONITOR,
+            Access.READ_POSITION,
             Access.READ_RESULTS);
+    assertThat(admitted(node, add("prometheus", Role.MONITOR, null)))
+        .containsExactly(
+            Access.PUBLIC, Access.TICKET, Access.ANY_ROLE, Access.MONITOR, Access.READ_POSITION);
     assertThat(admitted(node, add("nina", Role.WRITER, "north")))
         .containsExactly(
             Access.PUBLIC,
             Access.TICKET,
             Access.ANY_ROLE,
+            Access.READ_POSITION,
             Access.READ_RECORDS,
             Access.WRITE_RECORDS);
     assertThat(admitted(node, add("sam", Role.WRITER, "south")))
@@ -96,12 +101,16 @@ class ApiServerTest {
 
   @Test
   void anyTextSurvivesThePathAndTheQuery() throws Exception {
-    router.get(
-        "/v1/echo/{text}",
-        Access.ADMIN,
-        request -> Response.json(List.of(request.path("text"), request.query("q").orElseThrow())));
+    router
+        .get(
+            "/v1/echo/{text}",
+            Access.ADMIN,
+            request ->
+                Response.json(List.of(request.path("text"), request.query("q").orElseThrow())))
+        .takes("q");
     Connection node = connect(admin, serve(router));
-    for (String text : List.of("a/b", ".", "..", "a b+c", "%2F", "?#&=", "Renée 😀", "*;")) {
+    for (String text :
+        List.of("a/b", ".", "..", "a b+c", "%2F", "?#&=", "Renée 😀", "*;", "a\\b", "%", "..;x")) {
       assertThat(node.get(Target.of("echo", text).with("q", text)))
           .extracting(JsonNode::asText)
           .containsExactly(text, text);
@@ -116,6 +125,9 @@ class ApiServerTest {
     assertThat(raw(node, "GET", "/v1/greet", "")).startsWith("405").contains("takes POST");
     assertThat(raw(node, "GET", "/v1/other", "")).startsWith("404").contains("NOT_FOUND");
     assertThat(raw(node, "GET", "/v1/%ff", "")).startsWith("400").contains("UTF-8");
+    assertThat(raw(node, "POST", "/v1/greet?loud=1", "{}")).contains("Unknown parameter 'loud'");
+    assertThat(raw(node, "POST", "/v1/greet?a=1&a=2", "{}")).contains("'a' is given twice");
+    assertThat(raw(node, "GET", "/" + "x".repeat(40_000), "")).contains("OVER_LIMIT");
     assertThat(raw(node, "POST", "/v1/greet", "{")).startsWith("400").contains("not valid JSON");
     assertThat(raw(node, "POST", "/v1/greet", "{}")).contains("needs the field 'name'");
     assertThat(raw(node, "POST", "/v1/greet", "{\"name\":\"A\",\"x\":1}")).contains("field 'x'");
@@ -168,7 +180,7 @@ class ApiServerTest {
 
   @Test
   void requestsPastTheLimitAreRefusedAtOnce() throws Exception {
-    CountDownLatch entered = new CountDownLatch(RequestHandler.MAX_OPEN_REQUESTS);
+    CountDownLatch entered = new CountDownLatch(RequestSlots.OF_EACH_KIND);
     CountDownLatch release = new CountDownLatch(1);
     router.get(
         "/v1/hold",
@@ -181,7 +193,7 @@ class ApiServerTest {
     Connection node = connect(admin, serve(router));
     try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<JsonNode>> held =
-          IntStream.range(0, RequestHandler.MAX_OPEN_REQUESTS)
+          IntStream.range(0, RequestSlots.OF_EACH_KIND)
               .mapToObj(_ -> callers.submit(() -> node.get(Target.of("hold"))))
               .toList();
       entered.await();

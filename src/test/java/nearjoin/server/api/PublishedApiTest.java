@@ -58,17 +58,25 @@ class PublishedApiTest {
   }
 
   @Test
-  void theOpenApiDocumentHasExactlyTheRoutesAndTheirAccess() throws IOException {
+  void theOpenApiDocumentHasExactlyTheRoutesTheirAccessAndTheirParameters() throws IOException {
     List<String> documented = new ArrayList<>();
-    for (var path : document().path("paths").properties()) {
+    JsonNode document = document();
+    for (var path : document.path("paths").properties()) {
       for (var operation : path.getValue().properties()) {
         String access = operation.getValue().path("x-access").asText();
         documented.add(
-            operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey() + " " + access);
+            operation.getKey().toUpperCase(Locale.ROOT)
+                + " "
+                + path.getKey()
+                + " "
+                + access
+                + queryParameters(document, operation.getValue()));
       }
     }
     assertThat(Api.routes(NODES.getFirst()).routes())
-        .extracting(route -> route.method() + " " + route.path() + " " + route.access())
+        .extracting(
+            route ->
+                route.method() + " " + route.path() + " " + route.access() + route.parameters())
         .containsExactlyInAnyOrderElementsOf(documented);
   }
 
@@ -117,6 +125,17 @@ class PublishedApiTest {
           .hasMessageContaining("This node is office-0000");
       assertThat(client.office("office-0000").get("7")).isEmpty();
     }
+  }
+
+  private static List<String> queryParameters(JsonNode document, JsonNode operation) {
+    return operation
+        .path("parameters")
+        .valueStream()
+        .map(it -> it.has("$ref") ? document.at(it.get("$ref").asText().substring(1)) : it)
+        .filter(it -> it.path("in").asText().equals("query"))
+        .map(it -> it.path("name").asText())
+        .sorted()
+        .toList();
   }
 
   private static JsonNode document() throws IOException {

@@ -16,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.net.transport.GuardedListener;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A read to the end of a socket returns only once the server has closed the connection. */
 @Timeout(60)
 class SlowStrangersTest {
-  private static final String UPLOAD = "POST /upload HTTP/1.1\r\nContent-Length: 2\r\n";
+  private static final String UPLOAD = "POST /upload HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n";
 
   @TempDir Path folder;
   private final List<Socket> sockets = new ArrayList<>();
@@ -44,7 +45,7 @@ class SlowStrangersTest {
   void onlyACredentialOrATicketBuysTime() throws IOException {
     serve(Duration.ofSeconds(2));
     Socket upload = send(signedUpload + "o");
-    Socket download = send("GET /download HTTP/1.1\r\nConnection: close\r\n\r\n");
+    Socket download = send("GET /download HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
     assertThat(status(download)).endsWith("200");
 
     Socket slowHeaders = send(UPLOAD);
@@ -61,24 +62,24 @@ class SlowStrangersTest {
   @Test
   void strangersTakeNoSlotAndTheOldestMakesRoom() throws IOException {
     serve(Duration.ofHours(1));
-    for (int stranger = 0; stranger < Lobby.MAX_STRANGERS; stranger++) {
+    for (int stranger = 0; stranger < ClientConnections.MAX_UNAUTHENTICATED; stranger++) {
       assertThat(status(send(UPLOAD + "\r\n"))).endsWith("401");
     }
     assertThat(status(send(signedUpload + "ok"))).endsWith("200");
     assertThat(rest(sockets.getFirst())).contains("NOT_ALLOWED");
-    assertThat(rest(send("GET /ready HTTP/1.1\r\n\r\n"))).contains("Connection: close", "yes");
+    assertThat(rest(send("GET /ready HTTP/1.1\r\nHost: a\r\n\r\n")))
+        .contains("Connection: close", "yes");
   }
 
   @Test
   void aCrowdOfSilentConnectionsKeepsNobodyOutAndIsSoonClosed() throws IOException {
     int crowd = 2000;
-    assumeTrue(ApiServer.MAX_CONNECTIONS > crowd, "this process may open too few files");
+    assumeTrue(GuardedListener.maxOpenFiles() / 4 > crowd, "this process may open too few files");
     serve(Duration.ofHours(1));
     for (int stranger = 0; stranger < crowd; stranger++) {
       send("");
     }
     assertThat(status(send(signedUpload + "ok"))).endsWith("200");
-    // The JDK's own 30 seconds would outlast the socket's timeout.
     assertThat(rest(sockets.getFirst())).isEmpty();
   }
 
@@ -91,9 +92,7 @@ class SlowStrangersTest {
     router.post("/upload", Access.ADMIN, request -> Response.json(request.body(2).length));
     router.get("/download", Access.TICKET, _ -> slowDownload());
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server =
-        new ApiServer(
-            loopback, null, new CredentialFile(credentials), router, new Lobby(longestStay));
+    server = new ApiServer(loopback, null, new CredentialFile(credentials), router, longestStay);
   }
 
   private Response slowDownload() {

@@ -3,9 +3,6 @@ package nearjoin.server.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import nearjoin.common.codec.Fuzz;
 import org.junit.jupiter.api.Test;
 
@@ -15,17 +12,10 @@ class UrlPartsTest {
     Fuzz.DEFAULT.check(
         "records/d%C3%A9ed%2F7+x?id=%E2%82%AC&run=1".getBytes(ISO_8859_1),
         bytes -> {
-          URI uri = parsedAsByTheServer("/v1/" + new String(bytes, ISO_8859_1));
-          assertThat(UrlParts.segments(uri)).startsWith("", "v1");
-          assertThat(UrlParts.query(uri).isEmpty()).isEqualTo(uri.getRawQuery() == null);
+          String[] parts = ("/v1/" + new String(bytes, ISO_8859_1)).split("\\?", 2);
+          assertThat(UrlParts.segments(parts[0])).startsWith("", "v1");
+          String query = parts.length == 2 ? parts[1] : "";
+          assertThat(UrlParts.query(query).isEmpty()).isEqualTo(query.matches("&*"));
         });
-  }
-
-  private static URI parsedAsByTheServer(String address) throws IOException {
-    try {
-      return new URI(address);
-    } catch (URISyntaxException e) {
-      throw new IOException(e);
-    }
   }
 }

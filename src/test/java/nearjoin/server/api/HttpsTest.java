@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The API over HTTPS, as a node on a network serves it. */
 @Timeout(60)
-class PorchTest {
+class HttpsTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final int BODY_BYTES = 3 << 20;
 
@@ -63,7 +63,7 @@ class PorchTest {
             TlsContexts.server(KeyFiles.in(folder.resolve("north"), KeyFiles.HTTPS)),
             new CredentialFile(credentials),
             router,
-            new Lobby(Duration.ofHours(1)));
+            Duration.ofHours(1));
   }
 
   @AfterEach
@@ -74,7 +74,7 @@ class PorchTest {
 
   @Test
   void moreSilentConnectionsThanThereIsRoomForKeepNobodyOut() throws IOException {
-    for (int i = 0; i < Math.max(GuardedListener.PLACES, ApiServer.MAX_CONNECTIONS) + 100; i++) {
+    for (int i = 0; i < 2 * GuardedListener.PLACES + 100; i++) {
       strangers.silent(LOOPBACK, server.port());
     }
     assertThat(askIfReady(greeted())).contains("yes");
@@ -84,7 +84,7 @@ class PorchTest {
   void strangersWhoStallEvictOnlyEachOther() throws Exception {
     try (Socket slowClient = greeted()) {
       CompletableFuture<Void> oneEvicted = new CompletableFuture<>();
-      for (int i = 0; i < Lobby.MAX_STRANGERS; i++) {
+      for (int i = 0; i < ClientConnections.MAX_UNAUTHENTICATED; i++) {
         Socket stranger = strangers.stalling(Strangers.elsewhere(), server.port());
         Thread.startVirtualThread(() -> awaitEnd(stranger, oneEvicted));
       }
@@ -123,7 +123,7 @@ class PorchTest {
 
   private static String askIfReady(Socket client) throws IOException {
     try (client) {
-      client.getOutputStream().write("GET /ready HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+      client.getOutputStream().write("GET /ready HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII));
       return new String(client.getInputStream().readAllBytes(), US_ASCII);
     }
   }

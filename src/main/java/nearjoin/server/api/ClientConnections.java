@@ -1,0 +1,110 @@
+package nearjoin.server.api;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import nearjoin.net.transport.GuardedListener;
+import nearjoin.net.transport.PerSourceLimiter;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The API's port. It limits, by source, the connections that have shown no credential. Those that
+ * are silent are counted apart from those that have begun a request, so that the cheaper flood
+ * cannot evict a distant client in mid-handshake.
+ */
+final class ClientConnections extends ServerConnector {
+  static final int MAX_UNAUTHENTICATED = 128;
+
+  /** Before a request, or between two. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+
+  private static final int BACKLOG = 4096;
+
+  private final PerSourceLimiter silent =
+      new PerSourceLimiter(GuardedListener.PLACES, LONGEST_SILENCE);
+  private final PerSourceLimiter unauthenticated;
+
+  /** One client's socket, below TLS. */
+  final class Client extends SocketChannelEndPoint {
+    private final InetAddress source;
+    private volatile boolean awaitsRequest;
+
+    private Client(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+      super(channel, selector, key, ClientConnections.this.getScheduler());
+      source = channel.socket().getInetAddress();
+    }
+
+    /** Lifts the limits until the next {@link #awaitRequest}. */
+    void authenticated() {
+      awaitsRequest = false;
+      silent.leave(this);
+      unauthenticated.leave(this);
+    }
+
+    void awaitRequest() {
+      awaitsRequest = true;
+      silent.enter(this, source, this::close);
+    }
+
+    @Override
+    public void onOpen() {
+      super.onOpen();
+      awaitRequest();
+    }
+
+    @Override
+    public int fill(ByteBuffer buffer) throws IOException {
+      int filled = super.fill(buffer);
+      if (filled > 0 && awaitsRequest) {
+        awaitsRequest = false;
+        if (silent.leave(this)) {
+          unauthenticated.enter(this, source, this::close);
+        }
+      }
+      return filled;
+    }
+
+    @Override
+    public void onClose(@Nullable Throwable cause) {
+      silent.leave(this);
+      unauthenticated.leave(this);
+      super.onClose(cause);
+    }
+  }
+
+  ClientConnections(
+      Server server,
+      InetSocketAddress address,
+      Duration timeWithoutCredential,
+      ConnectionFactory... protocols) {
+    // The one selector accepts too, so a flood cannot be accepted faster than it is evicted.
+    super(server, 0, 1, protocols);
+    unauthenticated = new PerSourceLimiter(MAX_UNAUTHENTICATED, timeWithoutCredential);
+    setHost(address.getHostString());
+    setPort(address.getPort());
+    setAcceptQueueSize(BACKLOG);
+  }
+
+  static Client clientOf(org.eclipse.jetty.server.Request request) {
+    EndPoint end = request.getConnectionMetaData().getConnection().getEndPoint();
+    return (Client) (end instanceof EndPoint.Wrapper tls ? tls.unwrap() : end);
+  }
+
+  @Override
+  protected SocketChannelEndPoint newEndPoint(
+      SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+    Client client = new Client(channel, selector, key);
+    client.setIdleTimeout(getIdleTimeout());
+    return client;
+  }
+}

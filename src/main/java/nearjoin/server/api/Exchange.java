@@ -1,0 +1,80 @@
+package nearjoin.server.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+
+/** One request on its connection, as Jetty hands it over. */
+final class Exchange implements AutoCloseable {
+  private static final long MAX_DISCARDED_BYTES = 64 << 20;
+
+  private final org.eclipse.jetty.server.Request request;
+  private final ClientConnections.Client client;
+  private final RequestSlots slots;
+  private final InputStream body;
+  private boolean admitted;
+
+  Exchange(org.eclipse.jetty.server.Request request, RequestSlots slots) {
+    this.request = request;
+    this.slots = slots;
+    client = ClientConnections.clientOf(request);
+    body = Content.Source.asInputStream(request);
+  }
+
+  String method() {
+    return request.getMethod();
+  }
+
+  List<String> segments() {
+    return UrlParts.segments(Objects.requireNonNullElse(request.getHttpURI().getPath(), ""));
+  }
+
+  Map<String, String> query() {
+    return UrlParts.query(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
+  }
+
+  Optional<String> header(String name) {
+    return Optional.ofNullable(request.getHeaders().get(name));
+  }
+
+  InputStream body() {
+    return body;
+  }
+
+  /** HTTP/1.0 has none, so there a body of unknown length cannot be told from a broken one. */
+  boolean hasChunks() {
+    return request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_0;
+  }
+
+  /** For a request that has shown a credential or a ticket: it gets time, and a slot. */
+  void admit(RequestSlots.Kind kind) {
+    client.authenticated();
+    admitted = true;
+    slots.take(kind, client);
+  }
+
+  boolean admitted() {
+    return admitted;
+  }
+
+  /** A refused upload is read to its end, or its client would see a reset, not the reason. */
+  void discardBody() throws IOException {
+    if (!request.getHeaders().contains(HttpHeader.EXPECT)) {
+      long _ = body.skip(MAX_DISCARDED_BYTES);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (admitted) {
+      slots.release(client);
+      client.awaitRequest();
+    }
+  }
+}

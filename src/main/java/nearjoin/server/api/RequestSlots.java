@@ -1,0 +1,61 @@
+package nearjoin.server.api;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.eclipse.jetty.io.IdleTimeout;
+
+/**
+ * Bounds the requests that are open at once. Writes, downloads and other calls each have slots of
+ * their own, so that no reader, however slow, keeps an office from saving its records.
+ */
+final class RequestSlots {
+  static final int OF_EACH_KIND = 64;
+
+  /** A download whose client has read nothing for this long gives way to a new one. */
+  private static final Duration STALLED = Duration.ofSeconds(30);
+
+  enum Kind {
+    WRITES,
+    DOWNLOADS,
+    CALLS
+  }
+
+  private final Map<Kind, Set<ClientConnections.Client>> holders = new EnumMap<>(Kind.class);
+
+  /** Gives up the slot that the client holds, if any. Throws {@code NOT_READY} if none is free. */
+  synchronized void take(Kind kind, ClientConnections.Client client) {
+    release(client);
+    Set<ClientConnections.Client> taken = holders.computeIfAbsent(kind, _ -> new HashSet<>());
+    if (taken.size() == OF_EACH_KIND && !(kind == Kind.DOWNLOADS && evictStalled(taken))) {
+      throw busy(OF_EACH_KIND + " " + kind.name().toLowerCase(Locale.ROOT));
+    }
+    taken.add(client);
+  }
+
+  synchronized void release(ClientConnections.Client client) {
+    holders.values().forEach(taken -> taken.remove(client));
+  }
+
+  static NearjoinException busy(String limit) {
+    return new NearjoinException(
+        ErrorCode.NOT_READY, "This node is serving its limit of " + limit + ". Try again.");
+  }
+
+  private static boolean evictStalled(Set<ClientConnections.Client> taken) {
+    ClientConnections.Client slowest =
+        Collections.max(taken, Comparator.comparingLong(IdleTimeout::getIdleFor));
+    if (slowest.getIdleFor() < STALLED.toMillis()) {
+      return false;
+    }
+    slowest.close();
+    return taken.remove(slowest);
+  }
+}

@@ -1,0 +1,86 @@
+package nearjoin.server.api;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** A method and path, with who may call it and the query parameters that it takes. */
+public final class Route {
+  private final String method;
+  private final String path;
+  private final String[] pattern;
+  private final Access access;
+  private final Router.Handler handler;
+  private final SortedSet<String> parameters = new TreeSet<>();
+
+  Route(String method, String path, Access access, Router.Handler handler) {
+    this.method = method;
+    this.path = path;
+    this.pattern = path.split("/", -1);
+    this.access = access;
+    this.handler = handler;
+  }
+
+  /**
+   * Declares query parameters. Any other is refused, so that a mistyped filter is no clean answer.
+   */
+  public Route takes(String... names) {
+    parameters.addAll(List.of(names));
+    return this;
+  }
+
+  Route takes(List<String> names) {
+    parameters.addAll(names);
+    return this;
+  }
+
+  String method() {
+    return method;
+  }
+
+  String path() {
+    return path;
+  }
+
+  Access access() {
+    return access;
+  }
+
+  Router.Handler handler() {
+    return handler;
+  }
+
+  SortedSet<String> parameters() {
+    return parameters;
+  }
+
+  void requireKnown(Set<String> given) {
+    for (String name : given) {
+      if (!parameters.contains(name)) {
+        throw Request.badInput(
+            "Unknown parameter '%s'; this call takes %s."
+                .formatted(name, parameters.isEmpty() ? "none" : String.join(", ", parameters)));
+      }
+    }
+  }
+
+  /** The values of the path's variables, if the segments fit it. */
+  Optional<Map<String, String>> match(List<String> segments) {
+    if (pattern.length != segments.size()) {
+      return Optional.empty();
+    }
+    Map<String, String> variables = new HashMap<>();
+    for (int i = 0; i < pattern.length; i++) {
+      if (pattern[i].startsWith("{") && !segments.get(i).isEmpty()) {
+        variables.put(pattern[i].substring(1, pattern[i].length() - 1), segments.get(i));
+      } else if (!pattern[i].equals(segments.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(variables);
+  }
+}
