@@ -125,7 +125,7 @@ final class DirectService implements Service {
     MatchSettings match = new MatchSettings(Threshold.parse(decimal), "words", List.of());
     // Few runs are kept, so that clean-ups happen within a scenario.
     Settings settings = new Settings(match, null, 2, Settings.DEFAULT.deadlineSeconds());
-    order(control -> control.changeSettings(settings));
+    order(control -> control.changeSettings(_ -> settings));
   }
 
   private void order(Order order) throws InterruptedException {

@@ -1,14 +1,12 @@
 package nearjoin.cluster.coordinator;
 
 import java.time.Instant;
-import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.join.Join;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +18,7 @@ public final class Coordinator implements AutoCloseable {
   private final VoterContext seat;
   private final ResultStore archive;
   private final Join join;
+  private final Deadlines deadlines;
   private final BackgroundTask chore;
   private volatile @Nullable Driving driving;
 
@@ -29,6 +28,7 @@ public final class Coordinator implements AutoCloseable {
     this.seat = seat;
     this.archive = archive;
     this.join = join;
+    deadlines = new Deadlines(seat.clock());
     chore = new BackgroundTask(seat.self() + " coordinates", seat.timing(), this::tend);
     chore.start();
   }
@@ -51,10 +51,8 @@ public final class Coordinator implements AutoCloseable {
       stopDriving();
       return false;
     }
-    for (RunReport run : unfinished()) {
-      if (seat.clock().millis() >= run.deadlineAtMillis()) {
-        seat.log().append(new Entry.Fail(run.run(), overdue(run), seat.clock().millis()));
-      }
+    for (RunReport run : deadlines.overdue(unfinished())) {
+      seat.log().append(new Entry.Fail(run.run(), overdue(run), seat.clock().millis()));
     }
     List<RunReport> waiting = unfinished();
     if (waiting.isEmpty()) {
@@ -66,20 +64,11 @@ public final class Coordinator implements AutoCloseable {
     return false;
   }
 
-  /** However many nights were missed, one run covers them. */
   private void requestNight() throws InterruptedException {
-    Settings settings = seat.log().read(LogState::settings);
-    if (settings.nightly() == null) {
-      return;
-    }
     Instant now = seat.clock().instant();
-    ZonedDateTime start = settings.nightly().latestStart(now);
-    long startMillis = start.toInstant().toEpochMilli();
-    if (startMillis > seat.log().read(LogState::coveredUntilMillis)) {
-      long deadline = now.plusSeconds(settings.deadlineSeconds()).toEpochMilli();
-      Entry.RequestRun request =
-          new Entry.RequestRun("night " + start, now.toEpochMilli(), deadline);
-      seat.log().append(new Entry.RequestNight(startMillis, request));
+    Optional<Entry> request = seat.log().read(state -> NightlyRequest.dueAt(now, state));
+    if (request.isPresent()) {
+      seat.log().append(request.get());
     }
   }
 

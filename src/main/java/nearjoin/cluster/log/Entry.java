@@ -26,9 +26,16 @@ public sealed interface Entry {
       @JsonProperty("atMillis") long atMillis)
       implements Entry {}
 
+  /**
+   * Refused if the settings are no longer those that the change was made from.
+   *
+   * @param before null in entries of release 0.3.0 and earlier
+   */
   @JsonTypeName("ChangeSettings")
   record ChangeSettings(
-      @JsonProperty("settings") Settings settings, @JsonProperty("atMillis") long atMillis)
+      @JsonProperty("before") @Nullable Settings before,
+      @JsonProperty("settings") Settings settings,
+      @JsonProperty("atMillis") long atMillis)
       implements Entry {}
 
   @JsonTypeName("PutMember")

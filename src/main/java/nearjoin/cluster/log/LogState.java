@@ -88,7 +88,10 @@ public final class LogState {
     switch (entry) {
       case Entry.Barrier _ -> {}
       case Entry.Found found -> found(found);
-      case Entry.ChangeSettings(Settings changed, long at) -> changeSettings(changed, at);
+      case Entry.ChangeSettings change -> {
+        requireSettingsAsRead(change);
+        changeSettings(change.settings(), change.atMillis());
+      }
       case Entry.PutMember(Member member) ->
           roster = roster.with(member.withVoter(roster.hasVoter(member.office())));
       case Entry.SetVoter(String office, boolean voter) ->
@@ -100,7 +103,7 @@ public final class LogState {
       case Entry.RequestRun request -> runs.request(request, settings.match());
       case Entry.RequestNight(long start, Entry.RequestRun request) -> {
         runs.request(request, settings.match());
-        coveredUntilMillis = Math.max(coveredUntilMillis, start);
+        coveredUntilMillis = start;
       }
       case Entry.Begin(Attempt attempt) ->
           runs.begin(attempt, roster.members().keySet(), settings.match());
@@ -120,6 +123,14 @@ public final class LogState {
     if (!founded()) {
       roster = Roster.founding(found.members());
       changeSettings(found.settings(), found.atMillis());
+    }
+  }
+
+  private void requireSettingsAsRead(Entry.ChangeSettings change) {
+    if (change.before() != null
+        && !settings.equals(change.before())
+        && !settings.equals(change.settings())) {
+      throw new NearjoinException(ErrorCode.SUPERSEDED, "The settings have changed meanwhile.");
     }
   }
 

@@ -54,13 +54,14 @@ final class SettingsEndpoints {
     router.patch("/v1/settings", Access.ADMIN, this::change);
   }
 
-  /** One change at a time, so that two through this node cannot undo each other. */
-  private synchronized Response change(Request request) throws IOException, InterruptedException {
+  private Response change(Request request) throws IOException, InterruptedException {
     ObjectNode changes = request.json(ObjectNode.class);
-    ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(control.settings()));
+    return Response.json(Flat.of(control.changeSettings(before -> merge(before, changes))));
+  }
+
+  private static Settings merge(Settings before, ObjectNode changes) {
+    ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
     merged.setAll(changes);
-    Settings settings = Request.bind(merged, Flat.class).toSettings();
-    control.changeSettings(settings);
-    return Response.json(Flat.of(settings));
+    return Request.bind(merged, Flat.class).toSettings();
   }
 }

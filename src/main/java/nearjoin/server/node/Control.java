@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
@@ -44,7 +45,10 @@ public interface Control {
 
   Settings settings() throws InterruptedException;
 
-  void changeSettings(Settings settings) throws InterruptedException;
+  /**
+   * Applies the change to the newest settings, again if another came between. Returns the result.
+   */
+  Settings changeSettings(UnaryOperator<Settings> change) throws InterruptedException;
 
   List<Member> members() throws InterruptedException;
 

@@ -6,13 +6,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +67,21 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   }
 
   @Override
-  public void changeSettings(Settings settings) throws InterruptedException {
-    post.require().log().submit(new Entry.ChangeSettings(settings, parts.clock().millis()));
+  public Settings changeSettings(UnaryOperator<Settings> change) throws InterruptedException {
+    RunLog log = post.require().log();
+    while (true) {
+      Settings before = log.readConfirmed(LogState::settings);
+      Settings after = change.apply(before);
+      try {
+        log.submit(new Entry.ChangeSettings(before, after, parts.clock().millis()));
+        return after;
+      } catch (NearjoinException e) {
+        // This refusal means that another change succeeded, so the loop cannot spin.
+        if (e.code() != ErrorCode.SUPERSEDED) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Override

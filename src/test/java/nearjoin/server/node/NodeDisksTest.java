@@ -97,7 +97,7 @@ class NodeDisksTest {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       Control control = cluster.control("a");
       control.changeSettings(
-          new Settings(Settings.DEFAULT.match(), Settings.DEFAULT.nightly(), 2, 60));
+          _ -> new Settings(Settings.DEFAULT.match(), Settings.DEFAULT.nightly(), 2, 60));
       RecordStore store = cluster.node("b").store();
       publishOnePair(cluster);
       for (int version = 2; version <= 3; version++) {

@@ -107,7 +107,7 @@ class RunsTest {
     try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
       LocalTime inAnHour = LocalTime.now(ZoneOffset.UTC).plusHours(1).withSecond(0).withNano(0);
       Schedule nightly = new Schedule(inAnHour.toString(), "UTC");
-      cluster.control("a").changeSettings(new Settings(MatchSettings.DEFAULT, nightly, 7, 60));
+      cluster.control("a").changeSettings(_ -> new Settings(MatchSettings.DEFAULT, nightly, 7, 60));
       assertThat(cluster.completeRun("a").run()).isEqualTo(1);
 
       cluster.stop("a");
@@ -124,7 +124,7 @@ class RunsTest {
   void oldResultsAreDeletedButNotFromUnderAReader() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       MatchSettings exact = new MatchSettings(Threshold.parse("1"), "words", List.of());
-      cluster.control("a").changeSettings(new Settings(exact, null, 2, 60));
+      cluster.control("a").changeSettings(_ -> new Settings(exact, null, 2, 60));
       PinnedResult reading = null;
       for (int deed = 1; deed <= 4; deed++) {
         cluster.write("a", "id" + deed, deed);

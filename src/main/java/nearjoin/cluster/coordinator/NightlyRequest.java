@@ -1,0 +1,38 @@
+package nearjoin.cluster.coordinator;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.Optional;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Settings;
+
+/** Decides when the schedule asks for a run. However many nights were missed, one covers them. */
+final class NightlyRequest {
+  /** Two leaders whose clocks differ by less than this do not both run the same night. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofHours(1);
+
+  private NightlyRequest() {}
+
+  static Optional<Entry> dueAt(Instant now, LogState state) {
+    Settings settings = state.settings();
+    if (settings.nightly() == null) {
+      return Optional.empty();
+    }
+    ZonedDateTime start = settings.nightly().latestStart(now);
+    long startMillis = start.toInstant().toEpochMilli();
+    long covered = state.coveredUntilMillis();
+    // A wrong clock claimed nights that are yet to come. A run now also dates the result rightly.
+    boolean coversFuture = covered > now.plus(CLOCK_TOLERANCE).toEpochMilli();
+    if (startMillis <= covered && !coversFuture) {
+      return Optional.empty();
+    }
+    // The key must be new even if a wrong clock has asked for this night before.
+    String key = "night " + start + " at " + now;
+    long deadline = now.plusSeconds(settings.deadlineSeconds()).toEpochMilli();
+    return Optional.of(
+        new Entry.RequestNight(
+            startMillis, new Entry.RequestRun(key, now.toEpochMilli(), deadline)));
+  }
+}

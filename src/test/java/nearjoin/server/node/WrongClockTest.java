@@ -1,0 +1,73 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Schedule;
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.tokens.MatchSettings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SideBySide
+class WrongClockTest {
+  private static final Duration YEAR = Duration.ofDays(365);
+
+  @TempDir Path folder;
+
+  @Test
+  void nightsGoOnAfterAClockWasAYearAhead() throws Exception {
+    try (TestCluster cluster = nightly()) {
+      jumpAndAwaitRun(cluster, YEAR, 1);
+      RunReport corrected = jumpAndAwaitRun(cluster, YEAR.negated(), 2);
+      assertThat(corrected.finishedAtMillis()).isLessThanOrEqualTo(Instant.now().toEpochMilli());
+
+      jumpAndAwaitRun(cluster, Duration.ofDays(1), 3);
+      // The very night that the wrong clock had asked for.
+      jumpAndAwaitRun(cluster, YEAR.minusDays(1), 4);
+    }
+  }
+
+  @Test
+  void nightsGoOnAfterAClockWasAYearBehind() throws Exception {
+    try (TestCluster cluster = nightly()) {
+      jumpAndAwaitRun(cluster, YEAR.negated(), 1);
+      jumpAndAwaitRun(cluster, YEAR, 2);
+      jumpAndAwaitRun(cluster, Duration.ofDays(1), 3);
+    }
+  }
+
+  @Test
+  void aDeadlineThatAWrongClockSetStillEndsAStuckRun() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.stop("b");
+      cluster.shiftClock(YEAR);
+      long run = cluster.startRun("a", Duration.ofSeconds(1));
+      cluster.shiftClock(YEAR.negated());
+
+      assertThat(cluster.awaitEnd("a", run).failure()).contains("deadline");
+    }
+  }
+
+  private TestCluster nightly() throws Exception {
+    TestCluster cluster = new TestCluster(folder, 1, 1).up();
+    LocalTime later = LocalTime.now(ZoneOffset.UTC).plusHours(2).withSecond(0).withNano(0);
+    Schedule nightly = new Schedule(later.toString(), "UTC");
+    cluster.control("a").changeSettings(_ -> new Settings(MatchSettings.DEFAULT, nightly, 7, 60));
+    return cluster;
+  }
+
+  private static RunReport jumpAndAwaitRun(TestCluster cluster, Duration jump, long run)
+      throws Exception {
+    cluster.shiftClock(jump);
+    Control control = cluster.control("a");
+    await("run " + run, () -> control.latestComplete().filter(r -> r.run() == run).isPresent());
+    return control.latestComplete().orElseThrow();
+  }
+}
