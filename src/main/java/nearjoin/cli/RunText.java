@@ -54,6 +54,7 @@ final class RunText {
       terminal.line("The largest cluster has " + count(run, "largest_cluster") + " records.");
     }
     run.path("losses").forEach(loss -> terminal.line(loss(loss)));
+    InputText.ofRun(run).forEach(terminal::line);
     terminal.line(bytesMoved(run));
     printPhases(terminal, run);
     printOtherBytes(terminal, run);

@@ -48,6 +48,7 @@ final class StatusCommand extends ClusterCall {
 
   private static void print(Terminal terminal, JsonNode status) {
     printNodes(terminal, status.path("nodes"));
+    InputText.printSources(terminal, status.path("nodes"));
     terminal.line("");
     JsonNode latest = status.path("latest_complete");
     JsonNode newest = status.path("newest_run");

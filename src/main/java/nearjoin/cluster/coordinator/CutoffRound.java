@@ -20,7 +20,9 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 
 /** Asks every office for its cutoff, and logs the answers in batches. It skips no office. */
 final class CutoffRound {
@@ -28,6 +30,7 @@ final class CutoffRound {
   private final Attempt attempt;
   private final ProgressBoard board;
   private final Map<String, Position> unlogged = new ConcurrentHashMap<>();
+  private final Map<String, InputReport> inputs = new ConcurrentHashMap<>();
 
   CutoffRound(VoterContext seat, Attempt attempt, ProgressBoard board) {
     this.seat = seat;
@@ -66,7 +69,9 @@ final class CutoffRound {
           unanswered.await(seat.timing().election().toMillis() / 2, TimeUnit.MILLISECONDS);
       Map<String, Position> batch = new TreeMap<>(unlogged);
       if (!batch.isEmpty()) {
-        seat.log().append(new Entry.LogCutoffs(attempt, batch));
+        Map<String, InputReport> told = new TreeMap<>(inputs);
+        told.keySet().retainAll(batch.keySet());
+        seat.log().append(new Entry.LogCutoffs(attempt, batch, told));
         unlogged.keySet().removeAll(batch.keySet());
       }
       asking.values().forEach(Parallel::throwIfFailed);
@@ -103,6 +108,9 @@ final class CutoffRound {
     if (cutoff.rosterVersion() < roster.version()) {
       OfficeCalls.ROSTER.ask(seat.transport(), office, roster, seat.timing().patience());
     }
+    if (cutoff.input() != null) {
+      inputs.put(office, cutoff.input());
+    }
     return cutoff.position();
   }
 
@@ -112,10 +120,12 @@ final class CutoffRound {
             .map(run -> run.cutoffs().get(office))
             .filter(Objects::nonNull)
             .findFirst();
+    MatchSettings settings = state.runs().report(attempt.run()).settings();
     return new CutoffRequest(
         attempt.run(),
         state.runs().identity(attempt),
         state.position(office).orElse(null),
-        oldestKept.orElse(null));
+        oldestKept.orElse(null),
+        settings.equals(MatchSettings.DEFAULT) ? null : settings);
   }
 }

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
+import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader asks of every office in a run. */
@@ -27,12 +29,14 @@ public final class OfficeCalls {
    * @param identity tells this run from another of the same number
    * @param logged a point through which its history must pass, if any is known
    * @param oldestKept its cutoff in the oldest kept run; versions dead by then may be dropped
+   * @param settings the run's, or null for the default ones
    */
   public record CutoffRequest(
       @JsonProperty("run") long run,
       @JsonProperty("identity") long identity,
       @JsonProperty("logged") @Nullable Position logged,
-      @JsonProperty("oldestKept") @Nullable Position oldestKept) {}
+      @JsonProperty("oldestKept") @Nullable Position oldestKept,
+      @JsonProperty("settings") @Nullable MatchSettings settings) {}
 
   /**
    * An office's answer.
@@ -43,5 +47,6 @@ public final class OfficeCalls {
   public record Cutoff(
       @JsonProperty("position") @Nullable Position position,
       @JsonProperty("lastRun") long lastRun,
-      @JsonProperty("rosterVersion") long rosterVersion) {}
+      @JsonProperty("rosterVersion") long rosterVersion,
+      @JsonProperty("input") @Nullable InputReport input) {}
 }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +82,18 @@ public sealed interface Entry {
   @JsonTypeName("LogCutoffs")
   record LogCutoffs(
       @JsonProperty("attempt") Attempt attempt,
-      @JsonProperty("cutoffs") Map<String, Position> cutoffs)
-      implements Entry {}
+      @JsonProperty("cutoffs") Map<String, Position> cutoffs,
+      @JsonProperty("inputs") Map<String, InputReport> inputs)
+      implements Entry {
+    public LogCutoffs {
+      // Entries that 0.3.0 stored have none.
+      inputs = Objects.requireNonNullElse(inputs, Map.of());
+    }
+
+    public LogCutoffs(Attempt attempt, Map<String, Position> cutoffs) {
+      this(attempt, cutoffs, Map.of());
+    }
+  }
 
   @JsonTypeName("Decide")
   record Decide(

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base the run that began the night before, against which pairs are new or gone; or 0
  * @param cutoffs those logged so far; empty in lists of runs, and once the run is no longer kept
+ * @param inputs of the offices that had something to tell at their cutoff; dropped with the cutoffs
  * @param finishedAtMillis 0 until the run is complete or failed
  * @param failure why it failed
  * @param published what it found; present exactly when it is complete
@@ -28,8 +30,14 @@ public record RunReport(
     @JsonProperty("deadlineAtMillis") long deadlineAtMillis,
     @JsonProperty("finishedAtMillis") long finishedAtMillis,
     @JsonProperty("cutoffs") SortedMap<String, Position> cutoffs,
+    @JsonProperty("inputs") SortedMap<String, InputReport> inputs,
     @JsonProperty("failure") @Nullable String failure,
     @JsonProperty("published") @Nullable Published published) {
+
+  public RunReport {
+    // Reports that 0.3.0 stored have none.
+    inputs = Objects.requireNonNullElseGet(inputs, TreeMap::new);
+  }
 
   /** A queued run waits for the one before it, so that its cutoff comes after its request. */
   public enum State {
@@ -85,12 +93,22 @@ public record RunReport(
   /** The same without the parts that grow with the number of offices. */
   public RunReport brief() {
     Published facts = published == null ? null : published.with(published.traffic().brief());
-    return changed(state, finishedAtMillis, new TreeMap<>(), failure, facts);
+    return changed(state, finishedAtMillis, new TreeMap<>(), new TreeMap<>(), failure, facts);
   }
 
   static RunReport queued(long run, MatchSettings settings, long atMillis, long deadlineAtMillis) {
     return new RunReport(
-        run, State.QUEUED, 0, settings, atMillis, deadlineAtMillis, 0, new TreeMap<>(), null, null);
+        run,
+        State.QUEUED,
+        0,
+        settings,
+        atMillis,
+        deadlineAtMillis,
+        0,
+        new TreeMap<>(),
+        new TreeMap<>(),
+        null,
+        null);
   }
 
   RunReport begun(long baseRun, MatchSettings current) {
@@ -103,28 +121,34 @@ public record RunReport(
         deadlineAtMillis,
         0,
         cutoffs,
+        inputs,
         null,
         null);
   }
 
-  RunReport withCutoffs(Map<String, Position> more) {
+  RunReport withCutoffs(Map<String, Position> more, Map<String, InputReport> told) {
     SortedMap<String, Position> all = new TreeMap<>(cutoffs);
     all.putAll(more);
-    return changed(state, 0, all, null, null);
+    SortedMap<String, InputReport> allTold = new TreeMap<>(told);
+    allTold.keySet().retainAll(more.keySet());
+    allTold.putAll(inputs);
+    return changed(state, 0, all, allTold, null, null);
   }
 
   RunReport completed(long nightBefore, Published facts, long atMillis) {
-    return begun(nightBefore, settings).changed(State.COMPLETE, atMillis, cutoffs, null, facts);
+    return begun(nightBefore, settings)
+        .changed(State.COMPLETE, atMillis, cutoffs, inputs, null, facts);
   }
 
   RunReport failed(String reason, long atMillis) {
-    return changed(State.FAILED, atMillis, cutoffs, reason, null);
+    return changed(State.FAILED, atMillis, cutoffs, inputs, reason, null);
   }
 
   private RunReport changed(
       State now,
       long endMillis,
       SortedMap<String, Position> logged,
+      SortedMap<String, InputReport> told,
       @Nullable String reason,
       @Nullable Published facts) {
     return new RunReport(
@@ -136,6 +160,7 @@ public record RunReport(
         deadlineAtMillis,
         endMillis,
         logged,
+        told,
         reason,
         facts);
   }

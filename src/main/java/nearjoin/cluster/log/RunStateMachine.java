@@ -209,7 +209,7 @@ public final class RunStateMachine {
   Map<String, Position> logCutoffs(Entry.LogCutoffs entry) {
     Map<String, Position> fresh = new TreeMap<>(entry.cutoffs());
     fresh.keySet().retainAll(withoutCutoff(entry.attempt()));
-    put(report(entry.attempt().run()).withCutoffs(fresh));
+    put(report(entry.attempt().run()).withCutoffs(fresh, entry.inputs()));
     return fresh;
   }
 

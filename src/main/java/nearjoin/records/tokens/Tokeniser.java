@@ -40,6 +40,11 @@ public final class Tokeniser {
     return collector.toSet(scanner.copyOfBuffer());
   }
 
+  /** Whether the record can match any other. */
+  public boolean hasTokens(byte[] fields) {
+    return tokenise(fields).size() > 0;
+  }
+
   /** Whether the values under this top-level field give tokens. */
   public boolean counts(String field) {
     return countedFields.isEmpty() || countedFields.contains(field);

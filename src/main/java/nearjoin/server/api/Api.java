@@ -36,6 +36,7 @@ public final class Api {
     new NodeEndpoints(node).addTo(router);
     new MetricsEndpoints(node).addTo(router);
     new RecordEndpoints(node.office(), () -> checkedStore(node)).addTo(router);
+    new SourceEndpoints(node.office(), node.sources()).addTo(router);
     new RunEndpoints(node.control()).addTo(router);
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);

@@ -33,6 +33,16 @@ final class MetricsEndpoints {
         .gauge("sequence", "Sequence number of the last write.", position.sequence())
         .gauge("heap_used_bytes", "Java heap in use.", runtime.totalMemory() - runtime.freeMemory())
         .gauge("heap_max_bytes", "Limit of the Java heap.", runtime.maxMemory())
+        .gaugeBySource(
+            "source_age_seconds",
+            "Since the last good pass of sync began.",
+            node.sources().sources(),
+            source -> (node.sources().nowMillis() - source.readAtMillis()) / 1000)
+        .gaugeBySource(
+            "source_failing",
+            "1 if a pass has failed since.",
+            node.sources().sources(),
+            source -> source.failing() ? 1 : 0)
         .counterByPhase("sent_bytes_total", "Sent to other nodes.", traffic, Traffic.Bytes::sent)
         .counterByPhase(
             "received_bytes_total", "Received from other nodes.", traffic, Traffic.Bytes::received)

@@ -2,8 +2,10 @@ package nearjoin.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import nearjoin.records.sources.Source;
 
 /** A page in Prometheus's text format. */
 final class MetricsText {
@@ -24,6 +26,18 @@ final class MetricsText {
             text.append("nearjoin_" + name + "{phase=\"" + phase + "\"} ")
                 .append(value.applyAsLong(count))
                 .append('\n'));
+    return this;
+  }
+
+  /** The office takes only names that need no escapes. */
+  MetricsText gaugeBySource(
+      String name, String help, List<Source> sources, ToLongFunction<Source> value) {
+    describe(name, "gauge", help);
+    for (Source source : sources) {
+      text.append("nearjoin_" + name + "{source=\"" + source.name() + "\"} ")
+          .append(value.applyAsLong(source))
+          .append('\n');
+    }
     return this;
   }
 

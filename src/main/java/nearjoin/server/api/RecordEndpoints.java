@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -49,6 +50,7 @@ final class RecordEndpoints {
   void addTo(Router router) {
     router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests);
+    router.post(OFFICE + "/differences", Access.WRITE_RECORDS, withinHeap(this::differences));
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get);
     router.put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, withinHeap(this::put));
@@ -79,9 +81,18 @@ final class RecordEndpoints {
   private Response digests(Request request) throws InterruptedException {
     RecordStore records = storeFor(request);
     Snapshot now = records.at(records.position());
+    Optional<Long> after = request.number("after");
     return Response.stream(
         Response.JSON_LINES,
-        out -> now.scanAfter(0, _ -> true, version -> writeDigest(out, version)));
+        out ->
+            now.scanAfter(
+                after.orElse(0L),
+                _ -> true,
+                version -> writeDigest(out, version, after.isPresent())));
+  }
+
+  private Response differences(Request request) throws IOException, InterruptedException {
+    return HeldVersions.differingFrom(request, storeFor(request));
   }
 
   private Response backup(Request request) throws InterruptedException {
@@ -166,10 +177,11 @@ final class RecordEndpoints {
     return Request.badInput("Each line is one id as a JSON string, such as \"007\".");
   }
 
-  private static void writeDigest(OutputStream out, Version version) {
+  private static void writeDigest(OutputStream out, Version version, boolean numbered) {
     String digest = HexFormat.of().toHexDigits(Fields.digest(version.fields()));
     try {
-      out.write(Json.bytes(Json.object().put("id", version.id()).put("digest", digest)));
+      var line = Json.object().put("id", version.id()).put("digest", digest);
+      out.write(Json.bytes(numbered ? line.put("sequence", version.sequence()) : line));
       out.write('\n');
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -112,7 +112,11 @@ public final class Request {
 
   /** The body as a JSON object. An empty body is the empty object. */
   public <T> T json(Class<T> type) throws IOException {
-    byte[] body = body(MAX_JSON_BYTES);
+    return json(type, MAX_JSON_BYTES);
+  }
+
+  <T> T json(Class<T> type, int maxBytes) throws IOException {
+    byte[] body = body(maxBytes);
     try {
       JsonNode tree = body.length == 0 ? Json.object() : Json.MAPPER.readTree(body);
       if (!tree.isObject()) {

@@ -37,6 +37,7 @@ public final class RunJson {
       json.put("failure", report.failure());
       List.of("records", "pairs", "data_bytes", "bytes_moved").forEach(json::putNull);
     }
+    json.setAll(InputJson.of(report));
     ObjectNode cutoff = json.putObject("cutoff");
     report.cutoffs().forEach((office, position) -> cutoff.put(office, position.sequence()));
     return json;
@@ -44,7 +45,10 @@ public final class RunJson {
 
   /** For lists, which leave out the parts that grow with the number of offices. */
   public static ObjectNode brief(RunReport report) {
-    return of(report).without(List.of("cutoff", "bytes_by_node", "estimated_nodes"));
+    return of(report)
+        .without(
+            List.of(
+                "cutoff", "sources", "records_without_tokens", "bytes_by_node", "estimated_nodes"));
   }
 
   static ObjectNode of(Progress progress) {

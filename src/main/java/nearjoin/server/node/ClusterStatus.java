@@ -1,6 +1,8 @@
 package nearjoin.server.node;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.RunReport;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public record ClusterStatus(
    * One member, dead or alive. The counts are 0 for a node that is down.
    *
    * @param roles any of {@code owner}, {@code voter} and {@code leader}
+   * @param sources when each one's last good pass began
    * @param problem why it is down or cannot do its part, and what to do about it
    */
   public record NodeStatus(
@@ -33,5 +36,6 @@ public record ClusterStatus(
       long sequence,
       long records,
       long dataBytes,
+      Map<String, Instant> sources,
       @Nullable String problem) {}
 }

@@ -20,6 +20,7 @@ import nearjoin.join.postings.messages.Tuning;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
+import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.Health;
 
@@ -30,6 +31,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final NodeContext parts;
   private final RecordStore store;
+  private final OfficeInputs inputs;
   private final TrafficMeter meter;
   private final WriteGate gate;
   private final VoterLifecycle post;
@@ -43,6 +45,7 @@ public final class Node implements AutoCloseable {
     meter = new TrafficMeter(office(), parts.traffic());
     store =
         own(RecordStore.open(parts.disk(), office(), List.of(parts.storeFolder(), parts.mirror())));
+    inputs = OfficeInputs.open(parts, store);
     own(new CarrierGuard(CarrierGuard.STALL));
     AuthorizingTransport forMembers =
         new AuthorizingTransport(
@@ -65,7 +68,7 @@ public final class Node implements AutoCloseable {
     post = own(new VoterLifecycle(parts, roster, meter, join));
     gate = own(new WriteGate(parts, store, roster, voters));
     control = new NodeControl(parts, roster, voters, post);
-    new OfficeRpcHandlers(parts, store, gate, roster, meter)
+    new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
@@ -116,6 +119,10 @@ public final class Node implements AutoCloseable {
   /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
   public RecordStore store() {
     return store;
+  }
+
+  public SourceRegister sources() {
+    return inputs.sources();
   }
 
   public Traffic traffic() {
@@ -173,9 +180,10 @@ public final class Node implements AutoCloseable {
     return new Health(
         store.position(),
         // A full disk is no obstacle: the node still serves reads, and must be sent the next write.
-        problem().or(store::diskProblem).orElse(null),
+        problem().or(store::diskProblem).or(sources()::problem).orElse(null),
         run,
         meter.sentIn(run),
+        sources().readAtMillis(),
         post.current().map(Voter::overview).orElse(null));
   }
 }

@@ -2,6 +2,7 @@ package nearjoin.server.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Map;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
@@ -49,6 +50,7 @@ final class NodeCalls {
    * How a node is.
    *
    * @param sentInRun what it has sent since {@code run} began
+   * @param sources when each one's last good pass began
    * @param overview from voters only
    */
   record Health(
@@ -56,6 +58,7 @@ final class NodeCalls {
       @JsonProperty("problem") @Nullable String problem,
       @JsonProperty("run") long run,
       @JsonProperty("sentInRun") long sentInRun,
+      @JsonProperty("sources") Map<String, Long> sources,
       @JsonProperty("overview") @Nullable Overview overview) {}
 
   /** The runs as one voter sees them, unconfirmed. */

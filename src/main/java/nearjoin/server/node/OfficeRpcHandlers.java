@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
+import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Version;
@@ -29,6 +30,7 @@ final class OfficeRpcHandlers {
   private final KnownRoster roster;
   private final TrafficMeter meter;
   private final CutoffMemory memory;
+  private final OfficeInputs inputs;
   private final AtomicReference<@Nullable Position> oldestKept = new AtomicReference<>();
 
   OfficeRpcHandlers(
@@ -36,13 +38,15 @@ final class OfficeRpcHandlers {
       RecordStore store,
       WriteGate gate,
       KnownRoster roster,
-      TrafficMeter meter) {
+      TrafficMeter meter,
+      OfficeInputs inputs) {
     office = parts.office();
     memory = new CutoffMemory(parts);
     this.store = store;
     this.gate = gate;
     this.roster = roster;
     this.meter = meter;
+    this.inputs = inputs;
   }
 
   void serve(Transport voters) {
@@ -57,9 +61,11 @@ final class OfficeRpcHandlers {
   private Cutoff cutoff(CutoffRequest request) {
     meter.mark(request.run());
     gate.requireHistory(request.logged());
+    inputs.sources().requireFresh();
     oldestKept.set(request.oldestKept());
     Position position = memory.give(request, store.position(), gate).orElse(null);
-    return new Cutoff(position, memory.lastRun(), roster.get().version());
+    InputReport input = position == null ? null : inputs.reportAt(position, request.settings());
+    return new Cutoff(position, memory.lastRun(), roster.get().version(), input);
   }
 
   /** The byte count comes last in a run, so it is the time to drop dead versions. */

@@ -3,11 +3,13 @@ package nearjoin.server.node;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
@@ -76,8 +78,10 @@ record StatusRound(Roster roster, Replies<Health> health) {
     Health answer = health.answers().get(member.office());
     if (answer == null) {
       NearjoinException failure = Objects.requireNonNull(health.failures().get(member.office()));
-      return new NodeStatus(member.office(), false, roles, 0, 0, 0, failure.getMessage());
+      return new NodeStatus(member.office(), false, roles, 0, 0, 0, Map.of(), failure.getMessage());
     }
+    Map<String, Instant> sources = new TreeMap<>();
+    answer.sources().forEach((name, millis) -> sources.put(name, Instant.ofEpochMilli(millis)));
     return new NodeStatus(
         member.office(),
         true,
@@ -85,6 +89,7 @@ record StatusRound(Roster roster, Replies<Health> health) {
         answer.position().sequence(),
         answer.position().records(),
         answer.position().dataBytes(),
+        sources,
         answer.problem());
   }
 

@@ -86,12 +86,106 @@ paths:
       x-access: READ_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
+        - {name: after, in: query, description: "Only records written after this sequence number, each with its own.", schema: {type: integer}}
       responses:
         "200":
           description: One record a line.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}, digest: {type: string}}}
+              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/differences:
+    post:
+      summary: Show the records that a write would replace
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
+      responses:
+        "200": {description: "The live records of those ids whose digest differs, one a line."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources:
+    get:
+      summary: List the tables and queries that the office follows
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      responses:
+        "200": {description: "`sources`, each with `name`, `id_prefix`, `read_at_millis`, `max_age_seconds`, `failing` and `owned`."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources/{source}:
+    put:
+      summary: Note a source's good pass
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                id_prefix: {type: string}
+                duration_millis: {type: integer, description: Since the pass began to read.}
+                max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, runs wait for the office."}
+                owned: {type: array, items: {type: integer}, description: "The sequence numbers of the source's records, as bounds of ranges: [0, 5] is 1 to 5."}
+                replaces: {type: array, items: {type: string}, description: Sources to forget.}
+      responses:
+        "200": {description: Saved.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Forget a source, and keep its records
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: Forgotten.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources/{source}/failure:
+    post:
+      summary: Note that a source's pass failed
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: Saved.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/loads:
+    post:
+      summary: Note that files were loaded in full
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                digest: {type: string}
+                modified_millis: {type: integer}
+                sequence: {type: integer}
+      responses:
+        "200": {description: Saved.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/loads/{digest}:
+    get:
+      summary: Ask whether files were loaded before
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: digest, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: What was noted.}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/backup:
     get:
@@ -705,6 +799,9 @@ components:
         progress: {$ref: "#/components/schemas/Progress"}
         failure: {type: string}
         cutoff: {type: object, additionalProperties: {type: integer}}
+        sources: {type: object, description: "By office and source, when the last good pass before the cutoff began."}
+        records_without_tokens: {type: object, additionalProperties: {type: integer}, description: By office.}
+        fields_in_no_record: {type: array, items: {type: string}}
         records: {type: [integer, "null"], description: "Null in a failed run, as are the next three."}
         pairs: {type: [integer, "null"]}
         data_bytes: {type: [integer, "null"]}
@@ -771,6 +868,7 @@ components:
               sequence: {type: integer}
               records: {type: integer}
               data_bytes: {type: integer}
+              sources: {type: object, additionalProperties: {type: string, format: date-time}}
               problem: {type: [string, "null"]}
     Settings:
       type: object

@@ -7,19 +7,23 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import nearjoin.common.disk.FaultyDisk;
+import nearjoin.common.disk.SealedFile;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
 
 /** An office's real store behind its real endpoints, with no cluster around it. */
 public final class LoneOffice implements AutoCloseable {
+  public final SourceRegister sources;
   private final FaultyDisk disk = new FaultyDisk(1);
   private final Path storeFolder;
   private final Path secretFile;
@@ -36,6 +40,9 @@ public final class LoneOffice implements AutoCloseable {
     Router router = new Router();
     router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", name)));
     new RecordEndpoints(name, () -> store).addTo(router);
+    var file = new SealedFile(disk, folder.resolve("sources"), SourceRegister.FORMAT);
+    sources = new SourceRegister(file, InstantSource.system(), 0);
+    new SourceEndpoints(name, sources).addTo(router);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
   }

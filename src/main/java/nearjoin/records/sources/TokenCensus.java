@@ -1,0 +1,85 @@
+package nearjoin.records.sources;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.Snapshot;
+import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Tokeniser;
+
+/**
+ * Finds what would otherwise pass for "no duplicates": records without tokens, and fields that
+ * count but that no record has. It reads only what was written since it last counted.
+ */
+public final class TokenCensus {
+  public static final FileFormat FORMAT = new FileFormat("token-census", 1);
+
+  /**
+   * The last count.
+   *
+   * @param withoutTokens a {@link BitSet} of sequence numbers
+   */
+  private record Count(
+      @JsonProperty("rules") String rules,
+      @JsonProperty("position") Position position,
+      @JsonProperty("without_tokens") byte[] withoutTokens,
+      @JsonProperty("missing_fields") List<String> missingFields) {}
+
+  private final JsonFile<Count> file;
+  private final RecordStore store;
+
+  public TokenCensus(SealedFile file, RecordStore store) {
+    this.file = new JsonFile<>(file, Count.class);
+    this.store = store;
+  }
+
+  public synchronized InputReport at(
+      Position cutoff, MatchSettings settings, Map<String, Long> sources) {
+    String rules = Tokeniser.version() + " " + settings.values() + " " + settings.fields();
+    Optional<Count> last =
+        file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));
+    long counted = last.map(count -> count.position.sequence()).orElse(0L);
+    BitSet without = last.map(count -> BitSet.valueOf(count.withoutTokens)).orElse(new BitSet());
+    List<String> missing =
+        new ArrayList<>(last.map(Count::missingFields).orElse(settings.fields()));
+
+    Snapshot records = store.at(cutoff);
+    if (!without.isEmpty()) {
+      for (long dead : records.diedAfter(counted)) {
+        without.clear(Math.toIntExact(dead));
+      }
+    }
+    Tokeniser tokeniser = new Tokeniser(settings);
+    records.scanAfter(
+        counted,
+        _ -> true,
+        version -> {
+          if (!tokeniser.hasTokens(version.fields())) {
+            without.set(Math.toIntExact(version.sequence()));
+          }
+          missing.removeIf(field -> Fields.text(version.fields(), field).isPresent());
+        });
+    if (cutoff.sequence() > counted) {
+      file.tryToWrite(new Count(rules, cutoff, without.toByteArray(), missing));
+    }
+    return new InputReport(sources, without.cardinality(), missing);
+  }
+
+  private boolean precedes(Position earlier, Position cutoff) {
+    try {
+      store.requireHistory(earlier);
+      return earlier.sequence() <= cutoff.sequence();
+    } catch (NearjoinException lostOrDropped) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package nearjoin.server.api;
+
+import java.io.IOException;
+import java.util.Map;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.GoodPass;
+import nearjoin.records.sources.LoadedFiles;
+import nearjoin.records.sources.SourceRegister;
+
+/**
+ * What this node's office remembers of the tables that it follows, and the files that it loaded.
+ */
+final class SourceEndpoints {
+  private static final String OFFICE = "/v1/offices/{office}";
+  private static final int MAX_NAME_CHARS = 100;
+  private static final int MAX_PASS_BYTES = 1 << 20;
+
+  private final String office;
+  private final SourceRegister register;
+
+  SourceEndpoints(String office, SourceRegister register) {
+    this.office = office;
+    this.register = register;
+  }
+
+  void addTo(Router router) {
+    router.get(OFFICE + "/sources", Access.WRITE_RECORDS, this::list);
+    router.put(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::passed);
+    router.delete(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::forget);
+    router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
+    router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
+    router.post(OFFICE + "/loads", Access.WRITE_RECORDS, this::loaded);
+  }
+
+  private Response list(Request request) {
+    request.requireOffice(office);
+    return Response.json(Map.of("sources", register.sources()));
+  }
+
+  private Response passed(Request request) throws IOException {
+    request.requireOffice(office);
+    GoodPass pass = request.json(GoodPass.class, MAX_PASS_BYTES);
+    register.put(
+        pass.toSource(name(request.path("source")), register.nowMillis()), pass.replaces());
+    return done();
+  }
+
+  private Response forget(Request request) {
+    request.requireOffice(office);
+    register.forget(request.path("source"));
+    return done();
+  }
+
+  private Response failed(Request request) {
+    request.requireOffice(office);
+    register.markFailing(request.path("source"));
+    return done();
+  }
+
+  private Response load(Request request) {
+    request.requireOffice(office);
+    return Response.json(
+        register
+            .load(request.path("digest"))
+            .orElseThrow(
+                () -> new NearjoinException(ErrorCode.NOT_FOUND, office + " knows no such load.")));
+  }
+
+  private Response loaded(Request request) throws IOException {
+    request.requireOffice(office);
+    LoadedFiles load = request.json(LoadedFiles.class);
+    register.add(new LoadedFiles(name(load.digest()), load.modifiedMillis(), load.sequence()));
+    return done();
+  }
+
+  /** Names go into messages, metrics and suggested commands, and need no escapes in any. */
+  private static String name(String text) {
+    if (!text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*") || text.length() > MAX_NAME_CHARS) {
+      throw Request.badInput(
+          "A name has up to " + MAX_NAME_CHARS + " letters, digits, dots, dashes and underscores.");
+    }
+    return text;
+  }
+
+  private static Response done() {
+    return Response.json(Map.of());
+  }
+}

@@ -1,0 +1,34 @@
+package nearjoin.server.node;
+
+import java.util.Objects;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.records.sources.InputReport;
+import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.sources.TokenCensus;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.MatchSettings;
+import org.jspecify.annotations.Nullable;
+
+/** What an office tells a run about its records, besides their position. */
+record OfficeInputs(SourceRegister sources, TokenCensus census) {
+  static OfficeInputs open(NodeContext parts, RecordStore store) {
+    var sources =
+        new SealedFile(parts.disk(), parts.data().resolve("sources"), SourceRegister.FORMAT);
+    var census =
+        new SealedFile(parts.disk(), parts.data().resolve("token-census"), TokenCensus.FORMAT);
+    return new OfficeInputs(
+        new SourceRegister(sources, parts.clock(), store.position().sequence()),
+        new TokenCensus(census, store));
+  }
+
+  /** Null if there is nothing to tell. Null settings are the default ones. */
+  @Nullable InputReport reportAt(Position cutoff, @Nullable MatchSettings settings) {
+    InputReport report =
+        census.at(
+            cutoff,
+            Objects.requireNonNullElse(settings, MatchSettings.DEFAULT),
+            sources.readAtMillis());
+    return report.saysNothing() ? null : report;
+  }
+}

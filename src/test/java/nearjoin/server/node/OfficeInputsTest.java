@@ -1,0 +1,89 @@
+package nearjoin.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.json.Json;
+import nearjoin.records.sources.GoodPass;
+import nearjoin.records.sources.SequenceRanges;
+import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.RunJson;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SideBySide
+class OfficeInputsTest {
+  @TempDir Path folder;
+
+  @Test
+  void aStaleSourceMakesItsOfficeAbsentUntilAPassSucceeds() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      pass(cluster.node("b").sources(), Duration.ofHours(2));
+      cluster.stop("b");
+      cluster.start("b");
+      TestCluster.await(
+          "status names the source",
+          () -> String.valueOf(row(cluster, "b").problem()).contains("The source deeds"));
+      assertThat(row(cluster, "b").sources()).containsOnlyKeys("deeds");
+
+      long run = cluster.startRun("a", Duration.ofMinutes(1));
+      TestCluster.await(
+          "the run waits for the source",
+          () -> String.valueOf(cluster.control("a").status().progress()).contains("source deeds"));
+
+      pass(cluster.node("b").sources(), Duration.ZERO);
+      RunReport report = cluster.awaitEnd("a", run);
+      assertThat(report.state()).isEqualTo(RunReport.State.COMPLETE);
+      assertThat(json(report).at("/sources/b/deeds").asText())
+          .isEqualTo(row(cluster, "b").sources().get("deeds").toString());
+      assertThat(row(cluster, "b").problem()).isNull();
+
+      cluster.node("b").sources().markFailing("deeds");
+      assertThat(row(cluster, "b").problem()).contains("is failing");
+    }
+  }
+
+  @Test
+  void aRunCountsRecordsWithoutTokens() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("a", "1", 1);
+      cluster.write("b", "1", 1);
+      put(cluster, "2", "--");
+      put(cluster, "3", "");
+      assertThat(json(cluster.completeRun("a")).path("records_without_tokens"))
+          .hasToString("{\"b\":2}");
+
+      put(cluster, "2", "Ines");
+      assertThat(json(cluster.completeRun("a")).path("records_without_tokens"))
+          .hasToString("{\"b\":1}");
+    }
+  }
+
+  private static void pass(SourceRegister sources, Duration ago) {
+    GoodPass pass = new GoodPass("", ago.toMillis(), 3_600L, SequenceRanges.NONE, List.of());
+    sources.put(pass.toSource("deeds", sources.nowMillis()), List.of());
+  }
+
+  private static void put(TestCluster cluster, String id, String owner) {
+    byte[] fields = "{\"owner\":\"%s\"}".formatted(owner).getBytes(UTF_8);
+    cluster.node("b").store().write(List.of(Change.put(ValidRecord.parse(id, fields))));
+  }
+
+  private static JsonNode json(RunReport report) throws Exception {
+    return Json.MAPPER.readTree(Json.bytes(RunJson.of(report)));
+  }
+
+  private static ClusterStatus.NodeStatus row(TestCluster cluster, String office) throws Exception {
+    return cluster.control("a").status().nodes().stream()
+        .filter(node -> node.office().equals(office))
+        .findAny()
+        .orElseThrow();
+  }
+}
