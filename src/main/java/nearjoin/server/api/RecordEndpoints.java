@@ -49,7 +49,7 @@ final class RecordEndpoints {
 
   void addTo(Router router) {
     router.get(OFFICE, Access.READ_POSITION, this::position);
-    router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests);
+    router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
     router.post(OFFICE + "/differences", Access.WRITE_RECORDS, withinHeap(this::differences));
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get);
