@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 /** The options that name a synthetic workload. */
 final class WorkloadOptions {
   @Option(names = "--records", required = true, paramLabel = "N", description = "Records on day 0.")
-  int records;
+  long records;
 
   @Option(names = "--offices", required = true, paramLabel = "N", description = "Offices.")
   int offices;
@@ -46,7 +46,8 @@ final class WorkloadOptions {
   @Option(
       names = "--storm-size",
       paramLabel = "N",
-      description = "Members of each of storm's two clusters. Default: 50000, or records / 20.")
+      description = "Members of each of the storm's two clusters, which any profile may have."
+ + " Default: none, but for storm 50000 or records / 20.")
   @Nullable Integer stormSize;
 
   @Option(

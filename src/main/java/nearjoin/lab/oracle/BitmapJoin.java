@@ -1,6 +1,7 @@
 package nearjoin.lab.oracle;
 
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The records under one token, joined by their bitmaps. It is the right way when few match. */
 final class BitmapJoin {
@@ -17,6 +18,8 @@ final class BitmapJoin {
   private final long[] lowBits;
   private final long[] highBits;
   private int inShortPrefix;
+  private @Nullable WideBitmaps wide;
+  private int merges;
 
   BitmapJoin(int token, int[] entries, Corpus corpus, Summaries summaries, Bounds bounds) {
     this.token = token;
@@ -42,7 +45,7 @@ final class BitmapJoin {
     return records;
   }
 
-  /** Whether so many pairs would pass the bitmaps that a {@link Crowd} is faster. */
+  /** Whether so many pairs are close that a {@link Crowd} is faster. */
   boolean isCrowded() {
     if (records.length < LEAST_CROWD || inShortPrefix == 0) {
       return false;
@@ -52,7 +55,10 @@ final class BitmapJoin {
     for (int sample = 0; sample < SAMPLED_PAIRS; sample++) {
       int x = random.nextInt(records.length);
       int y = random.nextInt(records.length);
-      close += difference(lowBits[x], highBits[x], y) <= bounds.maxDifference(sizes[x]) ? 1 : 0;
+      int allowed = bounds.maxDifference(sizes[x]);
+      if (difference(lowBits[x], highBits[x], y) <= allowed && exactDifference(x, y) <= allowed) {
+        close++;
+      }
     }
     return close >= CLOSE_PAIRS_IN_A_CROWD;
   }
@@ -83,7 +89,8 @@ final class BitmapJoin {
     int allowed = bounds.maxDifference(sizes[x]);
     for (int y = nextClose(x, allowed, from, to); y < to; y = nextClose(x, allowed, y + 1, to)) {
       int needed = bounds.leastOverlap(sizes[x], sizes[y]);
-      if (difference(lowBits[x], highBits[x], y) <= sizes[x] + sizes[y] - 2 * needed) {
+      int most = sizes[x] + sizes[y] - 2 * needed;
+      if (difference(lowBits[x], highBits[x], y) <= most && passesWide(x, y, most)) {
         int[][] tokens = corpus.tokens();
         int overlap = Merge.overlap(tokens[records[x]], tokens[records[y]], token, needed);
         if (overlap >= needed) {
@@ -91,6 +98,19 @@ final class BitmapJoin {
         }
       }
     }
+  }
+
+  /** Wide bitmaps cost about a merge for each record, so they are made once merges cost as much. */
+  private boolean passesWide(int x, int y, int most) {
+    if (wide == null && ++merges > records.length) {
+      wide = new WideBitmaps(records, corpus);
+    }
+    return wide == null || wide.difference(x, y) <= most;
+  }
+
+  private int exactDifference(int x, int y) {
+    int[][] tokens = corpus.tokens();
+    return sizes[x] + sizes[y] - 2 * Merge.overlap(tokens[records[x]], tokens[records[y]], 0, 0);
   }
 
   /** The hottest loop, kept free of calls so that it stays in registers. */

@@ -20,6 +20,11 @@ final class Summaries {
         .forEach(record -> summarise(record, corpus.tokens()[record], corpus.offices()[record]));
   }
 
+  /** The token's bit in a bitmap of 2^bitsLog bits. */
+  static int bitOf(int token, int bitsLog) {
+    return (token * GOLDEN_RATIO) >>> (Integer.SIZE - bitsLog);
+  }
+
   long lowBits(int record) {
     return words[record * WIDTH];
   }
@@ -38,7 +43,7 @@ final class Summaries {
 
   private void summarise(int record, int[] tokens, int office) {
     for (int token : tokens) {
-      int bit = (token * GOLDEN_RATIO) >>> (Integer.SIZE - 7);
+      int bit = bitOf(token, 7);
       words[record * WIDTH + bit / Long.SIZE] ^= 1L << bit;
     }
     words[record * WIDTH + 2] = (long) office << Integer.SIZE | tokens.length;

@@ -11,7 +11,9 @@ public enum DayKind {
   /** An ordinary day, from which on new and corrected records carry a word never seen before. */
   DRIFT(0.0125, 0.15, 0.05),
   /** An ordinary day, from which on new records carry a notice whose words were never seen. */
-  NOTICE(0.0125, 0.15, 0.05);
+  NOTICE(0.0125, 0.15, 0.05),
+  /** Each cluster of the clusters profile gains one member, and nothing else changes. */
+  ONE_MORE(0, 0, 0);
 
   /** As a share of the live records. */
   final double changes;

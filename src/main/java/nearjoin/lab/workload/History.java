@@ -16,6 +16,7 @@ final class History {
   private final WorkloadSpec spec;
   private final List<OfficeHistory> offices;
   private final List<Shares> sharesByDay = new ArrayList<>();
+  private final long[][] addedBefore;
 
   History(WorkloadSpec spec) {
     this.spec = spec;
@@ -25,6 +26,25 @@ final class History {
             .mapToObj(OfficeHistory::new)
             .toList();
     spec.days().forEach(this::addDay);
+    addedBefore = new long[sharesByDay.size()][spec.offices()];
+    for (int day = 0; day < addedBefore.length; day++) {
+      for (int office = 1; office < spec.offices(); office++) {
+        OfficeHistory previous = offices.get(office - 1);
+        addedBefore[day][office] =
+            addedBefore[day][office - 1] + previous.end(day) - previous.firstAdded(day);
+      }
+    }
+  }
+
+  /** How many records the offices before this one add on the day. */
+  long addedBefore(int office, int day) {
+    return addedBefore[day][office];
+  }
+
+  /** Numbers all offices' records that were added on one day, from 0. */
+  long placeInItsDay(int office, int index) {
+    int day = of(office).dayAdded(index);
+    return addedBefore(office, day) + index - of(office).firstAdded(day);
   }
 
   OfficeHistory of(int office) {
@@ -55,8 +75,8 @@ final class History {
   private void addDay(DayKind kind) {
     int day = sharesByDay.size();
     Dice dice = Dice.of(spec.seed(), "day", day, 0);
-    int live = offices.stream().mapToInt(OfficeHistory::liveAtEnd).sum();
-    int changes = (int) Math.round(live * kind.changes);
+    long live = offices.stream().mapToLong(OfficeHistory::liveAtEnd).sum();
+    int changes = kind == DayKind.ONE_MORE ? ManyClusters.COUNT : (int) Math.round(live * kind.changes);
     int rush = (int) (changes * BUSY_SHARE);
     int[] usual = sharesByDay.getLast().split(changes - rush);
     int[] extra = busyOffices(day, dice).split(rush);

@@ -48,6 +48,10 @@ final class OfficeHistory {
     return days.get(day).end();
   }
 
+  int firstAdded(int day) {
+    return days.get(day).firstAdded();
+  }
+
   int dayAdded(int index) {
     int day = 0;
     while (index >= end(day)) {

@@ -17,33 +17,40 @@ final class Planting {
   private enum Role {
     ORIGINAL,
     STORM_MEMBER,
+    CLUSTER_MEMBER,
     MATCHING_COPY,
     COPY_JUST_BELOW,
     SAME_OFFICE_COPY
   }
 
-  private record Place(int office, int index) {}
-
   private final WorkloadSpec spec;
   private final History history;
   private final Originals originals;
   private final Storm storm;
+  private final ManyClusters clusters;
 
   Planting(WorkloadSpec spec, History history) {
     this.spec = spec;
     this.history = history;
     originals = new Originals(spec, history);
     storm = new Storm(spec, history, originals);
+ clusters = new ManyClusters(spec, history, originals);
   }
 
   Draft firstVersion(int office, int index) {
-    var place = new Place(office, index);
+    var place = new RecordPlace(office, index);
     Role role = roleOf(place);
     return switch (role) {
       case ORIGINAL -> original(place);
       case STORM_MEMBER -> storm.member(office, index);
+      case CLUSTER_MEMBER -> clusters.member(office, index);
       default -> copy(place, role);
     };
+  }
+
+  /** The record of another office that this one was made to match, if it is such a copy. */
+  @Nullable RecordPlace sourceOf(RecordPlace place) {
+    return roleOf(place) == Role.MATCHING_COPY ? drawSource(place, false, copyDice(place)) : null;
   }
 
   /** Makes a record written on this day cite the statute of the latest drift day, if any. */
@@ -66,9 +73,12 @@ final class Planting {
     }
   }
 
-  private Role roleOf(Place place) {
+  private Role roleOf(RecordPlace place) {
     if (storm.includes(place.office(), place.index())) {
       return Role.STORM_MEMBER;
+    }
+    if (clusters.includes(place.office(), place.index())) {
+      return Role.CLUSTER_MEMBER;
     }
     double draw = Dice.of(spec.seed(), "role", place.office(), place.index()).unit();
     if (draw < MATCHING_SHARE) {
@@ -80,16 +90,16 @@ final class Planting {
     return draw > 1 - SAME_OFFICE_SHARE ? Role.SAME_OFFICE_COPY : Role.ORIGINAL;
   }
 
-  private Draft original(Place place) {
+  private Draft original(RecordPlace place) {
     Draft draft = originals.write(place.office(), place.index());
     citeStatute(draft, dayAdded(place));
     addNotice(draft, dayAdded(place));
     return draft;
   }
 
-  private Draft copy(Place place, Role role) {
-    Dice dice = Dice.of(spec.seed(), "copy", place.office(), place.index());
-    Place from = drawSource(place, role == Role.SAME_OFFICE_COPY, dice);
+  private Draft copy(RecordPlace place, Role role) {
+    Dice dice = copyDice(place);
+    RecordPlace from = drawSource(place, role == Role.SAME_OFFICE_COPY, dice);
     if (from == null) {
       return original(place);
     }
@@ -104,18 +114,22 @@ final class Planting {
         : copies.atLeast(0.8 + 0.2 * dice.unit(), refiled);
   }
 
+  private Dice copyDice(RecordPlace place) {
+    return Dice.of(spec.seed(), "copy", place.office(), place.index());
+  }
+
   /** The copying office gives the record its own number and date. */
-  private static Draft refile(Draft source, Place place, Dice dice) {
+  private static Draft refile(Draft source, RecordPlace place, Dice dice) {
     var refiled = new Draft(source);
     refiled.edit("document", _ -> Identifiers.document(place.office(), place.index()));
     refiled.edit("filed", _ -> Phrases.recentDate(dice));
     return refiled;
   }
 
-  private @Nullable Place drawSource(Place copy, boolean sameOffice, Dice dice) {
+  private @Nullable RecordPlace drawSource(RecordPlace copy, boolean sameOffice, Dice dice) {
     int day = dayAdded(copy);
     for (int tried = 0; tried < MAX_SOURCES_TRIED; tried++) {
-      Place source = sameOffice ? drawIn(copy.office(), day, dice) : drawAnywhere(day, dice);
+      RecordPlace source = sameOffice ? drawIn(copy.office(), day, dice) : drawAnywhere(day, dice);
       if ((source.office() == copy.office()) == sameOffice
           && history.of(source.office()).isLive(source.index(), day)
           && roleOf(source) == Role.ORIGINAL) {
@@ -126,7 +140,7 @@ final class Planting {
   }
 
   /** Squaring a uniform draw gives the cluster of rank r a size proportional to 1 / sqrt(r). */
-  private Place drawAnywhere(int day, Dice dice) {
+  private RecordPlace drawAnywhere(int day, Dice dice) {
     if (!dice.chance(IN_SMALL_CLUSTERS)) {
       return drawIn(history.drawOffice(day, dice), day, dice);
     }
@@ -136,11 +150,11 @@ final class Planting {
     return drawIn(history.drawOffice(0, cluster), 0, cluster);
   }
 
-  private Place drawIn(int office, int day, Dice dice) {
-    return new Place(office, (int) (dice.unit() * history.of(office).end(day)));
+  private RecordPlace drawIn(int office, int day, Dice dice) {
+    return new RecordPlace(office, (int) (dice.unit() * history.of(office).end(day)));
   }
 
-  private int dayAdded(Place place) {
+  private int dayAdded(RecordPlace place) {
     return history.of(place.office()).dayAdded(place.index());
   }
 }

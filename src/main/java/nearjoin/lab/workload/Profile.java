@@ -19,6 +19,8 @@ public enum Profile {
   TABULAR,
   /** From 10 to 500 tokens, with long shared passages and forms that differ in little. */
   MIXED,
+  /** Regional, but five records in seven belong to one of 200 clusters. */
+  CLUSTERS,
   /** Words drawn from one Zipf vocabulary, with no structure. */
   ZIPF;
 

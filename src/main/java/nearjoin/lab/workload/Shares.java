@@ -18,11 +18,11 @@ final class Shares {
   }
 
   /** Whole parts that add up to the total, each within one of its exact share. */
-  int[] split(int total) {
+  int[] split(long total) {
     int[] parts = new int[cumulative.length];
-    int given = 0;
+    long given = 0;
     for (int office = 0; office < parts.length; office++) {
-      parts[office] = (int) Math.round(cumulative[office] / sum() * total) - given;
+      parts[office] = Math.toIntExact(Math.round(cumulative[office] / sum() * total) - given);
       given += parts[office];
     }
     return parts;

@@ -1,6 +1,5 @@
 package nearjoin.lab.workload;
 
-import java.util.stream.IntStream;
 
 /**
  * Two huge clusters: exact copies of one deed, and drifting copies of another. Members are evenly
@@ -11,15 +10,13 @@ final class Storm {
   private static final int TWIGS = 256;
 
   private final WorkloadSpec spec;
-  private final long[] recordsBefore;
+  private final History history;
   private final Draft exact;
   private final Draft drifting;
 
   Storm(WorkloadSpec spec, History history, Originals originals) {
     this.spec = spec;
-    recordsBefore = new long[spec.offices()];
-    IntStream.range(1, spec.offices())
-        .forEach(at -> recordsBefore[at] = recordsBefore[at - 1] + history.of(at - 1).end(0));
+    this.history = history;
     Dice dice = Dice.of(spec.seed(), "storm", 0, 0);
     exact = originals.deed(history.drawOffice(0, dice), 9_999_998, dice);
     drifting = originals.deed(history.drawOffice(0, dice), 9_999_999, dice);
@@ -45,6 +42,6 @@ final class Storm {
   }
 
   private long membersBefore(int office, int index) {
-    return (recordsBefore[office] + index) * 2 * spec.stormSize() / spec.records();
+    return (history.addedBefore(office, 0) + index) * 2 * spec.stormSize() / spec.records();
   }
 }

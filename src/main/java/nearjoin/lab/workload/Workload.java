@@ -3,6 +3,7 @@ package nearjoin.lab.workload;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A registry's records, day by day. Offices are numbered as in {@link #offices}, and an office's
@@ -68,6 +69,15 @@ public final class Workload {
       }
     }
     return new SyntheticRecord(idOf(index), List.copyOf(draft.fields()));
+  }
+
+  /** The source of a planted cross-office copy, which it matched when it was written. Else null. */
+  public @Nullable RecordPlace sourceOf(RecordPlace copy) {
+    return planting.sourceOf(copy);
+  }
+
+  public boolean isLive(RecordPlace place, int day) {
+    return history.of(place.office()).isLive(place.index(), day);
   }
 
   public static String idOf(int index) {

@@ -9,13 +9,13 @@ import nearjoin.common.error.NearjoinException;
  * All that a workload depends on.
  *
  * @param records how many there are on day 0
- * @param stormSize the members of each of the storm profile's two clusters on day 0
+ * @param stormSize the members of each of the storm's two clusters on day 0
  * @param days the days after day 0
  * @param equalOffices whether all offices start with as many records, instead of spreading 32-fold
  * @param noticeWords the length of a notice day's notice
  */
 public record WorkloadSpec(
-    int records,
+    long records,
     int offices,
     Profile profile,
     long seed,
@@ -26,28 +26,33 @@ public record WorkloadSpec(
   public static final int USUAL_NOTICE_WORDS = 30;
 
   private static final int MAX_NOTICE_WORDS = 1_000;
-  private static final int MAX_RECORDS = 500_000_000;
+  private static final long MAX_RECORDS = 10_000_000_000L;
+
+  /** An office numbers its records with an int, and the largest has under 4 times the mean. */
+  private static final long MAX_MEAN_OFFICE = 100_000_000;
+
   private static final int MAX_OFFICES = 10_000;
   private static final int MAX_DAYS = 100;
   private static final int USUAL_STORM_SIZE = 50_000;
 
   public WorkloadSpec {
-    requireWithin("The number of records", records, 0, MAX_RECORDS);
     requireWithin("The number of offices", offices, 1, MAX_OFFICES);
+    requireWithin(
+        "The number of records", records, 0, Math.min(MAX_RECORDS, MAX_MEAN_OFFICE * offices));
     requireWithin("The number of days", days.size(), 0, MAX_DAYS);
     requireWithin("The number of words in a notice", noticeWords, 1, MAX_NOTICE_WORDS);
     requireWithin("The storm size for " + records + " records", stormSize, 0, records / 4);
-    if (stormSize > 0 && profile != Profile.STORM) {
+    if (days.contains(DayKind.ONE_MORE) && profile != Profile.CLUSTERS) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "Only the storm profile has a storm size; this one is " + profile + ".");
+          "Only the clusters profile has one-more days; this one is " + profile + ".");
     }
     days = List.copyOf(days);
   }
 
   /** A workload of day 0 alone. */
-  public static WorkloadSpec of(int records, int offices, Profile profile, long seed) {
-    int stormSize = profile == Profile.STORM ? Math.min(USUAL_STORM_SIZE, records / 20) : 0;
+  public static WorkloadSpec of(long records, int offices, Profile profile, long seed) {
+    int stormSize = profile == Profile.STORM ? (int) Math.min(USUAL_STORM_SIZE, records / 20) : 0;
     return new WorkloadSpec(
         records, offices, profile, seed, stormSize, List.of(), false, USUAL_NOTICE_WORDS);
   }
@@ -77,7 +82,7 @@ public record WorkloadSpec(
     return new WorkloadSpec(records, offices, profile, seed, stormSize, days, equalOffices, words);
   }
 
-  private static void requireWithin(String what, int found, int least, int most) {
+  private static void requireWithin(String what, long found, long least, long most) {
     if (found < least || found > most) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,

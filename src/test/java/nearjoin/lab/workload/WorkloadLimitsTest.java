@@ -27,7 +27,7 @@ class WorkloadLimitsTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"ZIPF", "MIXED"})
+      names = {"ZIPF", "MIXED", "CLUSTERS"})
   void recordsHaveTheSizeAndTokensOfRealOnes(Profile profile) {
     List<SyntheticRecord> records = largestOffice(million(profile), 10_000);
 
@@ -65,7 +65,7 @@ class WorkloadLimitsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ZIPF")
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"ZIPF", "CLUSTERS"})
   @EnabledIfSystemProperty(named = "nearjoin.large", matches = "true")
   void millionRecordsKeepTheLimits(Profile profile) throws IOException {
     Workload workload = million(profile);
@@ -105,7 +105,7 @@ class WorkloadLimitsTest {
         mainlyLocal += 2 * token.value > everywhere.get(token.key) ? token.value : 0;
       }
     }
-    int records = workload.spec().records();
+    long records = workload.spec().records();
     return new Rarity(unique / records, mainlyLocal / records);
   }
 

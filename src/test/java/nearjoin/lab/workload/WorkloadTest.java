@@ -18,6 +18,9 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.lab.oracle.Batch;
+import nearjoin.lab.oracle.Oracle;
+import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +86,31 @@ class WorkloadTest {
         .noneMatch(line -> unseen.stream().anyMatch(line::contains));
     assertThat(workload.writes(0, 1).filter(record -> record.valuesLine().contains(notice)))
         .hasSizeGreaterThan(95);
+  }
+
+  @Test
+  void twoHundredClustersHaveOneSizeAndGainOneMemberEach() {
+    var spec = WorkloadSpec.of(2_800, 7, Profile.CLUSTERS, 3);
+    var workload = new Workload(spec.withDays(List.of(DayKind.ONE_MORE)));
+
+    assertThat(total(workload, office -> workload.writtenIndexes(office, 1).count())).isEqualTo(200);
+    long before = new Oracle(Batch.of(workload, 0), MatchSettings.DEFAULT).tally().pairs();
+    long after = new Oracle(Batch.of(workload, 1), MatchSettings.DEFAULT).tally().pairs();
+    // Ten members make 45 pairs, less those inside an office and those that slipped too far.
+    assertThat(before).isBetween(200 * 30L, 200 * 45L);
+    assertThat(after - before).isBetween(200 * 6L, 200 * 10L);
+  }
+
+  @Test
+  void oneOfficeOfTheWholeRegistryIsMadeAlone() {
+    var spec = WorkloadSpec.of(2_400_000_000L, 600, Profile.NATIONAL, 3).withStormSize(50_000);
+    var workload = new Workload(spec);
+
+    assertThat(total(workload, office -> workload.writtenIndexes(office, 0).count()))
+        .isEqualTo(2_400_000_000L);
+    assertThat(workload.writes(599, 0).limit(1_000).map(SyntheticRecord::valuesLine).toList())
+        .hasSize(1_000)
+        .doesNotHaveDuplicates();
   }
 
   @ParameterizedTest

@@ -153,7 +153,7 @@ final class Prefixes {
 
   private Office index(Workload workload, int number, TokenOrder order) {
     Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
-    Office office = new Office(workload.spec().records() / OFFICES);
+    Office office = new Office((int) workload.spec().records() / OFFICES);
     IntArrayList tokens = new IntArrayList();
     for (int index = 0; index < office.sizes.length; index++) {
       SyntheticRecord record = workload.record(number, index, 0);
