@@ -19,7 +19,8 @@ import picocli.CommandLine.Mixin;
 /** Runs the benchmark, inside a network namespace where one can be made. */
 @Command(
     name = "bench",
-    description = "Run a synthetic workload on a new local cluster; check and measure every run.")
+    description =
+        "Run files or a synthetic workload on a new local cluster; check and measure every run.")
 final class BenchCommand extends Subcommand {
   @Mixin BenchOptions options;
   @Mixin JsonOption json;

@@ -1,56 +1,51 @@
 package nearjoin.cli;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.lab.bench.BenchInput;
 import nearjoin.lab.bench.BenchPlan;
 import nearjoin.lab.bench.Check;
+import nearjoin.lab.bench.FolderInput;
+import nearjoin.lab.bench.GeneratedInput;
 import nearjoin.net.transport.Link;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The options of {@code bench}. */
 final class BenchOptions {
-  @Mixin WorkloadOptions workload;
+  @Parameters(paramLabel = "FOLDER", description = "Files as load reads them: one for each day.")
+  List<Path> folders = List.of();
+
+  @Mixin FileOptionsMixin files;
+
+  @ArgGroup(exclusive = false, heading = "Instead of folders, the options of generate:%n")
+  @Nullable WorkloadOptions generated;
 
   @Option(names = "--link", paramLabel = "LINK", description = "Every node's, such as 10mbit/40ms.")
   @Nullable String link;
+
+  @Option(names = "--head-link", paramLabel = "RATE", description = "One owner's, such as 100mbit.")
+  @Nullable String headLink;
+
+  @Option(names = "--protocol", paramLabel = "NAME", description = "signatures or postings.")
+  @Nullable String protocol;
 
   @Option(
       names = "--harsh",
       description = "A tenth of the offices on bad links, 1%% packet loss, and one office away.")
   boolean harsh;
 
-  @Option(
-      names = "--strike",
-      paramLabel = "SHARE",
-      description = "Kill or pause this share of the nodes in each run, such as 0.05.")
-  @Nullable Double strikeShare;
-
-  @Option(
-      names = "--kill",
-      paramLabel = "ROLE",
-      description = "Kill only the leader, or only an owner, in each run. --strike kills both.")
-  BenchPlan.@Nullable Role killedRole;
-
-  @Option(
-      names = "--strike-after",
-      paramLabel = "TIME",
-      description = "How far into the run to strike, at the earliest. Default: 2s.")
-  Duration strikeAfter = Duration.ofSeconds(2);
-
-  @Option(
-      names = "--strike-for",
-      paramLabel = "TIME",
-      description = "How long struck nodes stay down. Default: 10s.")
-  Duration downtime = Duration.ofSeconds(10);
+  @Mixin FaultOptions faults;
 
   @Option(
       names = "--probe",
@@ -78,8 +73,8 @@ final class BenchOptions {
   @Option(
       names = "--baseline-sample",
       paramLabel = "RECORDS",
-      description = "Compress about this many records of day 0, and scale up. Default: all.")
-  long sampleRecords = Long.MAX_VALUE;
+      description = "Compress about this many records of day 0, and scale up. Default: 200000.")
+  long sampleRecords = 200_000;
 
   @Option(
       names = "--peer",
@@ -108,19 +103,25 @@ final class BenchOptions {
   @Option(names = "--keep", description = "Keep the working folder, with the nodes' logs.")
   boolean keep;
 
-  BenchPlan plan(List<String> thisProgram) {
+  BenchPlan plan(List<String> thisProgram) throws IOException {
     List<String> up = new ArrayList<>(upOptions);
     if (link != null) {
       up.add("--link=" + Link.parse(link));
     }
+    if (headLink != null) {
+      up.add("--head-link=" + headLink);
+    }
+    if (protocol != null) {
+      up.add("--protocol=" + protocol);
+    }
     return new BenchPlan(
-        workload.workload(),
+        input(),
         launcher == null ? thisProgram : List.of(executable(launcher).toString()),
         parent.resolve("nearjoin-bench-" + UUID.randomUUID().toString().substring(0, 8)),
         up,
         harsh,
         probe,
-        faults(),
+        faults.faults(),
         deadline,
         check,
         noBaselines
@@ -128,15 +129,14 @@ final class BenchOptions {
             : new BenchPlan.Rival(sampleRecords, peer == null ? null : executable(peer)));
   }
 
-  private BenchPlan.@Nullable Faults faults() {
-    if (strikeShare == null && killedRole == null) {
-      return null;
+  private BenchInput input() throws IOException {
+    if (folders.isEmpty() == (generated == null)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "Name a folder for each day, or else --records and --offices.");
     }
-    return new BenchPlan.Faults(
-        killedRole == null ? Set.of(BenchPlan.Role.values()) : Set.of(killedRole),
-        strikeShare == null ? 0 : strikeShare,
-        strikeAfter,
-        downtime);
+    return generated == null
+        ? new FolderInput(folders, files.options())
+        : new GeneratedInput(generated.workload());
   }
 
   private static Path executable(Path file) {

@@ -15,7 +15,6 @@ import nearjoin.lab.bench.BenchReport.Outside;
 import nearjoin.lab.bench.BenchReport.Peer;
 import nearjoin.lab.bench.BenchReport.Resources;
 import nearjoin.lab.bench.Check;
-import nearjoin.lab.workload.WorkloadSpec;
 
 /** A benchmark's report, for people. */
 final class BenchText {
@@ -29,13 +28,9 @@ final class BenchText {
   }
 
   void print(BenchReport report) {
-    WorkloadSpec spec = report.workload();
     line(
-        "%s, %s records, %s offices, seed %d, %d cores%s %s",
-        spec.profile(),
-        count(spec.records()),
-        count(spec.offices()),
-        spec.seed(),
+        "%s, %d cores%s %s",
+        report.input(),
         report.cores(),
         report.harsh() ? ", harsh network" : "",
         String.join(" ", report.clusterOptions()));
@@ -90,14 +85,15 @@ final class BenchText {
       line(
           "%s packets, of which TCP resent %s.",
           count(outside.packets()), count(outside.resentPackets()));
-      table.row("outside count", outside.bytes());
+      if (!outside.cold()) {
+        line("The run began with connections open: this kernel cannot reset them.");
+      }
+      table.row("outside count, with the day", outside.bytesWithTheDay());
+      table.row("  during the run", outside.bytes());
       table.row("  less TCP/IP headers", outside.bytes() - HEADER_BYTES * outside.packets());
     }
     table.row("own count", run.own().bytes());
     run.own().byPhase().forEach((phase, bytes) -> table.row("  " + phase, bytes));
-    if (outside != null) {
-      table.row("outside, between runs", outside.bytesBefore());
-    }
     if (night.changesUnderZstd() != null) {
       table.row(
           "the changes under " + night.changesUnderZstd().codec(),
@@ -174,7 +170,7 @@ final class BenchText {
       table.row(
           name,
           count(bytes),
-          format("%.3f%%", 100.0 * bytes / Math.max(1, run.dataBytes())),
+          format("%.4f%%", 100.0 * bytes / Math.max(1, run.dataBytes())),
           format("%.2f", (double) bytes / Math.max(1, run.records())));
     }
 

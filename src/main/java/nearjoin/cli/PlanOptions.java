@@ -10,6 +10,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.net.transport.Link;
+import nearjoin.net.transport.Rate;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
@@ -59,6 +60,12 @@ final class PlanOptions {
   @Nullable String link;
 
   @Option(
+      names = "--head-link",
+      paramLabel = "RATE",
+      description = "Give one owner a faster link, all cores and 8 GB, as a central site has.")
+  @Nullable String headLink;
+
+  @Option(
       names = "--office-link",
       paramLabel = "OFFICE=LINK",
       split = ",",
@@ -99,7 +106,7 @@ final class PlanOptions {
   @Option(
       names = "--owner-heap-mb",
       paramLabel = "MB",
-      description = "An owner's. Above 32 offices the default is 768.")
+      description = "An owner's. Above 32 offices the default is 2048.")
   @Nullable Integer ownerHeapMb;
 
   @Option(
@@ -125,6 +132,7 @@ final class PlanOptions {
     return plan.settings(
             new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values)))
         .link(link == null ? null : Link.parse(link))
+        .headLink(headLink == null ? null : Rate.parse(headLink))
         .officeLinks(links)
         .basePort(basePort)
         .voters(voters)

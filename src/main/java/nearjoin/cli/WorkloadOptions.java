@@ -46,8 +46,9 @@ final class WorkloadOptions {
   @Option(
       names = "--storm-size",
       paramLabel = "N",
-      description = "Members of each of the storm's two clusters, which any profile may have."
- + " Default: none, but for storm 50000 or records / 20.")
+      description =
+          "Members of each of the storm's two clusters, which any profile may have."
+              + " Default: none, but for storm 50000 or records / 20.")
   @Nullable Integer stormSize;
 
   @Option(

@@ -40,6 +40,7 @@ class BenchCommandTest {
     assertThat(folder).isEmptyDirectory();
 
     assumeTrue(Namespace.obstacle().isEmpty(), "no network namespace can be made here");
+    assertThat(report.at("/runs/1/measured/outside/bytes_with_the_day").asLong()).isPositive();
     JsonNode first = report.at("/runs/0/measured");
     long headers = TCP_IP_HEADER_BYTES * first.at("/outside/packets").asLong();
     assertThat(first.at("/outside/bytes").asLong() - headers)

@@ -1,10 +1,13 @@
 package nearjoin.lab.bench;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import nearjoin.lab.bench.BenchPlan.Rival;
 import nearjoin.lab.bench.BenchReport.Alternative;
 import nearjoin.lab.bench.BenchReport.Compressed;
@@ -15,6 +18,9 @@ import nearjoin.records.tokens.MatchSettings;
 /** What it would cost to bring the data to one site instead. */
 final class Baselines {
   private static final double CENTRE_BYTES_PER_SECOND = 100e6 / 8;
+  private static final long LEAST_DAY_SAMPLE = 500_000;
+  private static final int TRAINING_RECORDS = 50_000;
+  private static final int LEAST_TRAINING_RECORDS = 10_000;
 
   private final BenchPlan plan;
   private final Rival rival;
@@ -26,13 +32,30 @@ final class Baselines {
     this.progress = progress;
   }
 
+  /**
+   * The smaller of the day's changes under plain zstd, and with a dictionary of earlier records.
+   */
   Compressed changes(int day) throws IOException, InterruptedException {
     progress.accept("Compressing the changes of day " + day + ".");
-    // A day's changes sit in a few offices, which a sample could miss.
-    return new Shipment(plan.workload(), day, Long.MAX_VALUE)
-        .compress(List.of(Codec.ZSTD_19_LONG))
-        .codecs()
-        .getFirst();
+    List<Codec> codecs = new ArrayList<>(List.of(Codec.ZSTD_19_LONG));
+    trained().ifPresent(codecs::add);
+    // A day's changes sit in a few offices, which a small sample could miss.
+    var shipment =
+        new Shipment(plan.input(), day, Math.max(LEAST_DAY_SAMPLE, rival.sampleRecords()));
+    return Collections.min(
+        shipment.compress(codecs).codecs(), Comparator.comparingLong(Compressed::bytes));
+  }
+
+  private Optional<Codec> trained() {
+    int offices = plan.input().offices().size();
+    List<String> lines =
+        IntStream.range(0, offices)
+            .boxed()
+            .flatMap(at -> plan.input().writtenValues(at, 0).limit(TRAINING_RECORDS / offices))
+            .toList();
+    return lines.size() < LEAST_TRAINING_RECORDS
+        ? Optional.empty()
+        : Optional.of(Codec.trainedOn(lines));
   }
 
   /** The rival gets its best codec for bytes, its best for time, and the faster of two joins. */
@@ -40,7 +63,7 @@ final class Baselines {
       throws IOException, InterruptedException {
     progress.accept("Compressing day 0: about a core-minute for every 50,000 records sampled.");
     Shipment.Sizes sizes =
-        new Shipment(plan.workload(), 0, rival.sampleRecords()).compress(List.of(Codec.values()));
+        new Shipment(plan.input(), 0, rival.sampleRecords()).compress(Codec.GENERAL);
     Compressed fastest =
         Collections.min(
             sizes.codecs(), Comparator.comparingDouble(c -> compressSeconds(c) + shipSeconds(c)));

@@ -3,11 +3,10 @@ package nearjoin.lab.bench;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -16,7 +15,7 @@ import nearjoin.lab.bench.BenchReport.Night;
 import nearjoin.lab.bench.BenchReport.Restart;
 import nearjoin.lab.oracle.Cores;
 import nearjoin.lab.oracle.Exactness;
-import nearjoin.lab.workload.Workload;
+import nearjoin.lab.workload.WorkloadSpec;
 import org.jspecify.annotations.Nullable;
 
 /** One benchmark: a cluster's first run and its nights, their checks, and then the baselines. */
@@ -24,19 +23,19 @@ public final class Bench {
   private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
 
   private final BenchPlan plan;
-  private final Workload workload;
+  private final BenchInput input;
   private final @Nullable Namespace namespace;
   private final Consumer<String> progress;
   private final Checks checks;
 
   /** Without a namespace there is no outside count. */
   public Bench(BenchPlan plan, @Nullable Namespace namespace, Consumer<String> progress) {
-    if (plan.harsh() && namespace == null) {
+    if ((plan.harsh() || plan.faults().dropsPackets()) && namespace == null) {
       throw new NearjoinException(
-          ErrorCode.NOT_ALLOWED, "A harsh network loses packets, which needs a network namespace.");
+          ErrorCode.NOT_ALLOWED, "These faults drop packets, which needs a network namespace.");
     }
     this.plan = plan;
-    this.workload = plan.workload();
+    this.input = plan.input();
     this.namespace = namespace;
     this.progress = progress;
     this.checks = new Checks(plan, progress);
@@ -46,9 +45,11 @@ public final class Bench {
     List<Measured> runs = new ArrayList<>();
     Restart restart;
     try (var cluster = TestCluster.start(plan, upOptions(), progress)) {
-      RunMeter meter = meterOn(cluster);
-      for (int day = 0; day <= workload.lastDay(); day++) {
-        runs.add(runDay(day, cluster, meter));
+      PacketFilter packets = namespace == null ? null : namespace.filterOn(cluster.ports());
+      var meter = new RunMeter(cluster, packets, plan.deadline(), progress);
+      var disturbances = new Disturbances(plan, cluster, packets);
+      for (int day = 0; day <= input.lastDay(); day++) {
+        runs.add(runDay(day, cluster, meter, disturbances.on(day)));
       }
       restart = plan.probe() ? timeRestart(cluster) : null;
     }
@@ -57,30 +58,22 @@ public final class Bench {
 
   private List<String> upOptions() {
     List<String> options = new ArrayList<>(plan.upOptions());
-    options.add("--offices=" + workload.spec().offices());
+    options.add(input.officesOption());
+    if (namespace != null) {
+      // Packets are dropped by address, so each node gets its own.
+      options.add(
+          IntStream.range(0, input.offices().size())
+              .mapToObj(at -> "127.1." + at / 250 + "." + (1 + at % 250))
+              .collect(Collectors.joining(",", "--hosts=", "")));
+    }
     if (plan.harsh()) {
-      options.addAll(HarshNetwork.upOptions(workload.offices()));
+      options.addAll(HarshNetwork.upOptions(input.offices()));
     }
     return options;
   }
 
-  private RunMeter meterOn(TestCluster cluster) throws IOException, InterruptedException {
-    PacketFilter packets = namespace == null ? null : namespace.filterOn(cluster.ports());
-    List<Disturbance> disturbances = new ArrayList<>();
-    if (plan.harsh() && packets != null) {
-      disturbances.add(new HarshNetwork(cluster, packets, workload.offices().getLast()));
-    }
-    if (plan.faults() != null) {
-      disturbances.add(new Strike(cluster, plan.faults(), workload.spec().seed()));
-    }
-    if (plan.probe()) {
-      disturbances.add(new SingleWrites(cluster, workload, largestOffice()));
-    }
-    return new RunMeter(cluster, packets, disturbances, plan.deadline(), progress);
-  }
-
   private Restart timeRestart(TestCluster cluster) throws IOException, InterruptedException {
-    String office = workload.offices().get(largestOffice());
+    String office = plan.largestOffice();
     ProcessHandle node = Objects.requireNonNull(cluster.processes().get(office));
     node.destroyForcibly();
     while (cluster.processes().containsKey(office)) {
@@ -91,26 +84,25 @@ public final class Bench {
     return new Restart(office, clock.seconds());
   }
 
-  private int largestOffice() {
-    return Collections.max(
-        IntStream.range(0, workload.offices().size()).boxed().toList(),
-        Comparator.comparingLong(office -> workload.liveIndexes(office, 0).count()));
-  }
-
-  private Measured runDay(int day, TestCluster cluster, RunMeter meter)
+  private Measured runDay(
+      int day, TestCluster cluster, RunMeter meter, List<Disturbance> disturbances)
       throws IOException, InterruptedException {
     progress.accept("Day " + day + ": loading.");
     var loading = new Stopwatch();
-    new Feeder(workload, day, cluster.client(), progress).feed();
+    input.load(day, cluster.client(), progress);
     progress.accept("Day " + day + ": running.");
-    String kind = day == 0 ? "first" : workload.spec().days().get(day - 1).toString();
-    Measured run = meter.measure(kind, loading.seconds());
-    long bytes = run.outside() == null ? run.own().bytes() : run.outside().bytes();
+    Measured run = meter.measure(kindOf(day), loading.seconds(), disturbances);
+    long bytes = run.outside() == null ? run.own().bytes() : run.outside().bytesWithTheDay();
     progress.accept(
         "Day %d: published after %d s and %d bytes. Reading the result."
             .formatted(day, Math.round(run.seconds()), bytes));
     checks.add(cluster.client(), run.run());
     return run;
+  }
+
+  private String kindOf(int day) {
+    WorkloadSpec spec = input.spec();
+    return day == 0 ? "first" : spec == null ? "files" : spec.days().get(day - 1).toString();
   }
 
   private BenchReport report(
@@ -127,7 +119,8 @@ public final class Bench {
               baselines == null || day == 0 ? null : baselines.changes(day)));
     }
     return new BenchReport(
-        workload.spec(),
+        input.description(),
+        input.spec(),
         plan.upOptions(),
         plan.harsh(),
         Cores.count(),

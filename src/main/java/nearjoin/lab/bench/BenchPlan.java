@@ -2,11 +2,11 @@ package nearjoin.lab.bench;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.lab.workload.Workload;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,37 +20,21 @@ import org.jspecify.annotations.Nullable;
  * @param rival null to measure no baselines
  */
 public record BenchPlan(
-    Workload workload,
+    BenchInput input,
     List<String> launcher,
     Path folder,
     List<String> upOptions,
     boolean harsh,
     boolean probe,
-    @Nullable Faults faults,
+    Faults faults,
     Duration deadline,
     Check check,
     @Nullable Rival rival) {
 
-  /** What a node is to a run. */
-  public enum Role {
-    LEADER,
-    OWNER
-  }
-
-  /**
-   * Nodes are struck some time after each run starts, and stay down for a while.
-   *
-   * @param killed one node is killed for each of these roles
-   * @param share more are killed or paused, up to this share of all nodes
-   */
-  public record Faults(Set<Role> killed, double share, Duration after, Duration downtime) {
-    public Faults {
-      if (!(share >= 0 && share <= 1)) {
-        throw new NearjoinException(
-            ErrorCode.BAD_INPUT,
-            "The share of nodes to strike is from 0 to 1; found " + share + ".");
-      }
-    }
+  String largestOffice() {
+    List<Long> sizes =
+        IntStream.range(0, input.offices().size()).mapToObj(at -> input.writeCount(at, 0)).toList();
+    return input.offices().get(sizes.indexOf(Collections.max(sizes)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package nearjoin.lab.bench;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import nearjoin.lab.oracle.Exactness;
@@ -9,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that one benchmark found. Its JSON is what {@code bench --json} prints.
  *
+ * @param workload null if the input was files
  * @param exact whether every run agreed with the oracle
  * @param restart null unless it was asked for
  * @param alternative null if baselines were not asked for
  */
 public record BenchReport(
-    WorkloadSpec workload,
+    String input,
+    @Nullable WorkloadSpec workload,
     List<String> clusterOptions,
     boolean harsh,
     int cores,
@@ -62,8 +65,16 @@ public record BenchReport(
    * The kernel's count of packets between nodes, TCP/IP headers included.
    *
    * @param bytesBefore since the previous run's end, or since the cluster was up
+   * @param cold whether the run began with no connection open
    */
-  public record Outside(long bytes, long packets, long resentPackets, long bytesBefore) {}
+  public record Outside(
+      long bytes, long packets, long resentPackets, long bytesBefore, boolean cold) {
+    /** With all that was sent since the run before. */
+    @JsonProperty
+    public long bytesWithTheDay() {
+      return bytes + bytesBefore;
+    }
+  }
 
   /** The cluster's own count, which has no TCP/IP headers. */
   public record OwnCount(long bytes, Map<String, Long> byPhase) {}

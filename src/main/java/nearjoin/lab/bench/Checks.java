@@ -69,7 +69,7 @@ final class Checks {
   private Answer answerForNextDay() {
     int day = exactnessByDay.size();
     progress.accept("Day " + day + ": asking the oracle.");
-    var clock = new JoinClock(plan.workload(), day);
+    var clock = new JoinClock(plan.input(), day);
     var oracle = new Oracle(clock.batches(), settings);
     var answer = new Answer(oracle, oracle.tally());
     if (day == 0) {

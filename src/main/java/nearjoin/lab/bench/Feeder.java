@@ -1,13 +1,13 @@
 package nearjoin.lab.bench;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.lab.oracle.Cores;
@@ -15,8 +15,10 @@ import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.Workload;
 
 /** Generates one day's changes straight into the nodes. */
-final class Feeder {
+public final class Feeder {
   private static final int RECORDS_PER_WRITE = 1_500;
+  private static final int WRITES_MADE_AHEAD = 4;
+  private static final int IDS_PER_DELETE = 50_000;
   private static final int RECORDS_PER_MESSAGE = 1_000_000;
 
   private final Workload workload;
@@ -25,42 +27,56 @@ final class Feeder {
   private final Consumer<String> progress;
   private final AtomicLong written = new AtomicLong();
 
-  Feeder(Workload workload, int day, ClusterClient client, Consumer<String> progress) {
+  public Feeder(Workload workload, int day, ClusterClient client, Consumer<String> progress) {
     this.workload = workload;
     this.day = day;
     this.client = client;
     this.progress = progress;
   }
 
-  /** The largest offices go first, so that none of them is left to finish alone. */
-  void feed() throws IOException, InterruptedException {
-    List<String> offices = workload.offices();
+  /**
+   * Returns the number of records written. The largest offices go first, so that none of them is
+   * left to finish alone.
+   */
+  public long feed(List<String> offices) throws IOException, InterruptedException {
+    List<String> names = workload.offices();
     Tasks.runAll(
         Cores.count(),
-        IntStream.range(0, offices.size())
-            .boxed()
+        offices.stream()
+            .map(workload::numberOf)
             .sorted(Comparator.comparingLong(at -> -workload.writtenIndexes(at, day).count()))
-            .<Callable<Integer>>map(at -> () -> feed(at, client.office(offices.get(at))))
+            .<Callable<Integer>>map(at -> () -> feed(at, client.office(names.get(at))))
             .toList());
+    return written.get();
   }
 
   private int feed(int office, OfficeClient node) throws InterruptedException {
-    int[] indexes = workload.writtenIndexes(office, day).toArray();
-    for (int from = 0; from < indexes.length; from += RECORDS_PER_WRITE) {
-      List<SyntheticRecord> records =
-          Arrays.stream(indexes, from, Math.min(indexes.length, from + RECORDS_PER_WRITE))
-              .mapToObj(index -> workload.record(office, index, day))
-              .toList();
-      node.write(SyntheticRecord.jsonLines(records));
-      long total = written.addAndGet(records.size());
-      if (total % RECORDS_PER_MESSAGE < records.size()) {
-        progress.accept("Loaded " + total / RECORDS_PER_MESSAGE + " million records.");
+    try (Stream<byte[]> writes =
+        workload
+            .writtenIndexes(office, day)
+            .boxed()
+            .gather(Gatherers.windowFixed(RECORDS_PER_WRITE))
+            .gather(Gatherers.mapConcurrent(WRITES_MADE_AHEAD, batch -> linesOf(office, batch)))) {
+      for (var each = writes.iterator(); each.hasNext(); ) {
+        count(node.write(each.next()).lines());
       }
     }
-    List<String> deleted = workload.deletes(office, day).toList();
-    if (!deleted.isEmpty()) {
-      node.delete(deleted);
+    for (List<String> ids :
+        workload.deletes(office, day).gather(Gatherers.windowFixed(IDS_PER_DELETE)).toList()) {
+      node.delete(ids);
     }
-    return indexes.length;
+    return office;
+  }
+
+  private byte[] linesOf(int office, List<Integer> indexes) {
+    return SyntheticRecord.jsonLines(
+        indexes.stream().map(index -> workload.record(office, index, day)).toList());
+  }
+
+  private void count(long records) {
+    long total = written.addAndGet(records);
+    if (total % RECORDS_PER_MESSAGE < records) {
+      progress.accept("Loaded " + total / RECORDS_PER_MESSAGE + " million records.");
+    }
   }
 }

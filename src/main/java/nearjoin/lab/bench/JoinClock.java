@@ -5,17 +5,19 @@ import java.util.List;
 import java.util.concurrent.atomic.DoubleAdder;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Cores;
-import nearjoin.lab.workload.Workload;
 import nearjoin.records.tokens.ValidRecord;
 
-/** Times a rival's join without the generating of its input, which a real centre would not do. */
+/**
+ * Times a rival's join without the generating or reading of its input, which a real centre would
+ * not do.
+ */
 final class JoinClock {
   private final DoubleAdder generatingThreadSeconds = new DoubleAdder();
   private final List<Batch> batches;
   private final Stopwatch wall;
 
-  JoinClock(Workload workload, int day) {
-    batches = Batch.of(workload, day).stream().map(this::timed).toList();
+  JoinClock(BenchInput input, int day) {
+    batches = input.live(day).stream().map(this::timed).toList();
     wall = new Stopwatch();
   }
 

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -18,15 +20,19 @@ final class PacketFilter {
   /** The kernel counts resent packets for the whole namespace, the clients' included. */
   record Count(long bytes, long packets, long resentPackets) {}
 
+  private final Ports ports;
+
   PacketFilter(Ports ports) throws IOException, InterruptedException {
+    this.ports = ports;
     String rules =
         """
       table inet nearjoin {
         set ports { type inet_service; flags interval; elements = { %d-%d }; }
+        set away { type ipv4_addr; }
         counter sent { }
         counter oversized { }
         chain tally { counter name sent; meta length > 1500 counter name oversized; }
-        chain lose { }
+        chain lose { ip saddr @away drop; ip daddr @away drop; }
         chain leaving {
           type filter hook output priority 0;
           tcp dport @ports goto tally; tcp sport @ports goto tally;
@@ -43,6 +49,39 @@ final class PacketFilter {
 
   void loseOneIn(int packets) throws IOException, InterruptedException {
     Tool.of("nft", "add rule inet nearjoin lose numgen random mod " + packets + " == 0 drop").run();
+  }
+
+  /** Drops all packets between the node at this address and the others. */
+  void cutOff(String host) throws IOException, InterruptedException {
+    Tool.of("nft", "add element inet nearjoin away { " + host + " }").run();
+  }
+
+  /** Does nothing to a node that is not cut off. */
+  void reconnect(String host) throws IOException, InterruptedException {
+    String element = " element inet nearjoin away { " + host + " }";
+    Tool.of("nft", "add" + element + "; delete" + element).run();
+  }
+
+  /**
+   * Resets all connections between nodes, as a day of idleness would end them. Returns false if the
+   * kernel cannot.
+   */
+  boolean resetConnections() throws IOException, InterruptedException {
+    String filter = "dport >= :%d and dport <= :%d".formatted(ports.base(), ports.lastPeerPort());
+    Tool sockets = Tool.of("ss", "--no-header", "--tcp", "--numeric");
+    Tool open = sockets.with("state", "established", filter);
+    // Voters dial again at once, so only those from before count as left.
+    List<String> before = endsOf(open.run());
+    sockets.with("--kill", "state", "established", filter).run();
+    return Collections.disjoint(Set.copyOf(before), endsOf(open.run()));
+  }
+
+  /** The listing's first two columns are the queues' lengths. */
+  private static List<String> endsOf(String listing) {
+    return listing
+        .lines()
+        .map(line -> line.replaceFirst("\\S+ +\\S+ +", "").replaceAll(" +", " ").strip())
+        .toList();
   }
 
   /** Since the rules were set. */

@@ -48,7 +48,7 @@ final class PeerJoin {
 
   private static double prepare(BenchPlan plan, MatchSettings settings, Path input)
       throws IOException {
-    var clock = new JoinClock(plan.workload(), 0);
+    var clock = new JoinClock(plan.input(), 0);
     var sets = new RankedSets(clock.batches(), settings);
     double seconds = clock.seconds();
     sets.write(input);

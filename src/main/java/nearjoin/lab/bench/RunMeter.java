@@ -27,38 +27,41 @@ import org.jspecify.annotations.Nullable;
 final class RunMeter {
   private final TestCluster cluster;
   private final @Nullable PacketFilter packets;
-  private final List<Disturbance> disturbances;
   private final Duration deadline;
   private final Consumer<String> progress;
   private long bytesAtLastEnd;
+  private String busiestBefore = "";
 
   private record Finished(JsonNode run, double seconds, @Nullable Outside outside) {}
 
   RunMeter(
       TestCluster cluster,
       @Nullable PacketFilter packets,
-      List<Disturbance> disturbances,
       Duration deadline,
       Consumer<String> progress) {
     this.cluster = cluster;
     this.packets = packets;
-    this.disturbances = disturbances;
     this.deadline = deadline;
     this.progress = progress;
   }
 
-  Measured measure(String kind, double loadSeconds) throws IOException, InterruptedException {
+  /** The benchmark's own call for the status, and its resets, are in no count. */
+  Measured measure(String kind, double loadSeconds, List<Disturbance> disturbances)
+      throws IOException, InterruptedException {
+    long bytesBefore = count().bytes() - bytesAtLastEnd;
+    Roles roles = cluster.roles();
+    boolean cold = packets != null && packets.resetConnections();
     for (Disturbance disturbance : disturbances) {
-      disturbance.prepare();
+      disturbance.prepare(roles);
     }
     var usage = new Usage(cluster);
-    var watch = new RunWatch(progress);
+    var watch = new RunWatch(roles, busiestBefore, progress);
     List<Future<String>> disturbing = disturbances.stream().map(d -> start(d, watch)).toList();
     Finished finished;
     List<String> stories = new ArrayList<>();
     try {
       try (usage) {
-        finished = run(watch);
+        finished = run(watch, bytesBefore, cold);
         watch.end();
       }
       for (Future<String> story : disturbing) {
@@ -69,6 +72,8 @@ final class RunMeter {
       disturbing.forEach(task -> task.cancel(true));
     }
     JsonNode run = requireComplete(finished.run());
+    NodeLoad busiest = busiest(run, usage);
+    busiestBefore = busiest.office();
     return new Measured(
         kind,
         run.path("run").asLong(),
@@ -79,14 +84,15 @@ final class RunMeter {
         finished.outside(),
         new OwnCount(
             run.path("bytes_moved").asLong(), mapOf(run.path("bytes_by_phase"), JsonNode::asLong)),
-        busiest(run, usage),
-        loadOf(cluster.status().path("leader").asText(), run, usage),
+        busiest,
+        loadOf(roles.leader(), run, usage),
         usage.total(),
         mapOf(run.path("notes"), JsonNode::asText),
         stories);
   }
 
-  private Finished run(RunWatch watch) throws IOException, InterruptedException {
+  private Finished run(RunWatch watch, long bytesBefore, boolean cold)
+      throws IOException, InterruptedException {
     RunsClient runs = cluster.client().runs();
     Count before = count();
     JsonNode run = runs.await(runs.start(UUID.randomUUID().toString(), deadline), watch::see);
@@ -97,7 +103,8 @@ final class RunMeter {
             after.bytes() - before.bytes(),
             after.packets() - before.packets(),
             after.resentPackets() - before.resentPackets(),
-            before.bytes() - bytesAtLastEnd);
+            bytesBefore,
+            cold);
     bytesAtLastEnd = after.bytes();
     return new Finished(run, seconds, packets == null ? null : outside);
   }

@@ -12,11 +12,24 @@ import java.util.function.Consumer;
 final class RunWatch {
   private final Stopwatch clock = new Stopwatch();
   private final CountDownLatch ended = new CountDownLatch(1);
+  private final Roles rolesAtStart;
+  private final String busiestBefore;
   private final Consumer<String> progress;
   private volatile JsonNode latest = MissingNode.getInstance();
 
-  RunWatch(Consumer<String> progress) {
+  RunWatch(Roles rolesAtStart, String busiestBefore, Consumer<String> progress) {
+    this.rolesAtStart = rolesAtStart;
+    this.busiestBefore = busiestBefore;
     this.progress = progress;
+  }
+
+  Roles rolesAtStart() {
+    return rolesAtStart;
+  }
+
+  /** The office whose link carried most in the run before. Empty in a first run. */
+  String busiestBefore() {
+    return busiestBefore;
   }
 
   void see(JsonNode run) {

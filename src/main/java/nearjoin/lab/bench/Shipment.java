@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.lab.bench.BenchReport.Compressed;
 import nearjoin.lab.oracle.Cores;
-import nearjoin.lab.workload.SyntheticRecord;
-import nearjoin.lab.workload.Workload;
 import org.apache.commons.io.output.CountingOutputStream;
 
 /**
@@ -38,18 +36,18 @@ final class Shipment {
    */
   record Sizes(List<Compressed> codecs, long smallestBytes) {}
 
-  private final Workload workload;
+  private final BenchInput input;
   private final int day;
   private final List<Office> sample;
   private final double sampledShare;
 
   /** A sample is of offices evenly spaced by size, since large ones compress better. */
-  Shipment(Workload workload, int day, long sampleRecords) {
-    this.workload = workload;
+  Shipment(BenchInput input, int day, long sampleRecords) {
+    this.input = input;
     this.day = day;
     List<Office> offices =
-        IntStream.range(0, workload.spec().offices())
-            .mapToObj(at -> new Office(at, workload.writtenIndexes(at, day).count()))
+        IntStream.range(0, input.offices().size())
+            .mapToObj(at -> new Office(at, input.writeCount(at, day)))
             .sorted(Comparator.comparingLong(Office::records).reversed())
             .toList();
     long records = recordsOf(offices);
@@ -86,7 +84,7 @@ final class Shipment {
 
   private Compressed total(Codec codec, List<Packed> offices) {
     return new Compressed(
-        codec.command,
+        codec.command(),
         Math.round(offices.stream().mapToLong(Packed::bytes).sum() / sampledShare),
         offices.stream().mapToDouble(Packed::cpuSeconds).sum() / sampledShare,
         sampledShare);
@@ -96,18 +94,15 @@ final class Shipment {
   private Packed pack(Office office, Codec codec) throws IOException {
     Stream<String> lines =
         Stream.concat(
-            workload
-                .writes(office.number(), day)
-                .limit(office.records())
-                .map(SyntheticRecord::valuesLine),
-            workload.deletes(office.number(), day));
+            input.writtenValues(office.number(), day).limit(office.records()),
+            input.deletedIds(office.number(), day));
     var batches = lines.gather(Gatherers.windowFixed(LINES_PER_WRITE)).iterator();
     if (!batches.hasNext()) {
       return new Packed(0, 0);
     }
     var counter = new CountingOutputStream(OutputStream.nullOutputStream());
     double seconds = 0;
-    try (OutputStream out = codec.compressInto(counter)) {
+    try (OutputStream out = codec.compressor().compressInto(counter)) {
       while (batches.hasNext()) {
         byte[] text = (String.join("\n", batches.next()) + "\n").getBytes(UTF_8);
         double before = cpuSeconds();

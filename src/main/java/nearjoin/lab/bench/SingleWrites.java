@@ -10,8 +10,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
+import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
+import nearjoin.lab.workload.WorkloadSpec;
 
 /**
  * Times single writes to one office during a run. They start after the cutoff and are deleted at
@@ -24,19 +27,19 @@ final class SingleWrites implements Disturbance {
   private static final Duration INTERVAL = Duration.ofMillis(20);
   private static final int WARM_UP_WRITES = 200;
 
+  private final byte[] fields =
+      new Workload(WorkloadSpec.of(1, 1, Profile.REGIONAL, 1)).record(0, 0, 0).fieldsJson();
   private final OfficeClient client;
-  private final Workload workload;
-  private final int office;
+  private final String office;
 
-  SingleWrites(TestCluster cluster, Workload workload, int office) throws InterruptedException {
-    this.client = cluster.client().office(workload.offices().get(office));
-    this.workload = workload;
+  SingleWrites(ClusterClient cluster, String office) throws InterruptedException {
+    this.client = cluster.office(office);
     this.office = office;
   }
 
   /** A node that has only been bulk loaded has never run the code for a single write. */
   @Override
-  public void prepare() throws InterruptedException {
+  public void prepare(Roles roles) throws InterruptedException {
     for (int write = 0; write < WARM_UP_WRITES; write++) {
       timeWrite(write);
     }
@@ -63,7 +66,6 @@ final class SingleWrites implements Disturbance {
   }
 
   private double timeWrite(int write) throws InterruptedException {
-    byte[] fields = workload.record(office, 0, 0).fieldsJson();
     var clock = new Stopwatch();
     client.put(idOf(write), fields);
     return 1e3 * clock.seconds();
@@ -80,7 +82,7 @@ final class SingleWrites implements Disturbance {
         "Of %d single writes to %s, the median took %.1f ms, the slowest 1%% at least %.1f ms,"
             + " and the slowest %.1f ms.",
         millis.length,
-        workload.offices().get(office),
+        office,
         millis[millis.length / 2],
         millis[(int) (millis.length * 0.99)],
         millis[millis.length - 1]);

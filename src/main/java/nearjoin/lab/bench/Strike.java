@@ -1,6 +1,5 @@
 package nearjoin.lab.bench;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,100 +7,81 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import nearjoin.lab.bench.BenchPlan.Faults;
-import nearjoin.lab.bench.BenchPlan.Role;
+import nearjoin.lab.bench.Faults.Role;
+import nearjoin.lab.bench.Faults.StrikePlan;
+import nearjoin.lab.bench.Faults.Way;
 
-/**
- * Kills the leader, an owner or both in mid-run, kills or pauses others up to a share of the nodes,
- * and brings them all back.
- */
+/** Takes some nodes away in mid-run, for a fixed time. */
 final class Strike implements Disturbance {
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
-  private final TestCluster cluster;
-  private final Faults faults;
+  private final Outages outages;
+  private final StrikePlan plan;
   private final Random random;
 
-  Strike(TestCluster cluster, Faults faults, long seed) {
-    this.cluster = cluster;
-    this.faults = faults;
+  Strike(Outages outages, StrikePlan plan, long seed) {
+    this.outages = outages;
+    this.plan = plan;
     this.random = new Random(seed);
   }
 
+  /** Asks for the status only while there is no owner yet, since that moves bytes. */
   @Override
   public String disturb(RunWatch run) throws IOException, InterruptedException {
-    for (Duration wait = faults.after(); !run.endsWithin(wait); wait = LOOK_AGAIN) {
-      JsonNode status = cluster.status();
-      List<String> owners = withRole(status, "owner");
-      List<String> leaders = withRole(status, "leader");
-      if (status.hasNonNull("progress") && !owners.isEmpty() && !leaders.isEmpty()) {
-        return strike(run, leaders.getFirst(), owners);
+    Roles roles = run.rolesAtStart();
+    for (Duration wait = plan.after(); !run.endsWithin(wait); wait = LOOK_AGAIN) {
+      roles = roles.with("owner").isEmpty() ? outages.cluster().roles() : roles;
+      if (!roles.with("owner").isEmpty() && !roles.leader().isEmpty()) {
+        return strike(run, targets(roles, run.busiestBefore()));
       }
     }
     return "No node was struck: the run ended first.";
   }
 
-  private String strike(RunWatch run, String leader, List<String> owners)
+  private Map<Role, String> targets(Roles roles, String busiest) {
+    List<String> owners = roles.with("owner");
+    String other =
+        owners.stream()
+            .filter(o -> !o.equals(roles.leader()))
+            .findFirst()
+            .orElse(owners.getFirst());
+    Map<Role, String> targets = new EnumMap<>(Role.class);
+    targets.put(Role.LEADER, roles.leader());
+    targets.put(
+        Role.OWNER, owners.contains(busiest) && !busiest.equals(roles.leader()) ? busiest : other);
+    roles.withNone().stream().findFirst().ifPresent(office -> targets.put(Role.OFFICE, office));
+    targets.keySet().retainAll(plan.aimedAt());
+    return targets;
+  }
+
+  private String strike(RunWatch run, Map<Role, String> targets)
       throws IOException, InterruptedException {
-    String owner = owners.stream().filter(o -> !o.equals(leader)).findFirst().orElse(leader);
-    Map<String, ProcessHandle> nodes = cluster.processes();
-    Map<Role, String> aimedAt = new EnumMap<>(Map.of(Role.LEADER, leader, Role.OWNER, owner));
-    aimedAt.keySet().retainAll(faults.killed());
-    Set<String> killed = new LinkedHashSet<>(aimedAt.values());
-    List<String> others = new ArrayList<>(nodes.keySet());
-    others.removeAll(killed);
+    Set<String> struck = new LinkedHashSet<>(targets.values());
+    List<String> others = new ArrayList<>(outages.cluster().offices());
+    int more = Math.max(0, (int) Math.round(plan.share() * others.size()) - struck.size());
+    others.removeAll(struck);
     Collections.shuffle(others, random);
-    int more = Math.max(0, (int) Math.round(faults.share() * nodes.size()) - killed.size());
-    killed.addAll(others.subList(0, more / 2));
-    List<ProcessHandle> paused = others.subList(more / 2, more).stream().map(nodes::get).toList();
+    struck.addAll(others.subList(0, more / 2));
+    List<String> paused = others.subList(more / 2, more);
     String story =
-        "After %d s, in phase '%s', killed %d nodes (%s) and paused %d, for %d s."
+        "After %d s, in phase '%s', struck %d nodes %s by %s and paused %d more."
             .formatted(
                 Math.round(run.seconds()),
                 run.phase(),
-                killed.size(),
-                describe(aimedAt, owners),
-                paused.size(),
-                faults.downtime().toSeconds());
-    killed.forEach(office -> Objects.requireNonNull(nodes.get(office)).destroyForcibly());
-    pauseForDowntime(paused);
-    cluster.restartDeadNodes();
-    return story;
-  }
-
-  private static String describe(Map<Role, String> aimedAt, List<String> owners) {
-    List<String> names = new ArrayList<>();
-    String leader = aimedAt.get(Role.LEADER);
-    if (leader != null) {
-      names.add((owners.contains(leader) ? "leader and owner " : "leader ") + leader);
-    }
-    if (aimedAt.containsKey(Role.OWNER)) {
-      names.add("owner " + aimedAt.get(Role.OWNER));
-    }
-    return String.join(", ", names);
-  }
-
-  private void pauseForDowntime(List<ProcessHandle> nodes)
-      throws IOException, InterruptedException {
-    for (ProcessHandle node : nodes) {
-      Signals.pause(node);
-    }
-    Thread.sleep(faults.downtime());
-    for (ProcessHandle node : nodes) {
-      Signals.resume(node);
-    }
-  }
-
-  static List<String> withRole(JsonNode status, String role) {
-    return status
-        .path("nodes")
-        .valueStream()
-        .filter(node -> node.path("roles").valueStream().anyMatch(r -> r.asText().equals(role)))
-        .map(node -> node.path("office").asText())
-        .toList();
+                struck.size(),
+                targets,
+                plan.way(),
+                paused.size());
+    outages.begin(struck, plan.way());
+    outages.begin(paused, Way.PAUSE);
+    Thread.sleep(plan.downtime());
+    double back = run.seconds();
+    outages.end(paused, Way.PAUSE);
+    outages.end(struck, plan.way());
+    return story + String.format(Locale.ROOT, " They came back after %.1f s.", back);
   }
 }

@@ -1,12 +1,12 @@
 package nearjoin.lab.bench;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import nearjoin.client.ClusterClient;
@@ -27,6 +27,7 @@ final class TestCluster implements AutoCloseable {
   private final ExitHook stopper;
   private final Consumer<String> progress;
   private final LocalCluster local;
+  private final ClusterAccess access;
   private final ClusterClient client;
 
   private TestCluster(Path folder, Tool up, ExitHook stopper, Consumer<String> progress)
@@ -36,7 +37,7 @@ final class TestCluster implements AutoCloseable {
     this.stopper = stopper;
     this.progress = progress;
     local = LocalCluster.open(folder);
-    ClusterAccess access = ClusterAccess.read(folder);
+    access = ClusterAccess.read(folder);
     var patience = new Patience(Patience.DEFAULT.silence(), PATIENCE, progress);
     client = ClusterClient.of(access, access.readToken(), patience);
   }
@@ -68,9 +69,17 @@ final class TestCluster implements AutoCloseable {
     return local.ports();
   }
 
+  List<String> offices() {
+    return local.offices();
+  }
+
+  String hostOf(String office) {
+    return Objects.requireNonNull(access.offices().get(office)).getHost();
+  }
+
   /** Makes the leader call every node, so it adds to the bytes between them. */
-  JsonNode status() throws InterruptedException {
-    return client.voters().get(Target.of("status"));
+  Roles roles() throws InterruptedException {
+    return new Roles(client.voters().get(Target.of("status")));
   }
 
   /** The nodes that are running, by office. */

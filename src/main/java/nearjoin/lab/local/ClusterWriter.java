@@ -52,7 +52,7 @@ final class ClusterWriter {
     PrivateFiles.write(layout.token(), CredentialFile.add(layout.credentials(), admin) + "\n");
     ClusterWriter writer = new ClusterWriter(layout);
     manifest.nodes().parallelStream()
-        .forEach(node -> writer.writeNode(manifest, node, plan.linkOf(node.office())));
+        .forEach(node -> writer.writeNode(manifest, node, plan.linkOf(node)));
     writer.writeLists(manifest);
   }
 

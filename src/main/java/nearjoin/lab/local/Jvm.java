@@ -118,7 +118,7 @@ final class Jvm {
       options.add("-Xms" + node.heapMb() / 8 + "m");
     }
     int cores = Runtime.getRuntime().availableProcessors();
-    if (node.ownerFit()) {
+    if (node.ownerFit() && !node.head()) {
       cores = Math.min(cores, MOST_CORES);
       options.add("-XX:ActiveProcessorCount=" + cores);
     }

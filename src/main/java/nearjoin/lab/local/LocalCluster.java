@@ -157,7 +157,8 @@ public final class LocalCluster {
               false,
               last.ownerFit(),
               last.heapMb(),
-              last.lean()));
+              last.lean(),
+              false));
       ClusterWriter writer = new ClusterWriter(layout);
       writer.writeNode(manifest, nodes.getLast(), manifest.link());
       relist(writer, nodes);

@@ -4,6 +4,7 @@ package nearjoin.lab.local;
  * One node of a local cluster.
  *
  * @param place its number, from which its two ports follow
+ * @param head whether it stands for a central site, with all the machine's cores
  * @param lean whether its JVM is tuned for footprint instead of speed
  */
 record LocalNode(
@@ -13,7 +14,8 @@ record LocalNode(
     boolean voter,
     boolean ownerFit,
     int heapMb,
-    boolean lean) {
+    boolean lean,
+    boolean head) {
 
   /** By name alone: the machine that writes the folder may not know the other hosts. */
   boolean isOnLoopback() {

@@ -14,6 +14,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.Link;
+import nearjoin.net.transport.Rate;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class LocalPlan {
   private static final int SMALL_CLUSTER = 32;
   private static final int CROWDED_CLUSTER = 250;
   private static final int OWNERS = 24;
+  private static final int HEAD_HEAP_MB = 8192;
 
   private final List<String> offices;
   private List<String> hosts = List.of("127.0.0.1");
@@ -36,6 +38,7 @@ public final class LocalPlan {
   private List<String> javaOptions = List.of();
   private Heaps heaps = new Heaps(null, null, null);
   private @Nullable Link link;
+  private @Nullable Rate headRate;
   private @Nullable Integer basePort;
   private @Nullable Integer voters;
   private @Nullable Integer owners;
@@ -81,6 +84,12 @@ public final class LocalPlan {
 
   public LocalPlan link(@Nullable Link link) {
     this.link = link;
+    return this;
+  }
+
+  /** Makes the first office that is fit to own cells a central site, with a link of this rate. */
+  public LocalPlan headLink(@Nullable Rate headRate) {
+    this.headRate = headRate;
     return this;
   }
 
@@ -134,8 +143,14 @@ public final class LocalPlan {
     return settings;
   }
 
-  @Nullable Link linkOf(String office) {
-    return officeLinks.containsKey(office) ? officeLinks.get(office) : link;
+  @Nullable Link linkOf(LocalNode node) {
+    Link own = officeLinks.containsKey(node.office()) ? officeLinks.get(node.office()) : link;
+    if (!node.head() || headRate == null) {
+      return own;
+    }
+    return own == null
+        ? new Link(headRate, 0, 0)
+        : new Link(headRate, own.delayMs(), own.jitterMs());
   }
 
   Manifest manifest() {
@@ -167,9 +182,9 @@ public final class LocalPlan {
       boolean ownerFit = Math.floorMod(place - voterCount, count) < ownerCount;
       String host = hosts.get(place % hosts.size());
       boolean lean = !isSmall() && !voter && !ownerFit;
-      nodes.add(
-          new LocalNode(
-              ranked.get(place), host, place, voter, ownerFit, heapMb(voter, ownerFit), lean));
+      boolean head = headRate != null && place == voterCount % count;
+      int heapMb = Math.max(heapMb(voter, ownerFit), head ? HEAD_HEAP_MB : 0);
+      nodes.add(new LocalNode(ranked.get(place), host, place, voter, ownerFit, heapMb, lean, head));
     }
     return nodes;
   }
@@ -177,7 +192,7 @@ public final class LocalPlan {
   private int heapMb(boolean voter, boolean ownerFit) {
     int leanMb = offices.size() > CROWDED_CLUSTER ? 64 : 256;
     int officeMb = Objects.requireNonNullElse(heaps.officeMb(), isSmall() ? 2048 : leanMb);
-    int ownerMb = Objects.requireNonNullElse(heaps.ownerMb(), isSmall() ? officeMb : 768);
+    int ownerMb = Objects.requireNonNullElse(heaps.ownerMb(), isSmall() ? officeMb : 2048);
     int voterMb = Objects.requireNonNullElse(heaps.voterMb(), isSmall() ? officeMb : 1536);
     int heapMb =
         voter || ownerFit ? Math.max(voter ? voterMb : 0, ownerFit ? ownerMb : 0) : officeMb;

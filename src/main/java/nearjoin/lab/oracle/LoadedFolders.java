@@ -27,9 +27,17 @@ public final class LoadedFolders implements Batch.Reader {
   }
 
   public static List<Batch> batches(List<Path> folders, FileOptions options) throws IOException {
-    Map<String, LoadedFolders> offices = new TreeMap<>();
+    List<RecordFolder> scanned = new ArrayList<>();
     for (Path folder : folders) {
-      RecordFolder.scan(folder)
+      scanned.add(RecordFolder.scan(folder));
+    }
+    return batchesOf(scanned, options);
+  }
+
+  public static List<Batch> batchesOf(List<RecordFolder> folders, FileOptions options) {
+    Map<String, LoadedFolders> offices = new TreeMap<>();
+    for (RecordFolder folder : folders) {
+      folder
           .offices()
           .forEach(
               (office, files) ->
@@ -45,8 +53,11 @@ public final class LoadedFolders implements Batch.Reader {
   @Override
   public void forEach(Consumer<ValidRecord> consumer) {
     Map<String, Long> lastWrites = new HashMap<>();
-    replay((record, write) -> lastWrites.put(record.id(), write), lastWrites::remove);
     replay(
+        files, options, (record, write) -> lastWrites.put(record.id(), write), lastWrites::remove);
+    replay(
+        files,
+        options,
         (record, write) -> {
           if (lastWrites.getOrDefault(record.id(), -1L) == write) {
             consumer.accept(record);
@@ -55,7 +66,12 @@ public final class LoadedFolders implements Batch.Reader {
         _ -> {});
   }
 
-  private void replay(ObjLongConsumer<ValidRecord> onWrite, Consumer<String> onDelete) {
+  /** Reads the files in order. Each record comes with the number of its write. */
+  public static void replay(
+      List<OfficeFiles> files,
+      FileOptions options,
+      ObjLongConsumer<ValidRecord> onWrite,
+      Consumer<String> onDelete) {
     var sink =
         new ChangeSink() {
           private long writes;

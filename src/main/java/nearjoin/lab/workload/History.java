@@ -76,7 +76,8 @@ final class History {
     int day = sharesByDay.size();
     Dice dice = Dice.of(spec.seed(), "day", day, 0);
     long live = offices.stream().mapToLong(OfficeHistory::liveAtEnd).sum();
-    int changes = kind == DayKind.ONE_MORE ? ManyClusters.COUNT : (int) Math.round(live * kind.changes);
+    int changes =
+        kind == DayKind.ONE_MORE ? ManyClusters.COUNT : (int) Math.round(live * kind.changes);
     int rush = (int) (changes * BUSY_SHARE);
     int[] usual = sharesByDay.getLast().split(changes - rush);
     int[] extra = busyOffices(day, dice).split(rush);

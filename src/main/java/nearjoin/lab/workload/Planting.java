@@ -34,7 +34,7 @@ final class Planting {
     this.history = history;
     originals = new Originals(spec, history);
     storm = new Storm(spec, history, originals);
- clusters = new ManyClusters(spec, history, originals);
+    clusters = new ManyClusters(spec, history, originals);
   }
 
   Draft firstVersion(int office, int index) {

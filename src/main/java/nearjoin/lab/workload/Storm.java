@@ -1,6 +1,5 @@
 package nearjoin.lab.workload;
 
-
 /**
  * Two huge clusters: exact copies of one deed, and drifting copies of another. Members are evenly
  * spaced among the records of all offices, and later days add more at the same rate.

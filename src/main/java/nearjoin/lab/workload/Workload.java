@@ -3,6 +3,8 @@ package nearjoin.lab.workload;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,17 @@ public final class Workload {
     return IntStream.range(0, spec.offices())
         .mapToObj(office -> "office-" + Identifiers.padded(office, 4))
         .toList();
+  }
+
+  /** The place of an office's name in {@link #offices}. */
+  public int numberOf(String office) {
+    if (office.matches("office-[0-9]{4}")) {
+      int number = Integer.parseInt(office.substring("office-".length()));
+      if (number < spec.offices()) {
+        return number;
+      }
+    }
+    throw new NearjoinException(ErrorCode.BAD_INPUT, "The workload has no " + office + ".");
   }
 
   public int lastDay() {

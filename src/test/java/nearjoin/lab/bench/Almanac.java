@@ -96,7 +96,7 @@ final class Almanac {
 
   private JsonNode runAndKill(String role) throws Exception {
     FutureTask<Cli.Outcome> run = startRun();
-    operator.kill(Strike.withRole(statusInMidRun(run), role).getFirst());
+    operator.kill(new Roles(statusInMidRun(run)).with(role).getFirst());
     operator.up();
     return run.get().succeeded().json();
   }
@@ -115,7 +115,7 @@ final class Almanac {
 
   private JsonNode runAndCopyWork() throws Exception {
     FutureTask<Cli.Outcome> run = startRun();
-    rolledBackOwner = Strike.withRole(statusInMidRun(run), "owner").getFirst();
+    rolledBackOwner = new Roles(statusInMidRun(run)).with("owner").getFirst();
     JsonNode report = run.get().succeeded().json();
     Folders.replace(attic, operator.folder(rolledBackOwner, "work"));
     return report;
@@ -159,7 +159,7 @@ final class Almanac {
     while (!run.isDone()) {
       JsonNode status = operator.ask("status");
       if (!OUTSIDE_THE_JOIN.contains(status.path("progress").path("phase").asText())
-          && !Strike.withRole(status, "owner").isEmpty()) {
+          && !new Roles(status).with("owner").isEmpty()) {
         return status;
       }
       Thread.sleep(LOOK_AGAIN);

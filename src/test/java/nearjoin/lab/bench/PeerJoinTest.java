@@ -33,13 +33,13 @@ class PeerJoinTest {
     var workload = new Workload(WorkloadSpec.of(100, 2, Profile.REGIONAL, 1));
     var plan =
         new BenchPlan(
-            workload,
+            new GeneratedInput(workload),
             List.of(),
             folder,
             List.of(),
             false,
             false,
-            null,
+            Faults.NONE,
             Duration.ofMinutes(1),
             Check.PAIRS,
             null);

@@ -44,7 +44,10 @@ class ShipmentTest {
   }
 
   private Compressed compress(int day, long sample) throws Exception {
-    return new Shipment(workload, day, sample).compress(List.of(Codec.ZSTD_3)).codecs().getFirst();
+    return new Shipment(new GeneratedInput(workload), day, sample)
+        .compress(List.of(Codec.ZSTD_3))
+        .codecs()
+        .getFirst();
   }
 
   private long compressedSize(int office) {

@@ -15,6 +15,7 @@ import nearjoin.config.ClusterAccess;
 import nearjoin.config.ConfigCheck;
 import nearjoin.config.NodeConfig;
 import nearjoin.net.transport.Link;
+import nearjoin.net.transport.Rate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,19 @@ class LocalPlanTest {
         .hasSize(273)
         .allMatch(node -> node.heapMb() == 64)
         .anyMatch(node -> slow.containsKey(node.office()));
+  }
+
+  @Test
+  void oneOwnerThatIsNoVoterGetsTheHeadLinkWithTheOthersDelay() throws IOException {
+    LocalPlan plan =
+        LocalPlan.of(5).link(Link.parse("10mbit/40ms")).headLink(Rate.parse("100mbit"));
+    LocalCluster cluster = LocalCluster.create(folder, plan);
+
+    assertThat(cluster.offices().stream().map(o -> NodeConfig.read(cluster.configFile(o)).link()))
+        .map(Link::toString)
+        .containsExactly(
+            "10mbit/40ms", "10mbit/40ms", "10mbit/40ms", "100mbit/40ms", "10mbit/40ms");
+    assertThat(plan.manifest().nodes().get(3)).matches(node -> node.ownerFit() && !node.voter());
   }
 
   @Test

@@ -65,7 +65,9 @@ class WorkloadLimitsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"ZIPF", "CLUSTERS"})
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"ZIPF", "CLUSTERS"})
   @EnabledIfSystemProperty(named = "nearjoin.large", matches = "true")
   void millionRecordsKeepTheLimits(Profile profile) throws IOException {
     Workload workload = million(profile);

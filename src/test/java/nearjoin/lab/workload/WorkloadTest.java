@@ -17,10 +17,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import nearjoin.records.tokens.ValidRecord;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Oracle;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +93,8 @@ class WorkloadTest {
     var spec = WorkloadSpec.of(2_800, 7, Profile.CLUSTERS, 3);
     var workload = new Workload(spec.withDays(List.of(DayKind.ONE_MORE)));
 
-    assertThat(total(workload, office -> workload.writtenIndexes(office, 1).count())).isEqualTo(200);
+    assertThat(total(workload, office -> workload.writtenIndexes(office, 1).count()))
+        .isEqualTo(200);
     long before = new Oracle(Batch.of(workload, 0), MatchSettings.DEFAULT).tally().pairs();
     long after = new Oracle(Batch.of(workload, 1), MatchSettings.DEFAULT).tally().pairs();
     // Ten members make 45 pairs, less those inside an office and those that slipped too far.
