@@ -36,6 +36,11 @@ final class RestoreCommand extends Subcommand {
   @ArgGroup(multiplicity = "1")
   Place place = new Place();
 
+  @Option(
+      names = "--adopt",
+      description = "Take records that this office had in another cluster. FILE is optional.")
+  boolean adopt;
+
   @ArgGroup Loss loss = new Loss();
   @Mixin JsonOption json;
 
@@ -65,18 +70,20 @@ final class RestoreCommand extends Subcommand {
 
   @Override
   void execute(Terminal terminal) throws IOException {
-    if (file == null && !loss.salvage) {
+    if (file == null && !loss.salvage && !adopt) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "Name a backup file, or use --salvage.");
     }
     NodeConfig config = readConfig();
     List<Path> folders = List.of(NodeContext.storeFolder(config.data()), config.mirror());
-    Restore restore = new Restore(Disk.REAL, office, folders);
-    Position position = file == null ? restore.salvage() : restore.from(file, loss.mode());
+    Restore own = new Restore(Disk.REAL, config.stamp(), folders);
+    Restore restore = adopt ? own.adopting() : own;
+    Position position =
+        file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));
     terminal.flush();
     terminal.progress(
-        "Start the node. If a run's cutoff included later writes, the office takes part again only"
+        "Start the node. If the voters know of later writes, the office takes part again only"
             + " after 'nearjoin office accept-loss'. Either way, load any later writes again.");
   }
 

@@ -26,7 +26,6 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.identity.ClusterId;
 import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ClusterAccess;
@@ -34,6 +33,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.local.LocalCluster;
+import nearjoin.net.pki.Authority;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
 import nearjoin.results.Blocks;
@@ -89,6 +89,8 @@ class ReleasedFilesTest {
     // Otherwise one good copy would hide that the other does not open.
     lose(NodeContext.storeFolder(config(WITHOUT_STORE).data()));
     lose(config(WITHOUT_MIRROR).mirror());
+    // Archives hold no keys.
+    Authority.create(config(FROM_BACKUP).authority().getParent());
     lose(NodeContext.storeFolder(config(FROM_BACKUP).data()));
     lose(config(FROM_BACKUP).mirror());
     Cli.run("restore", FROM_BACKUP, folder.resolve(FROM_BACKUP + ".backup"), "--cluster", folder)
@@ -173,7 +175,7 @@ class ReleasedFilesTest {
     Node node =
         new Node(
             new NodeContext(
-                new ClusterId(1),
+                config.stamp().cluster(),
                 BootstrapConfig.read(config.founding()),
                 config.data(),
                 config.mirror(),

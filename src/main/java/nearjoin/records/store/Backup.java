@@ -14,17 +14,22 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.disk.SealedOutput;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.ClusterId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup holds. A backup is the start of a log, which appends never change, so it needs no
  * pause in writing. As a stream, and as the content of a {@link SealedFile}, it is:
  *
  * <pre>
- * length of the description (2)   office, generation, position, length of the log   the log
+ * length of the description (2)   office, generation, position, length of the log, cluster (8)   the log
  * </pre>
+ *
+ * @param cluster null in version 1, which release 0.3.0 and earlier wrote
  */
-public record Backup(String office, long generation, Position position, long logBytes) {
-  private static final FileFormat FORMAT = new FileFormat("record backup", 1);
+public record Backup(
+    String office, long generation, Position position, long logBytes, @Nullable ClusterId cluster) {
+  private static final FileFormat FORMAT = new FileFormat("record backup", 2, 1);
 
   /**
    * Saves what {@link RecordStore#backup} streamed, readable by its owner only. A stream that
@@ -62,20 +67,32 @@ public record Backup(String office, long generation, Position position, long log
   static Backup read(InputStream stream) throws IOException {
     int length = new DataInputStream(stream).readUnsignedShort();
     ByteReader in = new ByteReader(stream.readNBytes(length));
-    return new Backup(in.text(), in.number(), Position.read(in), in.number());
+    return new Backup(
+        in.text(),
+        in.number(),
+        Position.read(in),
+        in.number(),
+        in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)));
   }
 
   private static Backup describe(Log log) {
     LogIndex index = log.index();
     synchronized (index) {
       return new Backup(
-          log.folders().office(), log.generation(), index.position(), index.lengthBytes());
+          log.folders().office(),
+          log.generation(),
+          index.position(),
+          index.lengthBytes(),
+          log.folders().stamp().cluster());
     }
   }
 
   private void write(OutputStream out) throws IOException {
     ByteWriter description = new ByteWriter().text(office).number(generation);
     position.write(description).number(logBytes);
+    if (cluster != null) {
+      description.fixed(cluster.value(), Long.BYTES);
+    }
     new DataOutputStream(out).writeShort(description.size());
     out.write(description.toBytes());
   }

@@ -29,7 +29,7 @@ final class Compaction implements AutoCloseable {
     this.folders = old.log().folders();
     this.cancelled = cancelled;
     folders.delete(folders.pendingLogs());
-    encoder = new LogEncoder(folders.office(), next);
+    encoder = new LogEncoder(folders.office(), next, old.index());
   }
 
   static boolean isWorthwhile(LogIndex index, Position horizon) {

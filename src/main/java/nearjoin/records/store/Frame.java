@@ -28,6 +28,9 @@ record Frame(byte[] bytes) {
   /** The body is a {@link Block}. */
   static final byte BLOCK = 'B';
 
+  /** The body is the number (8) that tells this store from any other; see {@link Ancestry}. */
+  static final byte LINEAGE = 'L';
+
   /** The body is a {@link HighWaterMark}, which has a file to itself. */
   static final byte MARK = 'M';
 

@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.common.codec.ByteWriter;
 
 /**
@@ -21,12 +22,17 @@ final class LogEncoder implements AutoCloseable {
   private final List<Block.Entry> entries = new ArrayList<>();
   private final ByteWriter text = new ByteWriter();
   private final List<Frame> frames = new ArrayList<>();
+  private final long lineage;
+  private boolean lineageLogged;
   private ByteWriter sample = new ByteWriter();
   private long offset;
   private int link;
   private long nextDictionaryOffset;
 
-  LogEncoder(String office, LogIndex log) {
+  /**
+   * {@code before} is the log whose history this one goes on with: itself, or the one it compacts.
+   */
+  LogEncoder(String office, LogIndex log, LogIndex before) {
     offset = log.lengthBytes();
     link = log.lastChecksum();
     Map.Entry<Long, byte[]> dictionary = log.dictionaryAt(offset);
@@ -36,6 +42,9 @@ final class LogEncoder implements AutoCloseable {
     if (offset == 0) {
       emit(Frame.OPENING, LogHeader.body(office));
     }
+    boolean known = before.lineage() != LogIndex.NO_LINEAGE;
+    lineage = known ? before.lineage() : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    lineageLogged = log.lineage() != LogIndex.NO_LINEAGE;
   }
 
   void add(Block.Entry entry, Version version) {
@@ -72,6 +81,11 @@ final class LogEncoder implements AutoCloseable {
   }
 
   private void endBlock(Position end, boolean horizon) {
+    // Not before the first write: until then, any backup must still be able to continue this log.
+    if (!lineageLogged) {
+      emit(Frame.LINEAGE, new ByteWriter().fixed(lineage, Long.BYTES).toBytes());
+      lineageLogged = true;
+    }
     byte[] plain = text.toBytes();
     Block block = new Block(end, horizon, entries, plain.length, compressor.compress(plain));
     emit(Frame.BLOCK, block.encode());

@@ -16,6 +16,8 @@ import nearjoin.common.codec.ByteReader;
  * one reach their state by the same path. Thread-safe.
  */
 final class LogIndex {
+  static final long NO_LINEAGE = 0;
+
   private static final Map.Entry<Long, byte[]> NO_DICTIONARY = Map.entry(0L, new byte[0]);
 
   private final LongArrayList blockOffsets = new LongArrayList();
@@ -27,6 +29,7 @@ final class LogIndex {
   private final LongLongHashMap diedAt = new LongLongHashMap();
   private Position position = Positions.START;
   private Position horizon = Positions.START;
+  private long lineage = NO_LINEAGE;
   private long lengthBytes;
   private int lastChecksum;
 
@@ -34,6 +37,7 @@ final class LogIndex {
   synchronized void add(Frame frame) {
     switch (frame.kind()) {
       case Frame.OPENING -> {}
+      case Frame.LINEAGE -> lineage = frame.reader().fixed(Long.BYTES);
       case Frame.DICTIONARY -> dictionaries.put(lengthBytes, frame.body());
       case Frame.BLOCK -> addBlock(Block.decode(frame));
       default -> throw ByteReader.malformed("a frame of the unknown kind " + frame.kind());
@@ -44,6 +48,10 @@ final class LogIndex {
 
   synchronized Position position() {
     return position;
+  }
+
+  synchronized long lineage() {
+    return lineage;
   }
 
   /** The earliest position that a snapshot can have. */

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -28,6 +30,10 @@ final class LogWriter implements AutoCloseable {
 
   private final StoreFolders folders;
   private final Worker mirrorThread = new Worker("store-mirror");
+
+  /** The copies that may hold bytes of a commit which has not been acknowledged. */
+  private final Set<Path> touched = ConcurrentHashMap.newKeySet();
+
   private volatile Log log;
   private @Nullable LogEncoder encoder;
   private @Nullable Runnable owed;
@@ -69,8 +75,9 @@ final class LogWriter implements AutoCloseable {
         lastFailure = known.getMessage();
       }
       attempt(this::settle);
-      throw e;
+      throw touched.isEmpty() ? e : notUndone(e);
     }
+    touched.clear();
     owed = LogWriter::refuseUntilRestart;
     frames.forEach(log.index()::add);
     owed = null;
@@ -106,7 +113,7 @@ final class LogWriter implements AutoCloseable {
 
   private List<Frame> encode(Consumer<Commit> work) {
     if (encoder == null) {
-      encoder = new LogEncoder(folders.office(), log.index());
+      encoder = new LogEncoder(folders.office(), log.index(), log.index());
     }
     try (LogReader saved = openReader()) {
       Commit commit = new Commit(saved, encoder);
@@ -138,21 +145,38 @@ final class LogWriter implements AutoCloseable {
       if (channel.size() != offset) {
         throw new IOException("it was changed from outside; restart the node to repair it");
       }
+      touched.add(file);
       Frame.writeAll(frames, channel, offset);
       channel.force(false);
     }
   }
 
-  /** The sync matters: bytes that a crash brought back could clash with a later commit's. */
+  /** One copy's failure must not spare the other, or a start would take the write from there. */
   private void discardUnacknowledged() {
     dropEncoder();
-    StoreFolders.change(
-        log.files(),
-        file -> {
-          try (FileChannel channel = folders.disk().open(file, WRITE)) {
-            channel.truncate(log.index().lengthBytes()).force(false);
-          }
-        });
+    List<Path> copies = log.files().stream().filter(touched::contains).toList();
+    if (!copies.isEmpty()) {
+      try {
+        StoreFolders.change(copies.subList(0, 1), this::cutBack);
+      } finally {
+        StoreFolders.change(copies.subList(1, copies.size()), this::cutBack);
+      }
+    }
+  }
+
+  /** The sync matters: bytes that a crash brought back could clash with a later commit's. */
+  private void cutBack(Path file) throws IOException {
+    try (FileChannel channel = folders.disk().open(file, WRITE)) {
+      channel.truncate(log.index().lengthBytes()).force(false);
+    }
+    touched.remove(file);
+  }
+
+  private static NearjoinException notUndone(RuntimeException failure) {
+    return new NearjoinException(
+        ErrorCode.DISK_FAILED,
+        failure.getMessage() + " Nor could the write be undone, so a restart may find it saved.",
+        failure);
   }
 
   private void finishSwap(Log old, Log next) {
@@ -176,7 +200,7 @@ final class LogWriter implements AutoCloseable {
   }
 
   /** For steps on which no promise rests. */
-  private static void attempt(Runnable step) {
+  static void attempt(Runnable step) {
     try {
       step.run();
     } catch (NearjoinException e) {

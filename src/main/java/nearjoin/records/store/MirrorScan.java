@@ -50,7 +50,8 @@ final class MirrorScan {
         ErrorCode.DAMAGED,
         "The copies of the records have diverged: "
             + finding
-            + ". Move the wrong folder away, and it is rebuilt from the other.");
+            + ". Nothing was changed. Move the wrong folder away, and it is rebuilt from the other."
+            + " A backup takes the place of another history only with 'restore --replace'.");
   }
 
   private @Nullable Finding next() {

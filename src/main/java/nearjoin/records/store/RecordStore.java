@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 
 /** An office's records. Whatever it shows or acknowledges is synced on every copy. Thread-safe. */
 public final class RecordStore implements Snapshots, AutoCloseable {
@@ -36,17 +37,22 @@ public final class RecordStore implements Snapshots, AutoCloseable {
    *
    * @param folders the store's folder, then the mirror's if there is one
    * @throws NearjoinException {@code DAMAGED} if acknowledged writes are in no copy, or if the
-   *     copies have diverged; {@code NOT_ALLOWED} if a folder is in use
+   *     copies have diverged; {@code NOT_ALLOWED} if a folder is in use; {@code BAD_INPUT} if one
+   *     is another office's or another cluster's
    */
-  public static RecordStore open(Disk disk, String office, List<Path> folders) {
-    StoreFolders copies = new StoreFolders(disk, office, List.copyOf(folders));
+  public static RecordStore open(Disk disk, Stamp stamp, List<Path> folders) {
+    StoreFolders copies = new StoreFolders(disk, stamp, List.copyOf(folders));
     FolderLock lock = new FolderLock(copies);
     try {
+      copies.requireOwn();
       Recovery recovery = Recovery.survey(copies, List.of()).requireAcknowledged();
       for (Path file : recovery.incomplete()) {
         LOGGER.log(WARNING, file + " is empty, old or damaged. Repairing it from the other copy.");
       }
-      return new RecordStore(lock, recovery.repair());
+      Log log = recovery.repair();
+      // A full disk must not keep a store of an earlier release from opening.
+      LogWriter.attempt(copies::claim);
+      return new RecordStore(lock, log);
     } catch (RuntimeException e) {
       lock.close();
       throw e;

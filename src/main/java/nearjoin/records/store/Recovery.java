@@ -29,14 +29,24 @@ final class Recovery {
   /**
    * Picks the generation that reads furthest. A crash in mid-swap leaves two, and the newer may be
    * on one disk only, and damaged. On a tie the older wins: the newer may lack its horizon block.
+   * Throws unless the winner may take the place of the others.
    */
   static Recovery survey(StoreFolders folders, List<Spare> spares) {
-    return Stream.concat(folders.generations().stream(), spares.stream().map(Spare::generation))
-        .distinct()
-        .sorted()
-        .map(generation -> new Recovery(folders, generation, spares))
-        .reduce((older, newer) -> Positions.precedes(older.end(), newer.end()) ? newer : older)
-        .orElseGet(() -> new Recovery(folders, 0, spares));
+    List<Recovery> generations =
+        Stream.concat(folders.generations().stream(), spares.stream().map(Spare::generation))
+            .distinct()
+            .sorted()
+            .map(generation -> new Recovery(folders, generation, spares))
+            .toList();
+    Recovery best =
+        generations.stream()
+            .reduce((older, newer) -> Positions.precedes(older.end(), newer.end()) ? newer : older)
+            .orElseGet(() -> new Recovery(folders, 0, spares));
+    Ancestry ancestry = new Ancestry(best.log, best.sources);
+    generations.stream()
+        .filter(other -> other.log.generation() != best.log.generation())
+        .forEach(other -> ancestry.requireSupersedes(other.log));
+    return best;
   }
 
   private Recovery(StoreFolders folders, long generation, List<Spare> spares) {

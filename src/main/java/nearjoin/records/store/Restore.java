@@ -9,6 +9,9 @@ import java.util.List;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.SealedInput;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 
 /**
  * Brings a stopped office's records back. It deletes no acknowledged write: what it cannot keep in
@@ -26,9 +29,20 @@ public final class Restore {
   }
 
   private final StoreFolders folders;
+  private final boolean adopts;
 
-  public Restore(Disk disk, String office, List<Path> folders) {
-    this.folders = new StoreFolders(disk, office, List.copyOf(folders));
+  public Restore(Disk disk, Stamp stamp, List<Path> folders) {
+    this(new StoreFolders(disk, stamp, List.copyOf(folders)), false);
+  }
+
+  private Restore(StoreFolders folders, boolean adopts) {
+    this.folders = folders;
+    this.adopts = adopts;
+  }
+
+  /** Takes this office's backup and folders although they are from another cluster. */
+  public Restore adopting() {
+    return new Restore(folders, true);
   }
 
   /** Returns the position that the store has afterwards. */
@@ -43,14 +57,20 @@ public final class Restore {
     }
   }
 
-  /** {@link Mode#SALVAGE} without a backup. */
-  public Position salvage() {
+  /** Salvages or adopts what the folders hold. */
+  public Position withoutBackup(Mode mode) {
+    if (mode == Mode.REPLACE) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "--replace needs a backup file.");
+    }
     try (FolderLock _ = new FolderLock(folders)) {
-      return recover(List.of(), Mode.SALVAGE);
+      return recover(List.of(), mode);
     }
   }
 
   private Position recover(List<Recovery.Spare> spares, Mode mode) {
+    if (!adopts) {
+      folders.requireOwn();
+    }
     if (mode == Mode.REPLACE) {
       folders.delete(setAside());
     }
@@ -60,13 +80,21 @@ public final class Restore {
     } else {
       recovery.requireAcknowledged();
     }
-    return recovery.repair().index().position();
+    Position position = recovery.repair().index().position();
+    if (adopts) {
+      folders.delete(folders.stamps());
+    }
+    folders.claim();
+    return position;
   }
 
   private Recovery.Spare unpack(Path backupFile, Path target) {
     try (SealedInput in = Backup.sealed(folders.disk(), backupFile).open()) {
       Backup backup = Backup.read(in);
       LogHeader.checkOffice(backup.office(), folders.office(), backupFile);
+      if (backup.cluster() != null && !adopts) {
+        folders.requireOwn(new Stamp(backup.cluster(), backup.office()), backupFile);
+      }
       folders.edit(
           List.of(target), file -> in.transferTo(Channels.newOutputStream(file.truncate(0))));
       return new Recovery.Spare(

@@ -18,19 +18,54 @@ import java.util.regex.Pattern;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.FolderStamp;
+import nearjoin.common.identity.Stamp;
 
 /**
  * The folders that each hold a copy of an office's records, and the names of the files in them.
  *
  * @param paths the store's folder, then the mirror's if there is one
  */
-record StoreFolders(Disk disk, String office, List<Path> paths) {
+record StoreFolders(Disk disk, Stamp stamp, List<Path> paths) {
   private static final String LOG_GLOB = "records-*.log";
   private static final Pattern LOG_NAME = Pattern.compile("records-([0-9]{1,18})\\.log");
 
   /** Something done to a file, which may fail. */
   interface Action<T> {
     void on(T target) throws IOException;
+  }
+
+  String office() {
+    return stamp.office();
+  }
+
+  /** Throws if a folder says that it is another's. */
+  void requireOwn() {
+    for (Path folder : paths) {
+      new FolderStamp(disk, folder).read().ifPresent(found -> requireOwn(found, folder));
+    }
+  }
+
+  void requireOwn(Stamp found, Path where) {
+    try {
+      stamp.requireSame(found, where);
+    } catch (NearjoinException e) {
+      String remedy =
+          found.office().equals(office())
+              ? " If these records are to move to this cluster, use 'nearjoin restore --adopt'."
+              : "";
+      throw new NearjoinException(e.code(), e.getMessage() + remedy, e);
+    }
+  }
+
+  /** Stamps the folders that have no stamp yet. */
+  void claim() {
+    paths.forEach(folder -> new FolderStamp(disk, folder).claim(stamp));
+  }
+
+  List<Path> stamps() {
+    return named(FolderStamp.FILE_NAME);
   }
 
   List<Path> logs(long generation) {

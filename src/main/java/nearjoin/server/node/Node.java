@@ -44,7 +44,9 @@ public final class Node implements AutoCloseable {
     AnyVoter voters = new AnyVoter(parts, roster);
     meter = new TrafficMeter(office(), parts.traffic());
     store =
-        own(RecordStore.open(parts.disk(), office(), List.of(parts.storeFolder(), parts.mirror())));
+        own(
+            RecordStore.open(
+                parts.disk(), parts.stamp(), List.of(parts.storeFolder(), parts.mirror())));
     inputs = OfficeInputs.open(parts, store);
     own(new CarrierGuard(CarrierGuard.STALL));
     AuthorizingTransport forMembers =

@@ -104,6 +104,10 @@ final class WriteGate implements AutoCloseable {
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.RECORDS_LOST) {
         return e;
+      } else if (e.code() == ErrorCode.STATE_LOST) {
+        // The voters have gone back. They let the store compact only at a later position, which it
+        // passed this check for.
+        return null;
       }
       throw e;
     }

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import java.util.logging.Handler;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.Stamps;
 import nearjoin.join.Join;
 import nearjoin.join.RunControl;
 import nearjoin.join.RunInput;
@@ -57,7 +58,8 @@ final class JoinRig implements AutoCloseable {
   }
 
   void add(String office) {
-    stores.put(office, RecordStore.open(Disk.REAL, office, List.of(folder.resolve(office))));
+    stores.put(
+        office, RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office))));
     restart(office);
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.Stamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,7 +17,7 @@ class BackupTest {
   @Test
   void aMangledDescriptionIsReadOrRefused(@TempDir Path folder) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    try (RecordStore store = RecordStore.open(Disk.REAL, "north", List.of(folder))) {
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
       store.backup(stream);
     }
     assertThat(Backup.read(new ByteArrayInputStream(stream.toByteArray())).office())

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.identity.Stamps;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +47,7 @@ class RecordStoreTest {
     List<Path> synced = Collections.synchronizedList(new ArrayList<>());
     FaultyDisk disk = new FaultyDisk(1);
     disk.watchSyncs(synced::add);
-    RecordStore.open(disk, "north", List.of(store, mirror)).close();
+    RecordStore.open(disk, Stamps.of("north"), List.of(store, mirror)).close();
     assertThat(synced).contains(store.getParent(), mirror.getParent());
   }
 
@@ -75,6 +76,22 @@ class RecordStoreTest {
       }
       assertThat(snapshots.stream().map(then -> then.get("a").map(Version::sequence).orElse(0L)))
           .containsExactly(0L, 1L, 3L, 0L, 7L);
+    }
+  }
+
+  @Test
+  void aWriteRefusedForOneLostLogIsNotFoundInTheOtherAfterARestart() throws IOException {
+    for (Path folder : fixture.folders()) {
+      try (RecordStore store = fixture.open()) {
+        store.write(List.of(put("saved", "text")));
+        Files.delete(StoreFixture.logIn(folder));
+        assertFails(
+            ErrorCode.DISK_FAILED, "Cannot write", () -> store.write(List.of(put("refused", "x"))));
+      }
+      try (RecordStore store = fixture.open()) {
+        assertThat(store.get("saved")).isPresent();
+        assertThat(store.get("refused")).isEmpty();
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamps;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,8 +126,8 @@ class RecoveryTest {
   void anotherOfficesFolderIsRefused() {
     assertFails(
         ErrorCode.BAD_INPUT,
-        "records of north, not those of south",
-        () -> RecordStore.open(Disk.REAL, "south", fixture.folders()));
+        "belongs to north",
+        () -> RecordStore.open(Disk.REAL, Stamps.of("south"), fixture.folders()));
   }
 
   @Test
@@ -152,7 +153,8 @@ class RecoveryTest {
   @Test
   void aMutatedBlockUnderAValidChecksumGivesAnErrorOrRecords() throws IOException {
     List<Frame> frames = new ArrayList<>();
-    StoreFolders folders = new StoreFolders(Disk.REAL, StoreFixture.OFFICE, fixture.folders());
+    StoreFolders folders =
+        new StoreFolders(Disk.REAL, Stamps.of(StoreFixture.OFFICE), fixture.folders());
     MirrorScan.walk(folders, folders.logs(0), finding -> frames.add(finding.frame()));
     Random random = new Random(1);
     int refused = 0;

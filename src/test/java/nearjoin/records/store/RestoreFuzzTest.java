@@ -12,6 +12,7 @@ import java.util.List;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
+import nearjoin.common.identity.Stamps;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +39,7 @@ class RestoreFuzzTest {
 
   @Test
   void theOnlyCopyOfALog() throws IOException {
-    Path log = new StoreFolders(Disk.REAL, "north", folders).logs(0).getFirst();
+    Path log = new StoreFolders(Disk.REAL, Stamps.of("north"), folders).logs(0).getFirst();
     FUZZ.check(
         Files.readAllBytes(log),
         bytes -> {
@@ -56,7 +57,7 @@ class RestoreFuzzTest {
         bytes -> {
           Backup.save(new ByteArrayInputStream(bytes), Disk.REAL, file);
           Folders.delete(folders.getFirst());
-          new Restore(Disk.REAL, "north", folders).from(file, Restore.Mode.MERGE);
+          new Restore(Disk.REAL, Stamps.of("north"), folders).from(file, Restore.Mode.MERGE);
           assertOpensWhole();
         });
   }
@@ -68,6 +69,6 @@ class RestoreFuzzTest {
   }
 
   private RecordStore open() {
-    return RecordStore.open(Disk.REAL, "north", folders);
+    return RecordStore.open(Disk.REAL, Stamps.of("north"), folders);
   }
 }

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.identity.Stamps;
 import nearjoin.records.store.Restore.Mode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,7 @@ class RestoreTest {
     byte[] damaged = Files.readAllBytes(logIn(fixture.store()));
     assertFails(ErrorCode.DAMAGED, "--salvage", () -> fixture.restore().from(file, Mode.MERGE));
 
-    Position salvaged = fixture.restore().salvage();
+    Position salvaged = fixture.restore().withoutBackup(Restore.Mode.SALVAGE);
     assertThat(salvaged.sequence()).isStrictlyBetween(backedUp.sequence(), latest.sequence());
     assertOpensAt(salvaged);
     assertThat(logIn(setAside())).hasBinaryContent(damaged);
@@ -92,7 +93,7 @@ class RestoreTest {
 
   @Test
   void aDamagedOrForeignBackupChangesNothing() throws IOException {
-    Restore south = new Restore(Disk.REAL, "south", fixture.folders());
+    Restore south = new Restore(Disk.REAL, Stamps.of("south"), fixture.folders());
     assertFails(ErrorCode.BAD_INPUT, "records of north", () -> south.from(file, Mode.REPLACE));
     flipByte(file, Files.size(file) - 1);
     assertFails(

@@ -13,11 +13,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
+import nearjoin.common.identity.Stamp;
+import nearjoin.common.identity.Stamps;
 import nearjoin.records.tokens.ValidRecord;
 
 /** One office's two folders, and the things that can befall them. */
 record StoreFixture(Path store, Path mirror) {
   static final String OFFICE = "north";
+  static final Stamp STAMP = Stamps.of(OFFICE);
 
   static StoreFixture in(Path root) {
     return new StoreFixture(root.resolve("store"), root.resolve("mirror"));
@@ -32,11 +35,11 @@ record StoreFixture(Path store, Path mirror) {
   }
 
   RecordStore open(Disk disk) {
-    return RecordStore.open(disk, OFFICE, folders());
+    return RecordStore.open(disk, STAMP, folders());
   }
 
   Restore restore() {
-    return new Restore(Disk.REAL, OFFICE, folders());
+    return new Restore(Disk.REAL, STAMP, folders());
   }
 
   /** Opens the store, writes the records {@code from} to {@code to - 1}, and closes it. */

@@ -11,6 +11,7 @@ import java.util.List;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.Stamps;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,8 +24,8 @@ class StoreFuzzTest {
 
   @BeforeEach
   void writeAndReplace() {
-    folders = new StoreFolders(Disk.REAL, "north", List.of(root));
-    try (RecordStore store = RecordStore.open(Disk.REAL, "north", folders.paths())) {
+    folders = new StoreFolders(Disk.REAL, Stamps.of("north"), List.of(root));
+    try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), folders.paths())) {
       store.write(puts(0, 4, "first"));
       store.write(puts(2, 6, "second"));
       end = store.position();

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.identity.Stamps;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
@@ -36,7 +37,7 @@ public final class LoneOffice implements AutoCloseable {
     String secret = CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, name));
     secretFile = Files.writeString(folder.resolve("secret"), secret);
     storeFolder = folder.resolve("store");
-    store = RecordStore.open(disk, name, List.of(storeFolder));
+    store = RecordStore.open(disk, Stamps.of(name), List.of(storeFolder));
     Router router = new Router();
     router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", name)));
     new RecordEndpoints(name, () -> store).addTo(router);

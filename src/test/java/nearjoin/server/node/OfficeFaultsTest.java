@@ -11,6 +11,7 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.records.store.RecordStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +57,29 @@ class OfficeFaultsTest {
       cluster.network.heal();
       await(
           "b finds out", () -> cluster.node("b").problem().orElse("").contains("another history"));
+    }
+  }
+
+  @Test
+  void votersRestoredToBeforeAnOfficesCompactionRunAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("a", "1", 1);
+      cluster.write("b", "1", 2);
+      assertThat(cluster.completeRun("a").facts().pairs()).isZero();
+      cluster.stop("a");
+      Path backup = cluster.copy("a");
+      cluster.up().write("b", "1", 1);
+      cluster.completeRun("a");
+      RecordStore store = cluster.node("b").store();
+      assertThat(store.retainFrom(store.position())).isTrue();
+
+      cluster.stop("a");
+      cluster.putBack("a", backup);
+      cluster.stop("b");
+      cluster.up().write("b", "2", 1);
+      RunReport first = cluster.awaitEnd("a", cluster.startRun("a", MINUTE));
+      assertThat(first.failure()).contains("The run log has gone back");
+      assertThat(cluster.completeRun("a").facts().pairs()).isEqualTo(2);
     }
   }
 
