@@ -1,5 +1,6 @@
 package nearjoin.join.postings;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,11 @@ import nearjoin.join.postings.messages.JoinRoutes;
  * attempt number, which is logged first. Only the whole output of one attempt is ever used.
  */
 final class Dispatcher {
+  /**
+   * A task that exhausts its owner's memory would stop every owner in turn, and each is an office.
+   */
+  private static final int MOST_OWNERS_LOST = 4;
+
   record Output(String owner, byte[] bytes) {}
 
   private record Assignment(String owner, int attempt) {}
@@ -72,13 +78,22 @@ final class Dispatcher {
             .map(in -> new Assignment(in.text(), in.smallNumber()))
             .orElse(new Assignment(preferred, 0));
     long digest = Hashes.digest(instruction);
+    List<String> lostOwners = new ArrayList<>();
     for (Backoff backoff = node.tuning().retries().start(); ; ) {
       TaskRequest.Id id = new TaskRequest.Id(generation, kind, index, assignment.attempt(), digest);
       try {
-        Output output = new Output(assignment.owner(), follow(assignment.owner(), id, instruction));
+        Output output =
+            new Output(assignment.owner(), follow(assignment.owner(), id, instruction, lostOwners));
         progress.finished(index);
         return output;
       } catch (NearjoinException e) {
+        if (lostOwners.size() >= MOST_OWNERS_LOST) {
+          throw new NearjoinException(
+              ErrorCode.OVER_LIMIT,
+              "%s stopped in turn while they worked on one task. It may need more memory than they have."
+                  .formatted(String.join(", ", lostOwners)),
+              e);
+        }
         progress.stuck(index, assignment.owner(), String.valueOf(e.getMessage()));
         backoff.after(e);
         assignment = new Assignment(replacement(assignment.owner()), assignment.attempt() + 1);
@@ -88,18 +103,28 @@ final class Dispatcher {
     }
   }
 
-  private byte[] follow(String owner, TaskRequest.Id id, byte[] instruction)
+  /** Notes the owner in {@code lostOwners} each time that it stops with the task in hand. */
+  private byte[] follow(
+      String owner, TaskRequest.Id id, byte[] instruction, List<String> lostOwners)
       throws InterruptedException {
     ByteWriter output = new ByteWriter();
     byte[] poll = new byte[0];
     byte[] next = instruction;
     progress.running(id.index(), owner, new TaskStatus.Running("", Map.of()));
+    if (id.attempt() > 0) {
+      // An owner that is away already says nothing about the task.
+      call(owner, new TaskRequest(id, poll, 0), new ArrayList<>());
+    }
     while (true) {
-      TaskStatus status = call(owner, new TaskRequest(id, next, output.size()));
+      TaskStatus status = call(owner, new TaskRequest(id, next, output.size()), lostOwners);
       next = poll;
       switch (status) {
         case TaskStatus.Running running -> progress.running(id.index(), owner, running);
         case TaskStatus.Unknown() -> {
+          lostOwners.add(owner);
+          if (lostOwners.size() >= MOST_OWNERS_LOST) {
+            throw new NearjoinException(ErrorCode.UNREACHABLE, owner + " has restarted.");
+          }
           output.clear();
           next = instruction;
         }
@@ -118,7 +143,8 @@ final class Dispatcher {
   }
 
   /** An owner that is back at once keeps its task, and with it last night's state. */
-  private TaskStatus call(String owner, TaskRequest request) throws InterruptedException {
+  private TaskStatus call(String owner, TaskRequest request, List<String> lostOwners)
+      throws InterruptedException {
     long giveUpAt = System.nanoTime() + node.tuning().ownerGrace().toNanos();
     for (int failures = 0; ; failures++) {
       try {
@@ -129,6 +155,9 @@ final class Dispatcher {
                         owner, JoinRoutes.TASK, request.encode(), node.tuning().ownerPatience())));
       } catch (NearjoinException e) {
         if (System.nanoTime() - giveUpAt > 0) {
+          if (e.code() == ErrorCode.UNREACHABLE) {
+            lostOwners.add(owner);
+          }
           throw e;
         }
         progress.stuck(request.id().index(), owner, String.valueOf(e.getMessage()));

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.Outlook;
 import nearjoin.join.Join;
 import nearjoin.join.RunControl;
 import nearjoin.join.RunInput;
@@ -34,6 +36,7 @@ final class JoinPass implements AutoCloseable {
   private final RetryingOfficeClient offices;
   private final ProgressReporter progress;
   private final Dispatcher dispatcher;
+  private volatile boolean statementsAsked;
 
   JoinPass(JoinContext node, RunInput input, RunControl control, PassPlan plan) {
     this.node = node;
@@ -51,6 +54,18 @@ final class JoinPass implements AutoCloseable {
     TokenOrder order = agreeOnOrder();
 
     progress.enter("filters");
+    try {
+      return search(order);
+    } catch (NearjoinException e) {
+      if (Outlook.of(e.code()) == Outlook.LASTING && !statementsAsked) {
+        // A damaged index gives answers that make no sense. Its office says so here.
+        statements(order);
+      }
+      throw e;
+    }
+  }
+
+  private Optional<Join.Outcome> search(TokenOrder order) throws IOException, InterruptedException {
     List<FinishedShard> shards = filter(order);
     Merger merger = new Merger(plan);
     List<long[]> groups = node.cores().compute(() -> merger.merge(shards));
@@ -140,6 +155,7 @@ final class JoinPass implements AutoCloseable {
   }
 
   private List<OfficeChecksums> statements(TokenOrder order) throws InterruptedException {
+    statementsAsked = true;
     String self = node.transport().self();
     return Parallel.map(
         plan.offices().size(),

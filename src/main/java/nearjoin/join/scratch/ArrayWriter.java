@@ -5,11 +5,16 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 
-/** Writes an array, in this machine's byte order, that {@link MappedFiles} will map. */
+/**
+ * Writes a {@link MappedArray}, in this machine's byte order. The file ends with the CRC-32C (4) of
+ * the bytes as they left memory, so that a write which the disk loses later is noticed too.
+ */
 public final class ArrayWriter implements AutoCloseable {
   private final OutputStream out;
   private final ByteBuffer buffer;
+  private final CRC32C checksum = new CRC32C();
 
   public ArrayWriter(Path file, int bufferBytes) throws IOException {
     out = WriteBehind.SHARED.open(file);
@@ -36,10 +41,13 @@ public final class ArrayWriter implements AutoCloseable {
   public void close() throws IOException {
     try (out) {
       flush();
+      buffer.putInt((int) checksum.getValue());
+      flush();
     }
   }
 
-  public void flush() throws IOException {
+  private void flush() throws IOException {
+    checksum.update(buffer.array(), 0, buffer.position());
     out.write(buffer.array(), 0, buffer.position());
     buffer.clear();
   }

@@ -16,7 +16,7 @@ import nearjoin.common.codec.ByteWriter;
  */
 public final class ChunkWriter implements AutoCloseable {
   static final int MAGIC = 0x4e4a5343;
-  static final int VERSION = 5;
+  static final int VERSION = 6;
   private static final int CHUNK_BYTES = 1 << 16;
 
   private final DataOutputStream out;

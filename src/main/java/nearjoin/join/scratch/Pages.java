@@ -1,11 +1,13 @@
 package nearjoin.join.scratch;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,7 +23,7 @@ import java.util.Queue;
  * is backed by the file, and so is free to spill.
  *
  * <p>The file starts with a hole of one page. A page in memory is a private mapping of that hole,
- * which costs nothing until it is touched.
+ * which costs nothing until it is touched. The file has no name, so no other program can alter it.
  */
 public final class Pages implements AutoCloseable {
   private static final int MEMORY_TO_ONE_ARRAY = 32;
@@ -36,12 +38,16 @@ public final class Pages implements AutoCloseable {
 
   /** The pages outlive this object, and end with their owner. */
   public Pages(MappedFiles owner, Path path, int pageBytes) throws IOException {
-    this(owner, path, pageBytes, Math.max(pageBytes, machineBytes() / MEMORY_TO_ONE_ARRAY));
+    this(
+        owner,
+        FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE),
+        pageBytes,
+        Math.max(pageBytes, machineBytes() / MEMORY_TO_ONE_ARRAY));
   }
 
-  Pages(MappedFiles owner, Path path, int pageBytes, long memoryBytes) throws IOException {
+  Pages(MappedFiles owner, FileChannel file, int pageBytes, long memoryBytes) {
     this.owner = owner;
-    this.file = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+    this.file = file;
     this.pageBytes = pageBytes;
     this.memoryLeftBytes = memoryBytes;
   }
@@ -73,7 +79,11 @@ public final class Pages implements AutoCloseable {
   }
 
   private ByteBuffer map(MapMode mode, long offset) throws IOException {
-    return owner.map(file, mode, offset, pageBytes).asByteBuffer().order(ByteOrder.nativeOrder());
+    MemorySegment page = owner.map(file, mode, offset, pageBytes);
+    if (mode.equals(MapMode.READ_WRITE)) {
+      owner.noteChanging(page);
+    }
+    return page.asByteBuffer().order(ByteOrder.nativeOrder());
   }
 
   /** Written, so that a full disk is an error now and not a signal later. Returns their offset. */

@@ -83,7 +83,7 @@ final class WriteBehind {
         file.map(MapMode.READ_WRITE, piece.offset(), piece.bytes(), arena).force();
       }
     } catch (IOException | UncheckedIOException _) {
-      // Most often the file has served and is gone. Its writer and readers report a bad disk.
+      // Most often the file has served and is gone. If the disk failed, a checksum will show it.
       return;
     }
     LockSupport.parkNanos(REST_TO_WORK * (System.nanoTime() - startNanos));

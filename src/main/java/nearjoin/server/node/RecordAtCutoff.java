@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -8,7 +9,7 @@ import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
 
 /** A voter's request for one record of an office, as a run saw it. */
-record RecordAtCutoff(String id, Position cutoff) {
+record RecordAtCutoff(@JsonProperty("id") String id, @JsonProperty("cutoff") Position cutoff) {
   static final Call<RecordAtCutoff, Version> CALL =
       new Call<>(39, "review", RecordAtCutoff.class, Version.class);
 

@@ -1,9 +1,13 @@
 package nearjoin.join.scratch;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +26,12 @@ class PagesTest {
     Path file = folder.resolve("pages");
     try (MappedFiles mapped = new MappedFiles()) {
       List<ByteBuffer> added = new ArrayList<>();
-      try (Pages pages = new Pages(mapped, file, PAGE_BYTES, 3L * PAGE_BYTES)) {
+      try (Pages pages =
+          new Pages(
+              mapped,
+              FileChannel.open(file, CREATE_NEW, READ, WRITE),
+              PAGE_BYTES,
+              3L * PAGE_BYTES)) {
         pages.reserve(reserved);
         for (int page = 0; page < 5; page++) {
           added.add(pages.add());

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ForeignFilesTest {
   private static final Stamp ELSEWHERE = new Stamp(new ClusterId(2), StoreFixture.OFFICE);
 
-  private enum Origin {
+  enum Origin {
     ANOTHER_CLUSTER,
     THE_SAME_AUTHORITY,
     AN_EARLIER_RELEASE

@@ -2,8 +2,8 @@ package nearjoin.join.postings.office;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +16,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.scratch.ArrayWriter;
+import nearjoin.join.scratch.MappedArray;
+import nearjoin.join.scratch.MappedFiles;
 import nearjoin.records.store.Snapshot;
 
 /**
@@ -89,7 +91,7 @@ final class IndexBuilder {
     for (int shard = 0; shard < order.shards(); shard++) {
       largest = Math.max(largest, Files.size(unsortedFile(shard)));
     }
-    // A shard is on the heap twice while it is read.
+    // Sorting may take as much room again.
     int lanes = Math.clamp(SORTING_BYTES / (2 * largest), 1, order.shards());
     IntStream.range(0, lanes)
         .parallel()
@@ -132,10 +134,12 @@ final class IndexBuilder {
   }
 
   private long[] sortedNewPostings(int shard) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(unsortedFile(shard)));
+    long[] postings;
+    try (MappedFiles mapped = new MappedFiles()) {
+      postings =
+          MappedArray.open(unsortedFile(shard), mapped).content().toArray(ValueLayout.JAVA_LONG);
+    }
     Files.delete(unsortedFile(shard));
-    long[] postings = new long[bytes.capacity() / Long.BYTES];
-    bytes.order(ByteOrder.nativeOrder()).asLongBuffer().get(postings);
     Arrays.sort(postings);
     return postings;
   }

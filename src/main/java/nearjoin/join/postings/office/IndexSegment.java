@@ -1,6 +1,7 @@
 package nearjoin.join.postings.office;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -10,11 +11,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.postings.messages.CountAndChecksum;
 import nearjoin.join.postings.order.TokenOrder;
+import nearjoin.join.scratch.LostFile;
+import nearjoin.join.scratch.MappedArray;
 import nearjoin.join.scratch.MappedFiles;
 
 /**
@@ -24,7 +26,7 @@ import nearjoin.join.scratch.MappedFiles;
  * @param firstPointer pointers count on from the layer before, so merging layers changes none
  * @param files the shards' postings, then the profiles
  */
-record IndexSegment(Path folder, int firstPointer, List<ByteBuffer> files, Profiles profiles) {
+record IndexSegment(Path folder, int firstPointer, List<MappedArray> files, Profiles profiles) {
   /** What was true of a layer when it was written. While its checksum holds, so do its tallies. */
   record Seal(int checksum, List<CountAndChecksum> postings) {
     void write(ByteWriter out) {
@@ -46,31 +48,35 @@ record IndexSegment(Path folder, int firstPointer, List<ByteBuffer> files, Profi
 
   static IndexSegment map(Path folder, int firstPointer, TokenOrder order, MappedFiles mapped)
       throws IOException {
-    List<ByteBuffer> files = new ArrayList<>();
+    List<MappedArray> files = new ArrayList<>();
     for (Path file : paths(folder, order.shards())) {
-      files.add(mapped.map(file).asByteBuffer());
+      files.add(MappedArray.open(file, mapped));
     }
     return new IndexSegment(
-        folder, firstPointer, files, new Profiles(files.getLast(), order.bounds()));
+        folder,
+        firstPointer,
+        files,
+        new Profiles(files.getLast().content().asByteBuffer(), order.bounds()));
   }
 
   /** A layer after this one, with nothing in it. */
   IndexSegment emptyNext() {
-    ByteBuffer nothing = ByteBuffer.allocateDirect(0);
+    MappedArray nothing =
+        new MappedArray(folder, MemorySegment.ofBuffer(ByteBuffer.allocateDirect(0)), 0);
     return new IndexSegment(
         folder, endPointer(), Collections.nCopies(files.size(), nothing), profiles);
   }
 
   ByteBuffer profileBytes() {
-    return files.getLast();
+    return files.getLast().content().asByteBuffer();
   }
 
   int endPointer() {
-    return firstPointer + profileBytes().capacity();
+    return firstPointer + (int) files.getLast().content().byteSize();
   }
 
   LongBuffer postings(int shard) {
-    return files.get(shard).duplicate().order(ByteOrder.nativeOrder()).asLongBuffer();
+    return files.get(shard).content().asByteBuffer().order(ByteOrder.nativeOrder()).asLongBuffer();
   }
 
   /** Gives the files a second name, so that they outlive their generation without being copied. */
@@ -87,7 +93,13 @@ record IndexSegment(Path folder, int firstPointer, List<ByteBuffer> files, Profi
   }
 
   int checksum() {
-    return files.parallelStream().map(IndexSegment::checksum).toList().hashCode();
+    return files.stream().map(MappedArray::checksum).toList().hashCode();
+  }
+
+  void requireIntact() throws LostFile {
+    for (MappedArray file : files) {
+      file.requireIntact();
+    }
   }
 
   private int shards() {
@@ -101,12 +113,6 @@ record IndexSegment(Path folder, int firstPointer, List<ByteBuffer> files, Profi
       tally.add(ShardPostings.keyOf(postings.get(i)));
     }
     return tally;
-  }
-
-  private static long checksum(ByteBuffer file) {
-    CRC32C crc = new CRC32C();
-    crc.update(file.duplicate());
-    return crc.getValue();
   }
 
   private static List<Path> paths(Path folder, int shards) {

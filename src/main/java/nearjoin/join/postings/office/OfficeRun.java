@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -15,6 +16,7 @@ import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.scratch.LostFile;
 import nearjoin.join.scratch.MappedFiles;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
 
 /** An office's part in one generation: its index, and a session for each shard's latest attempt. */
@@ -28,6 +30,7 @@ final class OfficeRun implements AutoCloseable {
   private final OfficePlan plan;
   private final Snapshot snapshot;
   private final MappedFiles mapped = new MappedFiles();
+  private final StoredIndex stored;
   private final PrefixIndex index;
   private final Map<Integer, Attempt> attempts = new HashMap<>();
 
@@ -38,7 +41,8 @@ final class OfficeRun implements AutoCloseable {
     this.plan = plan;
     this.snapshot = node.snapshots().at(plan.cutoff());
     try {
-      this.index = new PrefixIndex(order, openOrBuild(order));
+      this.stored = openOrBuild(order);
+      this.index = new PrefixIndex(order, stored);
     } catch (IOException | RuntimeException e) {
       mapped.close();
       throw e;
@@ -85,14 +89,24 @@ final class OfficeRun implements AutoCloseable {
     return session;
   }
 
+  /** The last question of a pass, so it also vouches for the bytes behind all earlier answers. */
   OfficeChecksums statement() {
+    requireIntact();
     return new OfficeChecksums(
         IntStream.range(0, order().shards()).mapToObj(index::tally).toList(), index.died());
   }
 
+  private void requireIntact() {
+    try {
+      stored.requireIntact();
+    } catch (LostFile e) {
+      throw damaged(e);
+    }
+  }
+
   static NearjoinException notBriefed() {
     return new NearjoinException(
-        ErrorCode.NOT_FOUND, "It has restarted, and must be briefed again.");
+        ErrorCode.NOT_READY, "It has restarted, and must be briefed again.");
   }
 
   @Override
@@ -100,23 +114,41 @@ final class OfficeRun implements AutoCloseable {
     mapped.close();
   }
 
+  /** A damaged index is not rebuilt in silence: answers from before a restart may rest on it. */
   private StoredIndex openOrBuild(TokenOrder order) throws IOException {
     Path folder = node.workspace().create(generation, INDEX);
     try {
-      return StoredIndex.open(folder, order, plan.cutoff().sequence(), mapped);
-    } catch (LostFile _) {
-      return baseIndex(order).extend(folder, order, snapshot, plan, mapped);
+      Optional<StoredIndex> built = StoredIndex.open(folder, order, plan.cutoff()::equals, mapped);
+      return built.isPresent()
+          ? built.get()
+          : baseIndex(order).extend(folder, order, snapshot, plan, mapped);
+    } catch (LostFile e) {
+      throw damaged(e);
     }
   }
 
   private StoredIndex baseIndex(TokenOrder order) throws IOException {
+    Path folder = node.workspace().path(generation.base(), INDEX);
+    return plan.isFresh()
+        ? StoredIndex.NOTHING
+        : StoredIndex.open(folder, order, this::isBaseCutoff, mapped)
+            .orElseThrow(() -> new LostFile(folder, "holds no index of the base run", null));
+  }
+
+  private boolean isBaseCutoff(Position indexed) {
     try {
-      Path folder = node.workspace().path(generation.base(), INDEX);
-      return plan.isFresh()
-          ? StoredIndex.NOTHING
-          : StoredIndex.open(folder, order, plan.baseSequence(), mapped);
-    } catch (LostFile e) {
-      throw new NearjoinException(ErrorCode.STATE_LOST, "Its index of the base run is gone.", e);
+      node.snapshots().at(indexed);
+      return indexed.sequence() == plan.baseSequence();
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.RECORDS_LOST) {
+        return false;
+      }
+      throw e;
     }
+  }
+
+  private static NearjoinException damaged(LostFile cause) {
+    return new NearjoinException(
+        ErrorCode.STATE_LOST, "Its index must be built anew: " + cause.getMessage() + ".", cause);
   }
 }

@@ -70,7 +70,7 @@ final class RefinementState {
   private BitSet kept(Selection selection, ByteArrayList keptLevels) {
     boolean isFirst = selection.round() == Selection.FIRST_ROUND;
     if (!isFirst && selection.round() != round + 1) {
-      throw new NearjoinException(ErrorCode.NOT_FOUND, "It has lost track of the earlier rounds.");
+      throw new NearjoinException(ErrorCode.NOT_READY, "It has lost track of the earlier rounds.");
     }
     BitSet kept = new BitSet();
     Selection.Reader bits = new Selection.Reader(selection.kept());

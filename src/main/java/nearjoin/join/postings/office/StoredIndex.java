@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -15,6 +17,7 @@ import nearjoin.join.scratch.ChunkReader;
 import nearjoin.join.scratch.ChunkWriter;
 import nearjoin.join.scratch.LostFile;
 import nearjoin.join.scratch.MappedFiles;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
 
 /**
@@ -23,7 +26,7 @@ import nearjoin.records.store.Snapshot;
  * settle.
  *
  * <pre>
- * manifest: order digest  sequence  first new pointer  died  dead  shed...  seal...
+ * manifest: order digest  cutoff  first new pointer  died  dead  shed...  seal...
  * </pre>
  *
  * @param firstNewPointer where the profiles of the versions written since the base run begin
@@ -50,21 +53,31 @@ record StoredIndex(
   /** Bounds the waste of disk. Shedding sooner would cost more rewriting, and more bits a rank. */
   private static final int LIVE_TO_DEAD = 16;
 
-  /** Checks every byte, so that no answer rests on a damaged one. */
-  static StoredIndex open(Path folder, TokenOrder order, long sequence, MappedFiles mapped)
+  /**
+   * Checks every byte, so that no answer rests on a damaged one.
+   *
+   * @param wanted its cutoff's running hash tells it from an index of other records
+   * @return empty if there is no manifest of such an index
+   */
+  static Optional<StoredIndex> open(
+      Path folder, TokenOrder order, Predicate<Position> wanted, MappedFiles mapped)
       throws IOException {
+    if (!ChunkReader.isIntact(folder.resolve(MANIFEST))) {
+      return Optional.empty();
+    }
     try (ChunkReader manifest = new ChunkReader(folder.resolve(MANIFEST))) {
       ByteReader in = manifest.item();
-      if (in.fixed(Long.BYTES) != order.digest() || in.number() != sequence) {
-        throw new LostFile(folder, "is of another order or cutoff", null);
+      if (in.fixed(Long.BYTES) != order.digest() || !wanted.test(Position.read(in))) {
+        return Optional.empty();
       }
       int firstNewPointer = in.smallNumber();
       long[] died = in.ascending();
       long[] dead = in.ascending();
       List<byte[]> shed = in.list(in::bytes);
       List<IndexSegment.Seal> seals = in.list(() -> IndexSegment.Seal.read(in));
-      return new StoredIndex(
-          firstNewPointer, died, dead, shed, openLayers(folder, order, seals, mapped), seals);
+      return Optional.of(
+          new StoredIndex(
+              firstNewPointer, died, dead, shed, openLayers(folder, order, seals, mapped), seals));
     }
   }
 
@@ -93,8 +106,19 @@ record StoredIndex(
     StoredIndex next =
         new StoredIndex(
             firstNew, diedSince, nextDead, sheds ? old.shed : List.of(), nextLayers, nextSeals);
-    next.writeManifest(folder, order, plan.cutoff().sequence());
+    // What was copied has new checksums now, which would vouch for any damage to its source.
+    requireIntact();
+    if (sheds) {
+      old.requireIntact();
+    }
+    next.writeManifest(folder, order, plan.cutoff());
     return next;
+  }
+
+  void requireIntact() throws LostFile {
+    for (IndexSegment layer : layers) {
+      layer.requireIntact();
+    }
   }
 
   boolean isLive(long sequence) {
@@ -113,9 +137,9 @@ record StoredIndex(
     return endPointer(layers) - settled > settled / SETTLED_TO_RECENT;
   }
 
-  private void writeManifest(Path folder, TokenOrder order, long sequence) throws IOException {
+  private void writeManifest(Path folder, TokenOrder order, Position cutoff) throws IOException {
     try (ChunkWriter manifest = new ChunkWriter(folder.resolve(MANIFEST))) {
-      ByteWriter out = manifest.item().fixed(order.digest(), Long.BYTES).number(sequence);
+      ByteWriter out = cutoff.write(manifest.item().fixed(order.digest(), Long.BYTES));
       out.number(firstNewPointer)
           .ascending(died)
           .ascending(dead)

@@ -78,6 +78,7 @@ public final class ShardJoin {
                           new Proposals(conversation, rows, climb, longRecords)::candidates),
                   () -> cores.compute(() -> saveState(rows, push, table)))
               .first();
+      cores.run(mapped::requireWrittenBack);
       ShardReport report =
           new ShardReport(
               edition,

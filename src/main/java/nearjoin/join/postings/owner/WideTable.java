@@ -5,11 +5,15 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
 import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.Hashes;
 import nearjoin.join.postings.filters.WideSketch;
 import nearjoin.join.scratch.ArrayWriter;
 import nearjoin.join.scratch.ChunkReader;
 import nearjoin.join.scratch.ChunkWriter;
+import nearjoin.join.scratch.LostFile;
+import nearjoin.join.scratch.MappedArray;
 import nearjoin.join.scratch.MappedFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,7 @@ final class WideTable {
   private final @Nullable Path base;
   private final Path file;
   private final int baseWords;
+  private final LongAdder checksum = new LongAdder();
   private int words;
   private MemorySegment memory = MemorySegment.NULL;
 
@@ -56,7 +61,9 @@ final class WideTable {
         try (ChunkReader in = new ChunkReader(base)) {
           in.item().smallNumber();
           for (int word = 0; word < baseWords; word++) {
-            out.room(Long.BYTES).putLong(in.item().fixed(Long.BYTES));
+            long value = in.item().fixed(Long.BYTES);
+            checksum.add(share(word, value));
+            out.room(Long.BYTES).putLong(value);
           }
         }
       }
@@ -64,12 +71,14 @@ final class WideTable {
         out.room(Long.BYTES).putLong(0);
       }
     }
-    memory = files.map(file);
+    memory = MappedArray.open(file, files).content();
   }
 
   void fill(int place, int width, ByteReader in) {
     for (int word = place; word < place + width; word++) {
-      memory.setAtIndex(JAVA_LONG, word, in.fixed(Long.BYTES));
+      long value = in.fixed(Long.BYTES);
+      checksum.add(share(word, value) - share(word, memory.getAtIndex(JAVA_LONG, word)));
+      memory.setAtIndex(JAVA_LONG, word, value);
     }
   }
 
@@ -79,13 +88,25 @@ final class WideTable {
         memory.asSlice((long) place * Long.BYTES, (long) width * Long.BYTES).toArray(JAVA_LONG));
   }
 
+  /** Throws if the mapped file no longer holds what was put there. */
   void save(Path path) throws IOException {
+    long found = 0;
     try (ChunkWriter out = new ChunkWriter(path)) {
       out.item().number(words);
       for (int word = 0; word < words; word++) {
-        out.item().fixed(memory.getAtIndex(JAVA_LONG, word), Long.BYTES);
+        long value = memory.getAtIndex(JAVA_LONG, word);
+        found += share(word, value);
+        out.item().fixed(value, Long.BYTES);
+      }
+      if (found != checksum.sum()) {
+        throw new LostFile(file, "is damaged", null);
       }
       out.finish();
     }
+  }
+
+  /** A word's part of a checksum that can be summed in any order. */
+  private static long share(int word, long value) {
+    return value == 0 ? 0 : Hashes.mix(value + Hashes.mix(word));
   }
 }

@@ -76,12 +76,17 @@ class OfficeFilesFuzzTest {
 
   private List<Object> openIndex() throws IOException {
     try (MappedFiles mapped = new MappedFiles()) {
-      StoredIndex index = StoredIndex.open(folder, ORDER, RECORDS, mapped);
+      StoredIndex index =
+          StoredIndex.open(folder, ORDER, cutoff -> cutoff.sequence() == RECORDS, mapped)
+              .orElseThrow(() -> new IOException("not used"));
       return List.of(
           index.firstNewPointer(),
           index.dead().length,
           new PrefixIndex(ORDER, index).tally(0).count(),
-          index.layers().getFirst().files().hashCode());
+          index.layers().getFirst().files().stream()
+              .map(file -> file.content().asByteBuffer())
+              .toList()
+              .hashCode());
     }
   }
 }
