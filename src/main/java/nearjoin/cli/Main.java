@@ -46,6 +46,7 @@ public final class Main {
           NodeCommand.class,
           AuthorityCommand.class,
           CredentialCommand.class,
+          TrailCommand.class,
           ConfigCommand.class,
           GenerateCommand.class,
           VerifyCommand.class,

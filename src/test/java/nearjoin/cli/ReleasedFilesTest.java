@@ -192,7 +192,8 @@ class ReleasedFilesTest {
     nodes.add(node);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     CredentialFile credentials = new CredentialFile(config.credentials());
-    servers.put(config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node)));
+    servers.put(
+        config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node, config)));
   }
 
   private NodeConfig config(String office) throws IOException {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,12 @@ public sealed interface Entry {
 
   @JsonTypeName("Revoke")
   record Revoke(@JsonProperty("serial") String serial) implements Entry {}
+
+  @JsonTypeName("AddCredential")
+  record AddCredential(@JsonProperty("added") HashedCredential added) implements Entry {}
+
+  @JsonTypeName("RevokeCredential")
+  record RevokeCredential(@JsonProperty("name") String name) implements Entry {}
 
   @JsonTypeName("AcceptLoss")
   record AcceptLoss(

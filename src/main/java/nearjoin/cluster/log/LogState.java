@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class LogState {
 
   @JsonProperty("verdicts")
   private final VerdictTable verdicts = new VerdictTable();
+
+  @JsonProperty("credentials")
+  private final CredentialTable credentials = new CredentialTable();
 
   @JsonProperty("losses")
   private final List<AcceptedLoss> losses = new ArrayList<>();
@@ -66,6 +70,10 @@ public final class LogState {
     return verdicts.view();
   }
 
+  public CredentialTable credentials() {
+    return credentials;
+  }
+
   public List<AcceptedLoss> losses() {
     return List.copyOf(losses);
   }
@@ -98,6 +106,8 @@ public final class LogState {
           roster = roster.with(roster.member(office).withVoter(voter));
       case Entry.Retire(String office, long at) -> retire(office, at);
       case Entry.Revoke(String serial) -> roster = roster.revoking(serial);
+      case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
+      case Entry.RevokeCredential(String name) -> credentials.revoke(name);
       case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
       case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
       case Entry.RequestRun request -> runs.request(request, settings.match());

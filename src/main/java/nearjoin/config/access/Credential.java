@@ -1,24 +1,74 @@
 package nearjoin.config.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The holder of a secret.
+ * The holder of a secret. The last two parts are left out of JSON when absent, since a file's
+ * checksum covers its JSON form.
  *
- * @param office the office whose records a writer keeps; null for the other roles
+ * @param office a writer's or clerk's office; null for the other roles
+ * @param offices those to which an auditor is limited; null for all
  */
-public record Credential(String name, Role role, @Nullable String office) {
+public record Credential(
+    @JsonProperty("name") String name,
+    @JsonProperty("role") Role role,
+    @JsonProperty("office") @Nullable String office,
+    @JsonProperty("offices") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable List<String> offices,
+    @JsonProperty("expiresAtMillis") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Long expiresAtMillis) {
   public Credential {
+    checkName(name);
+    if (role.belongsToAnOffice() != (office != null)) {
+      throw refusal("A writer's or clerk's credential names one office, and no other does.");
+    }
+    if (offices != null && (role != Role.AUDITOR || offices.isEmpty())) {
+      throw refusal("Only an auditor can be limited to offices, and to one at least.");
+    }
+  }
+
+  public Credential(String name, Role role, @Nullable String office) {
+    this(name, role, office, null, null);
+  }
+
+  /** Takes the offices as the role needs them: one of its own, or a list as a limit. */
+  public static Credential of(
+      String name, Role role, List<String> offices, @Nullable Long expiresAtMillis) {
+    boolean own = role.belongsToAnOffice() && offices.size() == 1;
+    return new Credential(
+        name,
+        role,
+        own ? offices.getFirst() : null,
+        own || offices.isEmpty() ? null : offices,
+        expiresAtMillis);
+  }
+
+  public static String checkName(String name) {
     if (!name.matches("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}")) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
+      throw refusal(
           "A credential's name has 1 to 64 letters, digits or . _ @ -; found '" + name + "'.");
     }
-    if ((role == Role.WRITER) != (office != null)) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "A writer's credential names one office, and no other role does.");
-    }
+    return name;
+  }
+
+  /** The offices to which the holder is bound or limited. Empty if there is no limit. */
+  public List<String> scope() {
+    return office != null ? List.of(office) : Objects.requireNonNullElse(offices, List.of());
+  }
+
+  public Optional<Instant> expiry() {
+    return Optional.ofNullable(expiresAtMillis).map(Instant::ofEpochMilli);
+  }
+
+  private static NearjoinException refusal(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
   }
 }

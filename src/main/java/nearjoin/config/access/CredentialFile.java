@@ -1,17 +1,12 @@
 package nearjoin.config.access;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.common.codec.Hashes;
@@ -20,22 +15,22 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 
-/** The credentials that a node accepts. Changes to the file take effect on the next request. */
-public final class CredentialFile {
+/**
+ * The credentials that one node accepts besides the cluster's. Changes to the file take effect on
+ * the next request.
+ */
+public final class CredentialFile implements Credentials {
   private static final int VERSION = 1;
-  private static final int SECRET_BYTES = 32;
 
-  private record Entry(Credential credential, String sha256) {}
-
-  private record Content(int version, List<Entry> entries, String checksum) {
-    static Content of(List<Entry> entries) {
+  private record Content(int version, List<HashedCredential> entries, String checksum) {
+    static Content of(List<HashedCredential> entries) {
       return new Content(VERSION, entries, Hashes.sha256Hex(Json.bytes(entries)));
     }
   }
 
   private final Path file;
   private List<Object> loadedStamp = List.of();
-  private List<Entry> loaded = List.of();
+  private List<HashedCredential> loaded = List.of();
 
   public CredentialFile(Path file) {
     this.file = file;
@@ -43,23 +38,21 @@ public final class CredentialFile {
 
   /** Adds a credential and returns its secret, which is stored nowhere. */
   public static String add(Path file, Credential credential) throws IOException {
-    List<Entry> entries = new ArrayList<>(Files.exists(file) ? read(file) : List.of());
-    if (entries.stream().anyMatch(entry -> entry.credential.name().equals(credential.name()))) {
+    List<HashedCredential> entries = new ArrayList<>(Files.exists(file) ? read(file) : List.of());
+    if (entries.stream().anyMatch(entry -> entry.credential().name().equals(credential.name()))) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           file + " already has a credential named " + credential.name() + ". Revoke it first.");
     }
-    byte[] random = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(random);
-    String secret = "nj_" + Base64.getUrlEncoder().withoutPadding().encodeToString(random);
-    entries.add(new Entry(credential, hash(secret)));
+    String secret = HashedCredential.newSecret();
+    entries.add(new HashedCredential(credential, HashedCredential.hash(secret)));
     write(file, entries);
     return secret;
   }
 
   public static void revoke(Path file, String name) throws IOException {
-    List<Entry> entries = new ArrayList<>(read(file));
-    if (!entries.removeIf(entry -> entry.credential.name().equals(name))) {
+    List<HashedCredential> entries = new ArrayList<>(read(file));
+    if (!entries.removeIf(entry -> entry.credential().name().equals(name))) {
       throw new NearjoinException(
           ErrorCode.NOT_FOUND, file + " has no credential named " + name + ".");
     }
@@ -67,22 +60,15 @@ public final class CredentialFile {
   }
 
   public static List<Credential> list(Path file) throws IOException {
-    return read(file).stream().map(Entry::credential).toList();
+    return read(file).stream().map(HashedCredential::credential).toList();
   }
 
-  /** Compares with every entry in constant time, so that timing tells nothing of the secrets. */
+  @Override
   public Optional<Credential> holderOf(String secret) throws IOException {
-    byte[] shown = hash(secret).getBytes(UTF_8);
-    Credential holder = null;
-    for (Entry entry : current()) {
-      if (MessageDigest.isEqual(shown, entry.sha256.getBytes(UTF_8))) {
-        holder = entry.credential;
-      }
-    }
-    return Optional.ofNullable(holder);
+    return HashedCredential.holderOf(secret, current());
   }
 
-  private synchronized List<Entry> current() throws IOException {
+  private synchronized List<HashedCredential> current() throws IOException {
     BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
     List<Object> stamp = List.of(String.valueOf(now.fileKey()), now.lastModifiedTime(), now.size());
     if (!stamp.equals(loadedStamp)) {
@@ -92,7 +78,7 @@ public final class CredentialFile {
     return loaded;
   }
 
-  private static List<Entry> read(Path file) throws IOException {
+  private static List<HashedCredential> read(Path file) throws IOException {
     try {
       JsonNode tree = Json.MAPPER.readTree(Files.readAllBytes(file));
       if (tree.path("version").asInt() > VERSION) {
@@ -115,13 +101,8 @@ public final class CredentialFile {
         file + " is damaged. Change it only with `nearjoin credential`, or make it anew.");
   }
 
-  private static void write(Path file, List<Entry> entries) throws IOException {
+  private static void write(Path file, List<HashedCredential> entries) throws IOException {
     PrivateFiles.write(
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(Content.of(entries)));
-  }
-
-  /** A fast hash is enough: a secret is 256 random bits, not a password. */
-  private static String hash(String secret) {
-    return Hashes.sha256Hex(secret.getBytes(UTF_8));
   }
 }

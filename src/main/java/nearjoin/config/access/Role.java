@@ -1,13 +1,25 @@
 package nearjoin.config.access;
 
+import java.util.Locale;
+
 /** What the holder of a credential may do. */
 public enum Role {
   /** Reads and writes the records of one office. */
   WRITER,
+  /** Reads the confirmed duplicates of one office. */
+  CLERK,
   /** Reads status, runs and metrics, and neither records nor pairs. */
   MONITOR,
   /** Reads results and the records that they name, and gives verdicts. */
   AUDITOR,
   /** Does everything. */
-  ADMIN
+  ADMIN;
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean belongsToAnOffice() {
+    return this == WRITER || this == CLERK;
+  }
 }

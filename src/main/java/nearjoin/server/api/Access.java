@@ -13,7 +13,7 @@ public enum Access {
    */
   TICKET,
   ANY_ROLE,
-  /** All but writers: how the cluster and its runs are doing, which names no record. */
+  /** All who belong to no office: how the cluster and its runs are doing, which names no record. */
   MONITOR,
   /** As {@link #MONITOR}, and the writers of the office in the path. */
   READ_POSITION,
@@ -23,6 +23,8 @@ public enum Access {
   WRITE_RECORDS,
   /** Auditors and admins. */
   READ_RESULTS,
+  /** Auditors, admins and clerks. */
+  READ_FINDINGS,
   ADMIN;
 
   boolean needsCredential() {
@@ -30,14 +32,16 @@ public enum Access {
   }
 
   boolean admits(Credential caller, @Nullable String office) {
-    boolean ownOffice = office != null && office.equals(caller.office());
+    boolean ownOffice =
+        caller.role() == Role.WRITER && office != null && office.equals(caller.office());
     return caller.role() == Role.ADMIN
         || switch (this) {
           case PUBLIC, TICKET, ANY_ROLE -> true;
-          case MONITOR -> caller.role() != Role.WRITER;
-          case READ_POSITION -> ownOffice || caller.role() != Role.WRITER;
+          case MONITOR -> !caller.role().belongsToAnOffice();
+          case READ_POSITION -> ownOffice || !caller.role().belongsToAnOffice();
           case READ_RECORDS, WRITE_RECORDS -> ownOffice;
           case READ_RESULTS -> caller.role() == Role.AUDITOR;
+          case READ_FINDINGS -> caller.role() == Role.AUDITOR || caller.role() == Role.CLERK;
           case ADMIN -> false;
         };
   }

@@ -7,9 +7,11 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Credentials;
 import nearjoin.net.pki.TlsContexts;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.Node;
+import nearjoin.server.trail.AuditTrail;
 
 /** Puts a node's endpoints together. */
 public final class Api {
@@ -17,9 +19,9 @@ public final class Api {
 
   public static ApiServer serve(Node node, NodeConfig config) {
     SSLContext tls = config.https() == null ? null : TlsContexts.server(config.https());
-    CredentialFile credentials = new CredentialFile(config.credentials());
+    Credentials credentials = new CredentialFile(config.credentials()).or(node.credentials());
     try {
-      return new ApiServer(config.http().resolve(), tls, credentials, routes(node));
+      return new ApiServer(config.http().resolve(), tls, credentials, routes(node, config));
     } catch (IOException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
@@ -31,8 +33,11 @@ public final class Api {
     }
   }
 
-  public static Router routes(Node node) {
-    Router router = new Router();
+  public static Router routes(Node node, NodeConfig config) {
+    AuditTrail trail = new AuditTrail(config.data().resolve("trail"));
+    Router router = new Router(trail::add);
+    new TrailEndpoint(trail).addTo(router);
+    new CredentialEndpoints(node.credentials()).addTo(router);
     new NodeEndpoints(node).addTo(router);
     new MetricsEndpoints(node).addTo(router);
     new RecordEndpoints(node.office(), () -> checkedStore(node)).addTo(router);

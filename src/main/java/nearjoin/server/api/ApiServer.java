@@ -8,7 +8,7 @@ import java.util.logging.Logger;
 import javax.net.ssl.SSLContext;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Credentials;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.server.ConnectionFactory;
@@ -41,10 +41,7 @@ public final class ApiServer implements AutoCloseable {
 
   /** Starts serving. Without {@code tls}, only a loopback address is accepted. */
   public ApiServer(
-      InetSocketAddress address,
-      @Nullable SSLContext tls,
-      CredentialFile credentials,
-      Router router)
+      InetSocketAddress address, @Nullable SSLContext tls, Credentials credentials, Router router)
       throws IOException {
     this(address, tls, credentials, router, TIME_WITHOUT_CREDENTIAL);
   }
@@ -52,7 +49,7 @@ public final class ApiServer implements AutoCloseable {
   ApiServer(
       InetSocketAddress address,
       @Nullable SSLContext tls,
-      CredentialFile credentials,
+      Credentials credentials,
       Router router,
       Duration timeWithoutCredential)
       throws IOException {

@@ -1,25 +1,31 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
-import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Credentials;
+import nearjoin.server.trail.TrailEntry;
+import org.eclipse.jetty.http.HttpStatus;
 
 /** Takes a request from its route, through its credential, to its handler. */
 final class Dispatch {
   private static final String BEARER = "Bearer ";
 
   private final List<Route> routes;
-  private final CredentialFile credentials;
+  private final Credentials credentials;
+  private final Consumer<TrailEntry> trail;
 
-  Dispatch(Router router, CredentialFile credentials) {
+  Dispatch(Router router, Credentials credentials) {
     this.routes = router.routes();
+    this.trail = router.trail();
     this.credentials = credentials;
   }
 
@@ -44,37 +50,66 @@ final class Dispatch {
 
   private Response call(Route route, Map<String, String> variables, Exchange exchange)
       throws IOException, InterruptedException {
-    Credential caller = null;
-    if (route.access().needsCredential()) {
-      caller = callerOf(exchange).orElse(null);
-      if (caller == null) {
-        return unknownCredential();
-      }
-      boolean writes = route.access() == Access.WRITE_RECORDS && !route.method().equals("GET");
-      exchange.admit(writes ? RequestSlots.Kind.WRITES : RequestSlots.Kind.CALLS);
-      if (!route.access().admits(caller, variables.get("office"))) {
-        return forbidden(caller, route, variables.getOrDefault("office", ""));
-      }
-      route.requireKnown(exchange.query().keySet());
-    }
-    Response response = route.handler().handle(new Request(exchange, variables, caller));
+    Response response =
+        route.access().needsCredential()
+            ? callWithCredential(route, variables, exchange)
+            : route.handler().handle(new Request(exchange, variables, null, trail));
     if (response.length() == Response.STREAMED) {
       exchange.admit(RequestSlots.Kind.DOWNLOADS);
     }
     return response;
   }
 
-  private Optional<Credential> callerOf(Exchange exchange) throws IOException {
+  private Response callWithCredential(Route route, Map<String, String> variables, Exchange exchange)
+      throws IOException, InterruptedException {
+    Credential caller = callerOf(exchange).orElse(null);
+    if (caller == null) {
+      return unauthenticated(
+          "This node does not know the credential. Send 'Authorization: Bearer SECRET'.");
+    } else if (caller.expiry().filter(Instant.now()::isAfter).isPresent()) {
+      return unauthenticated(
+          "The credential %s expired at %s.".formatted(caller.name(), caller.expiry().get()));
+    }
+    boolean changes = !route.method().equals("GET");
+    boolean writes = changes && route.access() == Access.WRITE_RECORDS;
+    exchange.admit(writes ? RequestSlots.Kind.WRITES : RequestSlots.Kind.CALLS);
+    Request request = new Request(exchange, variables, caller, trail);
+    if (!route.access().admits(caller, variables.get("office"))) {
+      request.noteAnswer(HttpStatus.FORBIDDEN_403);
+      return forbidden(caller, route, variables.getOrDefault("office", ""));
+    }
+    route.requireKnown(exchange.query().keySet());
+    return changes && route.access() == Access.ADMIN
+        ? noted(route.handler(), request)
+        : route.handler().handle(request);
+  }
+
+  /** A change that fails is noted too, since it may still take effect. */
+  private static Response noted(Router.Handler handler, Request request)
+      throws IOException, InterruptedException {
+    int status = HttpStatus.INTERNAL_SERVER_ERROR_500;
+    try {
+      Response response = handler.handle(request);
+      status = response.status();
+      return response;
+    } catch (NearjoinException e) {
+      status = Response.statusOf(e.code());
+      throw e;
+    } finally {
+      request.noteAnswer(status);
+    }
+  }
+
+  private Optional<Credential> callerOf(Exchange exchange)
+      throws IOException, InterruptedException {
     String header = exchange.header("Authorization").orElse("");
     return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
         ? credentials.holderOf(header.substring(BEARER.length()).strip())
         : Optional.empty();
   }
 
-  private static Response unknownCredential() {
-    return Response.error(
-            ErrorCode.NOT_ALLOWED,
-            "This node does not know the credential. Send 'Authorization: Bearer SECRET'.")
+  private static Response unauthenticated(String message) {
+    return Response.error(ErrorCode.NOT_ALLOWED, message)
         .withStatus(401)
         .withHeader("WWW-Authenticate", "Bearer");
   }
@@ -85,7 +120,7 @@ final class Dispatch {
         "The credential %s (%s%s) may not %s %s."
             .formatted(
                 caller.name(),
-                caller.role().name().toLowerCase(Locale.ROOT),
+                caller.role().label(),
                 caller.office() == null ? "" : " for " + caller.office(),
                 route.method(),
                 route.path().replace("{office}", office)));

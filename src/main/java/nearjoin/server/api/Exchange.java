@@ -31,6 +31,15 @@ final class Exchange implements AutoCloseable {
     return request.getMethod();
   }
 
+  /** The path and query, as they were sent. */
+  String target() {
+    return request.getHttpURI().getPathQuery();
+  }
+
+  String source() {
+    return org.eclipse.jetty.server.Request.getRemoteAddr(request);
+  }
+
   List<String> segments() {
     return UrlParts.segments(Objects.requireNonNullElse(request.getHttpURI().getPath(), ""));
   }

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +97,9 @@ final class RecordEndpoints {
   }
 
   private Response backup(Request request) throws InterruptedException {
-    return Response.stream("application/octet-stream", storeFor(request)::backup);
+    RecordStore store = storeFor(request);
+    request.noteRead(Map.of(office, List.of()));
+    return Response.stream("application/octet-stream", store::backup);
   }
 
   private Response get(Request request) throws InterruptedException {
@@ -105,6 +108,7 @@ final class RecordEndpoints {
             .get(request.path("id"))
             .orElseThrow(
                 () -> new NearjoinException(ErrorCode.NOT_FOUND, office + " has no such record."));
+    request.noteRead(Map.of(office, List.of(version.id())));
     return Response.bytes(Response.JSON, new ValidRecord(version.id(), version.fields()).toJson())
         .withHeader("Nearjoin-Sequence", Long.toString(version.sequence()));
   }

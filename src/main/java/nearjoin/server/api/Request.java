@@ -8,13 +8,19 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
+import nearjoin.server.trail.TrailEntry;
 import org.jspecify.annotations.Nullable;
 
 /** One call, after its route was found and its credential checked. */
@@ -25,8 +31,20 @@ public final class Request {
   private final Map<String, String> variables;
   private final Map<String, String> query;
   private final @Nullable Credential caller;
+  private final Consumer<TrailEntry> trail;
+  private final Supplier<TrailEntry> entry;
+  private @Nullable JsonNode jsonBody;
 
-  Request(Exchange exchange, Map<String, String> variables, @Nullable Credential caller) {
+  Request(
+      Exchange exchange,
+      Map<String, String> variables,
+      @Nullable Credential caller,
+      Consumer<TrailEntry> trail) {
+    this.trail = trail;
+    // A download is written after its request has ended, when the exchange is no longer readable.
+    String source = exchange.source();
+    String call = exchange.method() + " " + exchange.target();
+    entry = () -> TrailEntry.of(caller().name(), source, call);
     this.exchange = exchange;
     this.variables = variables;
     this.query = exchange.query();
@@ -91,6 +109,18 @@ public final class Request {
     return exchange.header(name);
   }
 
+  /**
+   * Adds to the audit trail that the caller is shown these records. Call it before showing them.
+   */
+  void noteRead(Map<String, List<String>> idsByOffice) {
+    trail.accept(entry.get().reading(idsByOffice));
+  }
+
+  /** Adds this call to the audit trail, with its body if the handler has read one as JSON. */
+  void noteAnswer(int status) {
+    trail.accept(entry.get().answered(status, jsonBody));
+  }
+
   /** Who calls. A public route has no caller. */
   public Credential caller() {
     return Objects.requireNonNull(caller, "a public route has no caller");
@@ -122,6 +152,7 @@ public final class Request {
       if (!tree.isObject()) {
         throw badInput("The body must be a JSON object.");
       }
+      jsonBody = tree;
       return bind(tree, type);
     } catch (JsonProcessingException e) {
       throw badInput("The body is not valid JSON.");
@@ -159,6 +190,16 @@ public final class Request {
         throw badInput("The body needs the field '" + name + "'.");
       }
     }
+  }
+
+  /** The constant whose name, in small letters, is the text. */
+  static <T extends Enum<T>> T choice(String name, String text, T[] choices) {
+    List<String> labels =
+        Arrays.stream(choices).map(it -> it.name().toLowerCase(Locale.ROOT)).toList();
+    if (!labels.contains(text)) {
+      throw badInput("'" + name + "' is one of " + labels + "; found '" + text + "'.");
+    }
+    return choices[labels.indexOf(text)];
   }
 
   private static long parseNumber(String name, String text) {

@@ -64,7 +64,7 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     return new Response(status, more, length, body);
   }
 
-  private static int statusOf(ErrorCode code) {
+  static int statusOf(ErrorCode code) {
     return switch (code) {
       case BAD_INPUT -> 400;
       case NOT_ALLOWED -> 403;

@@ -1,10 +1,6 @@
 package nearjoin.server.api;
 
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.results.query.PairFormat;
@@ -70,14 +66,7 @@ record ResultQuery(Request request, ResultQuery.Results results) {
   }
 
   <T extends Enum<T>> Optional<T> choice(String name, T[] choices) {
-    Map<String, T> byName = new LinkedHashMap<>();
-    Arrays.stream(choices).forEach(it -> byName.put(it.name().toLowerCase(Locale.ROOT), it));
-    Optional<String> text = request.query(name);
-    if (text.isPresent() && !byName.containsKey(text.get())) {
-      throw Request.badInput(
-          "'" + name + "' is one of " + byName.keySet() + "; found '" + text.get() + "'.");
-    }
-    return text.flatMap(chosen -> Optional.ofNullable(byName.get(chosen)));
+    return request.query(name).map(text -> Request.choice(name, text, choices));
   }
 
   private PairListing wholeListing(PinnedResult pinned) throws InterruptedException {

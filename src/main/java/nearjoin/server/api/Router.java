@@ -3,6 +3,8 @@ package nearjoin.server.api;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import nearjoin.server.trail.TrailEntry;
 
 /** The API's routes. In a path such as {@code /v1/runs/{run}}, braces stand for one segment. */
 public final class Router {
@@ -12,6 +14,20 @@ public final class Router {
   }
 
   private final List<Route> routes = new ArrayList<>();
+  private final Consumer<TrailEntry> trail;
+
+  /** For a stand-in, which keeps no audit trail. */
+  public Router() {
+    this(_ -> {});
+  }
+
+  public Router(Consumer<TrailEntry> trail) {
+    this.trail = trail;
+  }
+
+  Consumer<TrailEntry> trail() {
+    return trail;
+  }
 
   public Route get(String path, Access access, Handler handler) {
     return add(new Route("GET", path, access, handler));

@@ -36,6 +36,7 @@ public final class Node implements AutoCloseable {
   private final WriteGate gate;
   private final VoterLifecycle post;
   private final Control control;
+  private final ClusterCredentials credentials;
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext parts) {
@@ -69,6 +70,7 @@ public final class Node implements AutoCloseable {
     }
     post = own(new VoterLifecycle(parts, roster, meter, join));
     gate = own(new WriteGate(parts, store, roster, voters));
+    credentials = new ClusterCredentials(parts, roster, voters, post);
     control = new NodeControl(parts, roster, voters, post);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
@@ -116,6 +118,10 @@ public final class Node implements AutoCloseable {
 
   public Control control() {
     return control;
+  }
+
+  public ClusterCredentials credentials() {
+    return credentials;
   }
 
   /** Call {@link #requireWritable} before each write to it, and before trusting a read. */

@@ -490,6 +490,73 @@ paths:
             application/json:
               schema: {type: object, properties: {serial: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/me:
+    get:
+      summary: The caller's credential
+      x-access: ANY_ROLE
+      responses:
+        "200":
+          description: The credential.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Credential"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials:
+    get:
+      summary: List the cluster's credentials
+      x-access: ADMIN
+      responses:
+        "200":
+          description: Those in nodes' own files are not among them.
+          content:
+            application/json:
+              schema: {type: object, properties: {credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials/{name}:
+    put:
+      summary: Add a credential, by the SHA-256 of a random secret that the caller has made
+      x-access: ADMIN
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}}}
+      responses:
+        "200":
+          description: It is logged.
+          content:
+            application/json:
+              schema: {type: object, properties: {not_told: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revoke a credential
+      x-access: ADMIN
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It is logged. A repeat tells every office again.
+          content:
+            application/json:
+              schema: {type: object, properties: {not_told: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/trail:
+    get:
+      summary: Stream this node's audit trail
+      x-access: ADMIN
+      parameters:
+        - {name: since, in: query, description: "An ISO 8601 time in UTC.", schema: {type: string}}
+        - {name: by, in: query, description: "A credential's name.", schema: {type: string}}
+        - {name: office, in: query, description: "Only reads of this office's records.", schema: {type: string}}
+        - {name: id, in: query, description: "With office, only reads of this record.", schema: {type: string}}
+      responses:
+        "200":
+          description: One entry a line, oldest first.
+          content:
+            application/jsonl:
+              schema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pairs:
     get:
       summary: Stream a run's pairs
@@ -897,6 +964,13 @@ components:
               api: {type: string}
               voter: {type: boolean}
               owner_fit: {type: boolean}
+    Credential:
+      type: object
+      properties:
+        name: {type: string}
+        role: {enum: [writer, clerk, monitor, auditor, admin]}
+        offices: {type: array, items: {type: string}, description: Empty means no limit.}
+        expires_at: {type: [string, "null"], format: date-time}
     Page:
       type: object
       properties:

@@ -79,7 +79,10 @@ class ApiServerTest {
             Access.ANY_ROLE,
             Access.MONITOR,
             Access.READ_POSITION,
-            Access.READ_RESULTS);
+            Access.READ_RESULTS,
+            Access.READ_FINDINGS);
+    assertThat(admitted(node, add("cleo", Role.CLERK, "north")))
+        .containsExactly(Access.PUBLIC, Access.TICKET, Access.ANY_ROLE, Access.READ_FINDINGS);
     assertThat(admitted(node, add("prometheus", Role.MONITOR, null)))
         .containsExactly(
             Access.PUBLIC, Access.TICKET, Access.ANY_ROLE, Access.MONITOR, Access.READ_POSITION);

@@ -38,11 +38,13 @@ class PublishedApiTest {
   private static final List<Node> NODES = new ArrayList<>();
   private static final List<ApiServer> SERVERS = new ArrayList<>();
 
+  private static NodeConfig config;
+
   @BeforeAll
   static void startNodes() throws Exception {
     LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(2));
     for (String office : cluster.offices()) {
-      NodeConfig config = NodeConfig.read(cluster.configFile(office));
+      config = NodeConfig.read(cluster.configFile(office));
       NODES.add(Node.start(config));
       SERVERS.add(Api.serve(NODES.getLast(), config));
     }
@@ -73,7 +75,7 @@ class PublishedApiTest {
                 + queryParameters(document, operation.getValue()));
       }
     }
-    assertThat(Api.routes(NODES.getFirst()).routes())
+    assertThat(Api.routes(NODES.getFirst(), config).routes())
         .extracting(
             route ->
                 route.method() + " " + route.path() + " " + route.access() + route.parameters())

@@ -1,0 +1,47 @@
+package nearjoin.cluster.log;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
+
+/** The credentials that the whole cluster accepts, by name. */
+public final class CredentialTable {
+  private static final int MAX_CREDENTIALS = 10_000;
+
+  @JsonProperty("byName")
+  private final SortedMap<String, HashedCredential> byName = new TreeMap<>();
+
+  public List<HashedCredential> all() {
+    return List.copyOf(byName.values());
+  }
+
+  public Optional<Credential> named(String name) {
+    return Optional.ofNullable(byName.get(name)).map(HashedCredential::credential);
+  }
+
+  /** The same name and secret again change nothing, so that a request can be repeated. */
+  void add(HashedCredential added) {
+    String name = added.credential().name();
+    HashedCredential known = byName.get(name);
+    if (known != null && !known.sha256().equals(added.sha256())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The cluster already has a credential named " + name + ". Revoke it first.");
+    }
+    if (known == null && byName.size() == MAX_CREDENTIALS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, "A cluster has at most " + MAX_CREDENTIALS + " credentials.");
+    }
+    byName.putIfAbsent(name, added);
+  }
+
+  void revoke(String name) {
+    byName.remove(name);
+  }
+}

@@ -1,0 +1,53 @@
+package nearjoin.server.api;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
+import nearjoin.common.json.Json;
+import nearjoin.server.trail.AuditTrail;
+import nearjoin.server.trail.TrailEntry;
+
+/** Reading this node's audit trail. */
+final class TrailEndpoint {
+  private final AuditTrail trail;
+
+  TrailEndpoint(AuditTrail trail) {
+    this.trail = trail;
+  }
+
+  void addTo(Router router) {
+    router.get("/v1/trail", Access.ADMIN, this::list).takes("since", "by", "office", "id");
+  }
+
+  private Response list(Request request) {
+    Instant since = request.query("since").map(TrailEndpoint::time).orElse(Instant.EPOCH);
+    Optional<String> office = request.query("office");
+    Optional<String> id = request.query("id");
+    if (id.isPresent() && office.isEmpty()) {
+      throw Request.badInput("The query needs 'office' with 'id'.");
+    }
+    return Response.stream(
+        Response.JSON_LINES,
+        out ->
+            trail.readSince(
+                since,
+                entry -> {
+                  Optional<TrailEntry> part =
+                      office.isEmpty() ? Optional.of(entry) : entry.about(office.get(), id);
+                  if (part.isPresent()
+                      && request.query("by").stream().allMatch(entry.by()::equals)) {
+                    out.write(Json.bytes(part.get()));
+                    out.write('\n');
+                  }
+                }));
+  }
+
+  private static Instant time(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeParseException e) {
+      throw Request.badInput(
+          "'since' is a time such as 2027-01-31T00:00:00Z; found '" + text + "'.");
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package nearjoin.server.trail;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the audit trail.
+ *
+ * @param by the name of the caller's credential
+ * @param from the address that the call came from
+ * @param call the method, path and query
+ * @param status the answer's HTTP status, for a change or a refusal
+ * @param body what a change asked for
+ * @param read the ids of the records that were shown, by office
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record TrailEntry(
+    Instant at,
+    String by,
+    String from,
+    String call,
+    @Nullable Integer status,
+    @Nullable JsonNode body,
+    @Nullable Map<String, List<String>> read) {
+
+  public static TrailEntry of(String by, String from, String call) {
+    return new TrailEntry(now(), by, from, call, null, null, null);
+  }
+
+  public TrailEntry answered(int answerStatus, @Nullable JsonNode requestBody) {
+    return new TrailEntry(now(), by, from, call, answerStatus, requestBody, null);
+  }
+
+  /** An office without ids stands for all its records, as in a backup. */
+  public TrailEntry reading(Map<String, List<String>> idsByOffice) {
+    return new TrailEntry(now(), by, from, call, null, null, idsByOffice);
+  }
+
+  /** The entry as far as it concerns one office's records, or one of them. */
+  public Optional<TrailEntry> about(String office, Optional<String> id) {
+    List<String> ids = read == null ? null : read.get(office);
+    if (ids == null || (id.isPresent() && !ids.isEmpty() && !ids.contains(id.get()))) {
+      return Optional.empty();
+    }
+    List<String> kept = id.map(List::of).orElse(ids);
+    return Optional.of(new TrailEntry(at, by, from, call, status, body, Map.of(office, kept)));
+  }
+
+  private static Instant now() {
+    return Instant.now().truncatedTo(ChronoUnit.MILLIS);
+  }
+}

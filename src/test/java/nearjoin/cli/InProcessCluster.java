@@ -1,0 +1,56 @@
+package nearjoin.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.config.NodeConfig;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.lab.local.LocalPlan;
+import nearjoin.server.api.Api;
+import nearjoin.server.api.ApiServer;
+import nearjoin.server.node.Node;
+
+/** A local cluster's real nodes and APIs, in this JVM. Office 0 is its one voter. */
+final class InProcessCluster implements AutoCloseable {
+  static final String NORTH = "office-0000";
+  static final String SOUTH = "office-0001";
+
+  private final Path folder;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<ApiServer> servers = new ArrayList<>();
+
+  InProcessCluster(Path folder) throws Exception {
+    this.folder = folder;
+    LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(2));
+    for (String office : cluster.offices()) {
+      NodeConfig config = NodeConfig.read(cluster.configFile(office));
+      nodes.add(Node.start(config));
+      servers.add(Api.serve(nodes.getLast(), config));
+    }
+    for (Node node : nodes) {
+      node.requireWritable();
+    }
+  }
+
+  /** Runs a command as the admin. */
+  Cli.Outcome run(Object... arguments) {
+    return Cli.run(Stream.concat(Stream.of(arguments), Stream.of("--cluster", folder)).toArray());
+  }
+
+  /** Makes a credential in the cluster, and returns the option that shows it. */
+  String credential(String name, String... options) throws IOException {
+    Object[] command =
+        Stream.concat(Stream.of("credential", "add", name), Stream.of(options)).toArray();
+    return "--credential-file="
+        + Files.writeString(folder.resolve(name + ".secret"), run(command).succeeded().out());
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(ApiServer::close);
+    nodes.forEach(Node::close);
+  }
+}
