@@ -43,6 +43,16 @@ public final class RangeDecoder {
     return value;
   }
 
+  /** A point of the part that {@link RangeEncoder#part} wrote. Call {@link #part} next. */
+  public int point(int total) {
+    return (int) (((offset + 1) * total - 1) / range);
+  }
+
+  public void part(int from, int to, int total) {
+    long start = range * from / total;
+    narrow(start, range * to / total - start);
+  }
+
   private void narrow(long start, long width) {
     offset -= start;
     range = width;

@@ -32,6 +32,12 @@ public final class RangeEncoder {
     }
   }
 
+  /** One of several outcomes, which has the part {@code [from, to)} of a total of at most 2^24. */
+  public void part(int from, int to, int total) {
+    long start = range * from / total;
+    narrow(start, range * to / total - start);
+  }
+
   /** Ends with one byte: the decoder reads zeros for the three that would follow. */
   public byte[] finish() {
     narrow(-low & (LEAST_RANGE - 1), LEAST_RANGE - 1);

@@ -1,13 +1,32 @@
 package nearjoin.join.signatures.coding;
 
-import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.signature.SignatureList;
 
-/** One office's signatures for one cell. */
+/**
+ * One office's signatures for one cell. A batch is a few {@link Layer layers}, each about a seventh
+ * of the one before. A layer's bytes travel free in the order of the runs of the one before it (see
+ * {@link PermutationCode}), and only what does not fit there is sent.
+ *
+ * <pre>
+ * layers     a count
+ * for each   a length, and the bytes of the layer that the one before does not carry
+ * padding    see {@link Limits#RANKS_PER_BYTE}
+ * </pre>
+ */
 public final class BatchCode {
+  private static final int MOST_LAYERS = 8;
+
+  /** Fewer carry less than another layer costs to start. */
+  private static final int LEAST_RUNS_TO_CARRY = 48;
+
+  private static final int TRIAL_RUNS = 256;
+
   /**
    * A coded batch.
    *
@@ -16,31 +35,74 @@ public final class BatchCode {
   @SuppressWarnings("ArrayRecordComponent")
   public record Encoded(byte[] bytes, int[] order) {}
 
-  private BatchCode() {}
+  private final Plan plan;
+  private final SignatureList list;
+  private final Runs runs;
+  private final Deque<byte[]> sent = new ArrayDeque<>();
+  private final Deque<int[]> members = new ArrayDeque<>();
 
+  private BatchCode(Plan plan, SignatureList list) {
+    this.plan = plan;
+    this.list = list;
+    runs = new Runs(list);
+  }
+
+  /** The signatures are those of step 0, as the plan's signer made them. */
   public static Encoded encode(Plan plan, int cell, String office, SignatureList list) {
-    ByteWriter out = new ByteWriter().number(list.count());
-    for (int i = 0; i < list.count(); i++) {
-      out.number(list.size(i)).number(list.length(i));
-      for (int at = 0; at < list.length(i); at++) {
-        out.number(list.rank(i, at) - (at == 0 ? 0 : list.rank(i, at - 1)));
-      }
+    if (list.count() == 0) {
+      return new Encoded(new byte[1], new int[0]);
     }
-    return new Encoded(out.toBytes(), IntStream.range(0, list.count()).toArray());
+    BatchCode batch = new BatchCode(plan, list);
+    batch.sent.addFirst(batch.layers(batch.runs.heads(), 1));
+    ByteWriter out = new ByteWriter();
+    out.list(batch.sent, out::bytes);
+    long leastBytes = Limits.ranksToDecode(list) / Limits.RANKS_PER_BYTE + 1;
+    out.raw(new byte[(int) Math.max(0, leastBytes - out.size())]);
+    int[] order = batch.members.stream().flatMapToInt(Arrays::stream).toArray();
+    return new Encoded(out.toBytes(), order);
   }
 
   public static SignatureList decode(Plan plan, int cell, String office, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     SignatureList list = new SignatureList();
-    for (int left = in.count(); left > 0; left--) {
-      int size = in.smallNumber();
-      char[] ranks = new char[in.count()];
-      for (int at = 0, rank = 0; at < ranks.length; at++) {
-        rank += in.below(Character.MAX_VALUE + 1 - rank);
-        ranks[at] = (char) rank;
+    long mostRanks = Math.min(1 << 29, (long) bytes.length * Limits.RANKS_PER_BYTE);
+    byte[] carried = {};
+    for (int left = in.below(MOST_LAYERS + 1); left > 0; left--) {
+      byte[] layer = new ByteWriter().raw(carried).raw(in.bytes()).toBytes();
+      int[] heads = Layer.decode(plan, layer, list, mostRanks);
+      if (left > 1) {
+        carried = PermutationCode.bytesOf(RunOrder.of(list, heads).placesOfDistinct());
       }
-      list.add(size, ranks, 0, ranks.length);
     }
     return list;
   }
+
+  /** Codes these runs, and returns the first layer's bytes. The later layers are then in place. */
+  private byte[] layers(int[] heads, int depth) {
+    int[] own = heads;
+    if (heads.length >= LEAST_RUNS_TO_CARRY && depth < MOST_LAYERS) {
+      int kept = heads.length - runsThatFit(heads);
+      byte[] next = layers(Arrays.copyOfRange(heads, kept, heads.length), depth + 1);
+      RunOrder sorted = RunOrder.of(list, Arrays.copyOf(heads, kept));
+      PermutationCode.Shuffle shuffle = PermutationCode.shuffle(sorted.distinct(), next);
+      own = sorted.arrange(shuffle.order());
+      sent.addFirst(
+          Arrays.copyOfRange(next, Math.min(next.length, shuffle.carried()), next.length));
+    }
+    members.addFirst(runs.members(own));
+    return Layer.encode(plan, list, runs, own);
+  }
+
+  /** How many of the last runs fill the order of the others, judging by a trial on a few. */
+  private int runsThatFit(int[] heads) {
+    int tried = Math.min(TRIAL_RUNS, heads.length / 8);
+    int[] trial = Arrays.copyOfRange(heads, heads.length - tried, heads.length);
+    double bitsPerRun = (double) Byte.SIZE * Layer.encode(plan, list, runs, trial).length / tried;
+    double freeBitsPerRun = PermutationCode.capacityInBits(heads.length) / heads.length;
+    // Too many cost little, as their own order carries bits too. Too few waste free bits.
+    double share = OVER * freeBitsPerRun / (bitsPerRun + freeBitsPerRun);
+    return Math.clamp((long) (share * heads.length), 1, heads.length / 2);
+  }
+
+  private static final double OVER = 1.2;
 }

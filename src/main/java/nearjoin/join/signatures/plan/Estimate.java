@@ -1,19 +1,63 @@
 package nearjoin.join.signatures.plan;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
- * What runs under a plan should take.
+ * What runs under a plan should take, within a factor of about two.
  *
  * @param bottleneck a sentence that says what limits a first run, and what would help
  */
 public record Estimate(Duration firstRun, Duration night, long firstRunBytes, String bottleneck) {
   public static Estimate of(Plan plan, long records, List<OwnerCapacity> ownerOfEachCell) {
-    long bytes = 20 * records;
-    Duration firstRun =
-        Duration.ofSeconds(8 * bytes / Math.max(1, ownerOfEachCell.getFirst().linkBitsPerSecond()));
+    CostModel model = CostModel.of(plan.order(), plan.lengths(), records);
+    List<CellLoad> loads =
+        IntStream.range(0, plan.cells())
+            .mapToObj(cell -> new CellLoad(ownerOfEachCell.get(cell), plan.share(cell)))
+            .toList();
+    CellLoad slowest = Collections.max(loads, Comparator.comparingDouble(model::firstRunSeconds));
+    CellLoad fullest = Collections.max(loads, Comparator.comparingDouble(model::diskUse));
     return new Estimate(
-        firstRun, firstRun.dividedBy(80), bytes, "The link of " + plan.owner(0) + " is the limit.");
+        duration(model.firstRunSeconds(slowest)),
+        duration(loads.stream().mapToDouble(model::nightSeconds).max().orElseThrow()),
+        (long) loads.stream().mapToDouble(model::bytes).sum(),
+        model.diskUse(fullest) > 1 ? diskLimit(model, fullest) : timeLimit(model, slowest));
+  }
+
+  private static Duration duration(double seconds) {
+    return Duration.ofSeconds(Math.round(seconds + CostModel.FIXED_SECONDS));
+  }
+
+  private static String diskLimit(CostModel model, CellLoad load) {
+    return sentence(
+        load,
+        "needs about %,.0f MB of disk for them, but has %,.0f MB. An owner with more disk would help.",
+        model.diskBytes(load) / 1e6,
+        load.owner().diskBytes() / 1e6);
+  }
+
+  private static String timeLimit(CostModel model, CellLoad load) {
+    if (model.linkSeconds(load) >= model.joinSeconds(load)) {
+      return sentence(
+          load,
+          "receives about %,.0f MB at %,.1f Mbit/s. An owner with a faster link would help.",
+          model.bytes(load) / 1e6,
+          load.owner().linkBitsPerSecond() / 1e6);
+    }
+    return sentence(
+        load,
+        "joins them in about %,.0f s on %.0f of its cores. An owner with more cores would help.",
+        model.joinSeconds(load),
+        load.owner().cores());
+  }
+
+  private static String sentence(CellLoad load, String limit, double need, double supply) {
+    String start = "The office %s gets the signatures of %.0f%% of the records, and ";
+    return String.format(
+        Locale.ROOT, start + limit, load.owner().office(), 100 * load.share(), need, supply);
   }
 }

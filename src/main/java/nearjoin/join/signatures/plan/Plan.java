@@ -1,40 +1,62 @@
 package nearjoin.join.signatures.plan;
 
-import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.MatchSettingsCodec;
 import nearjoin.records.tokens.Tokeniser;
 
-/** The cells, their proposed owners and the order of tokens. Immutable. */
+/**
+ * The order of tokens, the cells and their proposed owners. Immutable. It names no office but the
+ * owners, so one that joins later can use it.
+ *
+ * <p>Its bytes are the settings behind a mark of the protocol's version, the number of records, the
+ * {@link RankOrder}, the margin of the {@link LengthRule} and the {@link Cells}.
+ */
 public final class Plan {
+  private static final int CROWD_LIMIT = 3;
+
+  /** Change this with anything that moves a token's rank, a record's cells or a batch's bits. */
+  private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("signatures-1");
+
   private final MatchSettings settings;
   private final long records;
-  private final List<String> owners;
+  private final RankOrder order;
+  private final LengthRule lengths;
+  private final FineRanks fineRanks;
+  private final Cells cells;
+  private final byte[] bytes;
   private final long digest;
 
-  Plan(MatchSettings settings, long records, List<String> owners) {
+  Plan(MatchSettings settings, long records, RankOrder order, int margin, Cells cells) {
     this.settings = settings;
     this.records = records;
-    this.owners = owners;
-    this.digest = Hashes.digest(new ByteWriter().text(Tokeniser.version()).raw(encode()).toBytes());
+    this.order = order;
+    this.cells = cells;
+    lengths = new LengthRule(settings.threshold(), order, margin);
+    fineRanks = new FineRanks(order);
+    ByteWriter out = SETTINGS.write(new ByteWriter(), settings).number(records);
+    order.write(out);
+    cells.write(out.number(margin));
+    bytes = out.toBytes();
+    digest = Hashes.digest(new ByteWriter().text(Tokeniser.version()).raw(bytes).toBytes());
   }
 
   public byte[] encode() {
-    ByteWriter out = new ByteWriter().number(settings.threshold().p());
-    out.number(settings.threshold().q()).text(settings.tokeniser());
-    return out.list(settings.fields(), out::text).number(records).list(owners, out::text).toBytes();
+    return bytes.clone();
   }
 
   public static Plan decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
-    MatchSettings settings = new MatchSettings(threshold, in.text(), in.list(in::text));
-    return new Plan(settings, in.number(), in.list(in::text));
+    MatchSettings settings = SETTINGS.read(in);
+    long records = in.number();
+    RankOrder order = RankOrder.read(in);
+    int margin = in.below(LengthRule.MOST_MARGIN);
+    return new Plan(settings, records, order, margin, Cells.read(in, order.listed().count()));
   }
 
+  /** Nodes whose plans differ would lose pairs unseen, so they compare this first. */
   public long digest() {
     return digest;
   }
@@ -43,31 +65,53 @@ public final class Plan {
     return settings;
   }
 
+  /** How many there were when the plan was learnt. */
   public long records() {
     return records;
   }
 
+  /** From 1 to 64. */
   public int cells() {
-    return owners.size();
+    return cells.owners().size();
   }
 
+  /** The share of all records that the cell should get. Some records go to several cells. */
   public double share(int cell) {
-    return 1.0 / cells();
+    return cells.shares().get(cell);
   }
 
+  /** The proposed owner. No office is proposed for two cells. */
   public String owner(int cell) {
-    return owners.get(cell);
+    return cells.owners().get(cell);
   }
 
+  /** Step 0 is the signature. For crowds, step 1 is longer, and the last is whole and finer. */
   public int steps() {
-    return 3;
+    return LengthRule.STEPS;
   }
 
+  /** The number of candidates that makes a signature of this step crowded. */
   public int crowdLimit(int step) {
-    return 4;
+    return CROWD_LIMIT;
   }
 
   public Signer signer() {
     return new Signer(this);
+  }
+
+  public RankOrder order() {
+    return order;
+  }
+
+  public LengthRule lengths() {
+    return lengths;
+  }
+
+  public FineRanks fineRanks() {
+    return fineRanks;
+  }
+
+  CutTree tree() {
+    return cells.tree();
   }
 }

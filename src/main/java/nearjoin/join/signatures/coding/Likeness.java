@@ -1,0 +1,54 @@
+package nearjoin.join.signatures.coding;
+
+import nearjoin.join.signatures.signature.SignatureList;
+
+/** The encoder's guess at the bits saved by coding one signature against another. */
+final class Likeness {
+  private static final double LOG_2 = Math.log(2);
+
+  private final SignatureList list;
+  private final float[] bitsByRank;
+
+  Likeness(SignatureList list) {
+    this.list = list;
+    char[] ranks = list.ranks();
+    int highest = 0;
+    for (int index = 0; index < list.count(); index++) {
+      highest = Math.max(highest, ranks[list.start(index + 1) - 1]);
+    }
+    bitsByRank = new float[highest + 1];
+    for (int at = list.start(list.count()) - 1; at >= 0; at--) {
+      bitsByRank[ranks[at]]++;
+    }
+    for (int rank = 0; rank <= highest; rank++) {
+      if (bitsByRank[rank] > 0) {
+        double share = Math.min(1, bitsByRank[rank] / (list.count() + 8));
+        bitsByRank[rank] = (float) ((1 - share - Math.log(share)) / LOG_2);
+      }
+    }
+  }
+
+  /** For the part of {@code later} from position {@code from} on. It may be negative. */
+  double bitsSaved(int earlier, int later, int from) {
+    char[] ranks = list.ranks();
+    int a = list.start(earlier);
+    int b = list.start(later) + from;
+    int endA = list.start(earlier + 1);
+    int endB = list.start(later + 1);
+    while (from > 0 && a < endA && ranks[a] <= ranks[b - 1]) {
+      a++;
+    }
+    double saved = 0;
+    while (a < endA && b < endB) {
+      int x = ranks[a];
+      int y = ranks[b];
+      saved += x == y ? bitsByRank[x] - KEPT : -MISSED;
+      a += x <= y ? 1 : 0;
+      b += y <= x ? 1 : 0;
+    }
+    return saved;
+  }
+
+  private static final double KEPT = 0.7;
+  private static final double MISSED = 1.0;
+}

@@ -1,0 +1,110 @@
+package nearjoin.join.signatures.plan;
+
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Learns the order from the offices' counts. Tokens are ranked by how common they are
+ * <em>abroad</em>, in other offices than the record's own, since only those can share them.
+ */
+final class OrderLearner {
+  private static final double MOST_ABROAD = 0.25;
+
+  private static final double LEAST_BITS_SAVED = 1.5;
+
+  private static final double ENTRIES_PER_RECORD = 0.5;
+
+  private static final int SPARE_LOCAL_BITS = 7;
+
+  private static final double RAREST_LISTED = 1e-3;
+  private static final int SPARE_SLOT_BITS = 7;
+  private static final double LOCAL_GAIN = 0.5;
+
+  /** Fewer sampled records than this, outside the largest office, cannot show what is local. */
+  private static final int LEAST_RECORDS_ABROAD = 64;
+
+  private record Entry(int key, int level, double rate) {}
+
+  private final List<OfficeSample> offices;
+  private final int keyBits;
+  private final int resolution;
+  private final double recordsPerOffice;
+  private final boolean seesAbroad;
+
+  OrderLearner(List<OfficeSample> offices, int keyBits, int resolution, double recordsPerOffice) {
+    this.offices = offices;
+    this.keyBits = keyBits;
+    this.resolution = resolution;
+    this.recordsPerOffice = recordsPerOffice;
+    IntSummaryStatistics sampled =
+        offices.stream().mapToInt(office -> office.counts().records()).summaryStatistics();
+    seesAbroad = sampled.getSum() - sampled.getMax() >= LEAST_RECORDS_ABROAD;
+  }
+
+  RankOrder learn(int officeCount) {
+    StemLearner.Learnt stems = StemLearner.learn(seesAbroad ? offices : List.of(), resolution);
+    List<Entry> entries = entries();
+    double size =
+        offices.stream().mapToDouble(it -> it.weight() * it.rate(it.counts().tokens())).sum();
+    double unlisted = size - stems.rate() - entries.stream().mapToDouble(Entry::rate).sum();
+    long hashedRanks = Math.round(Math.max(unlisted, Math.max(2, size / 16)) * resolution);
+    return new RankOrder(
+        stems.stems(),
+        list(entries),
+        Math.min(RankOrder.MOST_LOCAL_BITS, bitsFor(officeCount) + SPARE_LOCAL_BITS),
+        (int) Math.min(hashedRanks, RankOrder.MOST_HASHED_RANKS),
+        resolution);
+  }
+
+  /** Every office gets every entry, so small offices can afford only the most common tokens. */
+  private List<Entry> entries() {
+    Map<Integer, Spread> spreadByKey = new TreeMap<>();
+    for (OfficeSample office : offices) {
+      office
+          .counts()
+          .countByKey()
+          .forEach(
+              (key, count) ->
+                  spreadByKey
+                      .computeIfAbsent(key, _ -> new Spread())
+                      .add(office.weight(), office.rate(count), resolution));
+    }
+    return spreadByKey.entrySet().stream()
+        .flatMap(token -> entry(token.getKey(), token.getValue()).stream())
+        .sorted(Comparator.comparingDouble(Entry::rate).reversed())
+        .limit((long) Math.min(ListedTokens.MOST, recordsPerOffice * ENTRIES_PER_RECORD))
+        .toList();
+  }
+
+  private Optional<Entry> entry(int key, Spread token) {
+    double abroad = seesAbroad ? token.rateAbroad() : token.rate();
+    double bitsOfEntry = SPARE_SLOT_BITS + 5;
+    boolean pays = LOCAL_GAIN * token.bitsSaved() * recordsPerOffice > bitsOfEntry;
+    boolean cheap = token.bitsSaved() > LEAST_BITS_SAVED * token.rate();
+    if (abroad * resolution < MOST_ABROAD && cheap && pays) {
+      return Optional.of(new Entry(key, ListedTokens.LOCAL, token.rate()));
+    }
+    return abroad < RAREST_LISTED
+        ? Optional.empty()
+        : Optional.of(new Entry(key, ListedTokens.levelOf(abroad), token.rate()));
+  }
+
+  /** Of two tokens that share a slot, the more common sets its level. */
+  private ListedTokens list(List<Entry> commonestFirst) {
+    int slotBits = Math.min(keyBits, bitsFor(commonestFirst.size()) + SPARE_SLOT_BITS);
+    SortedMap<Integer, Integer> levelBySlot = new TreeMap<>();
+    for (Entry entry : commonestFirst) {
+      levelBySlot.putIfAbsent(entry.key() >>> (keyBits - slotBits), entry.level());
+    }
+    return new ListedTokens(slotBits, levelBySlot);
+  }
+
+  static int bitsFor(long count) {
+    return Long.SIZE - Long.numberOfLeadingZeros(count);
+  }
+}

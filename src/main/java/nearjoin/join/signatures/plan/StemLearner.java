@@ -1,0 +1,71 @@
+package nearjoin.join.signatures.plan;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Chooses, for each shape of token, the window that offices share least and repeat most. */
+final class StemLearner {
+  /** What a token costs beyond the usual, if its stem is one that its office seldom has. */
+  private static final double BITS_FOR_RARE_STEM = 4;
+
+  private static final double BITS_FOR_SHARING = 40;
+  private static final double LEAST_BITS_SAVED = 0.02;
+
+  /** The rules, and how many tokens of an average record they cover. */
+  record Learnt(Stems stems, double rate) {}
+
+  private final Map<Integer, Spread> spreadByStem = new TreeMap<>();
+  private double rate;
+
+  private StemLearner() {}
+
+  static Learnt learn(List<OfficeSample> offices, int resolution) {
+    Map<Integer, StemLearner> byShape = new TreeMap<>();
+    for (OfficeSample office : offices) {
+      for (StemCounts counts : office.counts().shapes()) {
+        byShape
+            .computeIfAbsent(counts.shape(), _ -> new StemLearner())
+            .add(office, counts, resolution);
+      }
+    }
+    SortedMap<Integer, Integer> windowByShape = new TreeMap<>();
+    byShape.forEach(
+        (shape, learner) ->
+            learner.bestWindow().ifPresent(window -> windowByShape.put(shape, window)));
+    double rate =
+        windowByShape.keySet().stream().map(byShape::get).mapToDouble(it -> it.rate).sum();
+    return new Learnt(new Stems(windowByShape), rate);
+  }
+
+  private void add(OfficeSample office, StemCounts counts, int resolution) {
+    rate += office.weight() * office.rate(counts.uses());
+    counts
+        .countByStem()
+        .forEach(
+            (key, count) ->
+                spreadByStem
+                    .computeIfAbsent(key, _ -> new Spread())
+                    .add(office.weight(), office.rate(count), resolution));
+  }
+
+  private Optional<Integer> bestWindow() {
+    double[] bitsSaved = new double[Stems.WINDOWS];
+    Arrays.fill(bitsSaved, -BITS_FOR_RARE_STEM * rate);
+    spreadByStem.forEach(
+        (key, stem) -> {
+          double sharing = BITS_FOR_SHARING * stem.rateAbroad();
+          bitsSaved[StemCounts.windowOf(key)] +=
+              stem.bitsSaved() + stem.rate() * (BITS_FOR_RARE_STEM - sharing);
+        });
+    return IntStream.range(0, Stems.WINDOWS)
+        .boxed()
+        .max(Comparator.comparingDouble(window -> bitsSaved[window]))
+        .filter(window -> bitsSaved[window] >= LEAST_BITS_SAVED);
+  }
+}
