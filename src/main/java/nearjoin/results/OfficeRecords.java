@@ -55,7 +55,7 @@ public final class OfficeRecords {
     return place < size() && sequence(place) == sequence ? place : RecordTable.ABSENT;
   }
 
-  /** All ids in UTF-8, one after the other. Readers must not change them. */
+  /** All ids as {@link StoredIds}, one after the other. Readers must not change them. */
   public byte[] idBytes() {
     return ids;
   }
@@ -66,15 +66,11 @@ public final class OfficeRecords {
   }
 
   public String id(int place) {
-    return new String(ids, idStart(place), idStart(place + 1) - idStart(place), UTF_8);
+    return StoredIds.text(storedId(place));
   }
 
-  boolean hasId(int place, byte[] bytes, int from, int to) {
-    return Arrays.equals(ids, idStart(place), idStart(place + 1), bytes, from, to);
-  }
-
-  public boolean hasIdOf(int place, OfficeRecords other, int otherPlace) {
-    return hasId(place, other.ids, other.idStart(otherPlace), other.idStart(otherPlace + 1));
+  byte[] storedId(int place) {
+    return Arrays.copyOfRange(ids, idStart(place), idStart(place + 1));
   }
 
   /** In the order in which they first occur. */
@@ -123,7 +119,11 @@ public final class OfficeRecords {
       }
       lastSequence = sequence;
       sequences.add(sequence);
-      ids.add(id, from, to - from);
+      if (to - from == StoredIds.UUID_CHARACTERS) {
+        ids.add(StoredIds.pack(Arrays.copyOfRange(id, from, to)));
+      } else {
+        ids.add(id, from, to - from);
+      }
       idStarts.add(ids.size());
       kindNumbers.add(kinds.numberOf(kind));
     }

@@ -3,14 +3,13 @@ package nearjoin.results;
 import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import nearjoin.records.tokens.Threshold;
 
 /**
- * The listed pairs of a result, sorted by their first record and then by their second. They take
- * about 8 bytes each.
+ * Listed pairs on the heap, sorted by their first record and then by their second. They take about
+ * 8 bytes each.
  */
 public final class PairTable {
   public static final PairTable EMPTY = new Builder().build();
@@ -60,11 +59,20 @@ public final class PairTable {
     lookedUp = sum;
   }
 
-  public Optional<Score> score(int a, int b) {
-    int pair = find(key(a, b));
-    return pair < 0
-        ? Optional.empty()
-        : Optional.of(new Score(overlaps.getInt(pair), unions.getInt(pair)));
+  public int first(int pair) {
+    return firsts.getInt(pair);
+  }
+
+  public int second(int pair) {
+    return seconds.getInt(pair);
+  }
+
+  public int overlap(int pair) {
+    return overlaps.getInt(pair);
+  }
+
+  public int union(int pair) {
+    return unions.getInt(pair);
   }
 
   /** These pairs and others, which must come in the table's order. Each is kept once. */
@@ -104,21 +112,9 @@ public final class PairTable {
         firsts.getInt(pair), seconds.getInt(pair), overlaps.getInt(pair), unions.getInt(pair));
   }
 
-  private int find(long key) {
-    int pair = NumberColumn.firstAtLeast(key, size(), this::keyAt);
-    return pair < size() && keyAt(pair) == key ? pair : -1;
-  }
-
-  /** A place in the table, for one thread that goes through it mostly in order. */
-  public final class Cursor {
+  /** A place in the table, for one thread that goes through it in order. */
+  private final class Cursor {
     private int next;
-
-    /** Needs no search if the pair follows the last one found. */
-    public boolean finds(int a, int b) {
-      int pair = next < size() && keyAt(next) == key(a, b) ? next : find(key(a, b));
-      next = pair < 0 ? next : pair + 1;
-      return pair >= 0;
-    }
 
     private void reportUpTo(long key, PairSink sink) {
       while (next < size() && keyAt(next) <= key) {
@@ -151,7 +147,7 @@ public final class PairTable {
     }
 
     /** For pairs that came in any order: a counting sort by first record, below {@code records}. */
-    PairTable buildSorted(int records) {
+    public PairTable buildSorted(int records) {
       PairTable unsorted = build();
       int[] next = new int[records + 1];
       unsorted.forEach((a, _, _, _) -> next[a + 1]++);

@@ -8,15 +8,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * The record versions that a result names, sorted by office (bytewise) and then by sequence number.
- */
-public final class RecordTable {
+/** Record versions on the heap, sorted by office (bytewise) and then by sequence number. */
+public final class RecordTable implements RecordOffices {
   public static final int ABSENT = -1;
   public static final Comparator<String> BYTEWISE =
       Comparator.comparing(office -> office.getBytes(UTF_8), Arrays::compareUnsigned);
@@ -91,6 +88,12 @@ public final class RecordTable {
     return parts[office].id(record - officeStarts[office]);
   }
 
+  /** In the form of {@link StoredIds}. */
+  public byte[] storedId(int record) {
+    int office = officeNumber(record);
+    return parts[office].storedId(record - officeStarts[office]);
+  }
+
   public String kind(int record) {
     int office = officeNumber(record);
     return parts[office].kind(record - officeStarts[office]);
@@ -104,22 +107,6 @@ public final class RecordTable {
     return IntStream.range(start(office), start(office) + part(office).size());
   }
 
-  /** The records with this id, one an office at most. A scan is quick enough to need no index. */
-  public IntStream withId(String id) {
-    return offices.stream().flatMapToInt(office -> withId(office, id).stream());
-  }
-
-  public OptionalInt withId(String office, String id) {
-    byte[] wanted = id.getBytes(UTF_8);
-    OfficeRecords part = part(office);
-    for (int place = 0; place < part.size(); place++) {
-      if (part.hasId(place, wanted, 0, wanted.length)) {
-        return OptionalInt.of(start(office) + place);
-      }
-    }
-    return OptionalInt.empty();
-  }
-
   /** The index of a version, or {@link #ABSENT}. */
   public int find(String office, long sequence) {
     int number = officeNumbers.getOrDefault(office, ABSENT);
@@ -127,6 +114,7 @@ public final class RecordTable {
     return place == ABSENT ? ABSENT : officeStarts[number] + place;
   }
 
+  @Override
   public int officeNumber(int record) {
     return officeFrom(officeOfStride[record >>> STRIDE_BITS], record);
   }
@@ -150,6 +138,7 @@ public final class RecordTable {
     return officeStarts[officeNumbers.getOrDefault(office, 0)];
   }
 
+  @Override
   public long checksum(int record) {
     return PairChecksum.ofRecord(office(record), id(record));
   }

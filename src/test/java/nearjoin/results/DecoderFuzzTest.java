@@ -2,16 +2,22 @@ package nearjoin.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
-import nearjoin.results.query.ResultFile;
+import nearjoin.results.segment.Manifest;
 import nearjoin.results.update.ResultUpdate;
+import nearjoin.results.update.WholeResultFile;
+import nearjoin.results.update.WholeResultFileTest;
 import org.junit.jupiter.api.Test;
 
 /** Damaged bytes give an error or the right result: never a crash, a hang or another result. */
@@ -28,17 +34,57 @@ class DecoderFuzzTest {
         Deltas.adding(deltas.lonePairs(4), List.of(deltas.copies(4, 3, 0), deltas.copies(3, 2)));
     ResultUpdate update = ResultUpdate.prepare(base, delta, Threshold.DEFAULT);
     fuzz(
-        update.bytes(),
+        update.parts().getFirst(),
         bytes ->
-            assertThat(ResultUpdate.apply(base, bytes).digest())
+            assertThat(Deltas.received(base, List.of(bytes), update.result().digest()).digest())
                 .isEqualTo(update.result().digest()));
   }
 
   @Test
-  void whatDecodesFromDamagedBytesCanBeExpanded() {
+  void whatConvertsFromDamagedBytesCanBeExpanded() {
     fuzz(
-        ResultFile.encode(base),
-        bytes -> ResultFile.decode(bytes).forEachPair((a, b, _, _) -> assertThat(a).isLessThan(b)));
+        HexFormat.of().parseHex(WholeResultFileTest.VERSION_1),
+        bytes ->
+            WholeResultFile.convert(bytes, PagedFile::inMemory)
+                .forEachPair((a, b, _, _) -> assertThat(a).isLessThan(b)));
+  }
+
+  @Test
+  void aDamagedManifestIsRefusedOrRead() {
+    Fuzz.DEFAULT.check(base.segments().manifest().encode(), Manifest::decode);
+  }
+
+  /** As when the system reads a page again, and the disk has changed it since it was opened. */
+  @Test
+  void aFlippedBitIsNoticedWhenItsPageIsUsed() {
+    Result large = Deltas.resultOf(deltas.lonePairs(3000), List.of(deltas.copies(60, 3)));
+    String intact = everything(large);
+    List<PagedFile> files = List.copyOf(large.segments().files().values());
+    int noticed = 0;
+    for (int round = 0; round < 100; round++) {
+      PagedFile victim = files.get(random.nextInt(files.size()));
+      byte[] bytes = new byte[victim.content().limit()];
+      victim.content().get(bytes);
+      PagedFile copy = new PagedFile(victim.digest(), ByteBuffer.wrap(bytes));
+      bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+      try {
+        Function<String, PagedFile> opener =
+            it -> it.equals(copy.digest()) ? copy : large.segments().file(it);
+        assertThat(everything(new Result(large.segments().manifest(), opener))).isEqualTo(intact);
+      } catch (NearjoinException _) {
+        assertThat(copy.isDamaged()).isTrue();
+        noticed++;
+      }
+    }
+    assertThat(noticed).isGreaterThan(50);
+  }
+
+  private static String everything(Result result) {
+    StringBuilder text = new StringBuilder();
+    result.forEachPair(
+        (a, b, overlap, union) ->
+            text.append(List.of(result.records().ref(a), result.records().ref(b), overlap, union)));
+    return text.toString();
   }
 
   private void fuzz(byte[] intact, Consumer<byte[]> decode) {

@@ -13,7 +13,10 @@ import java.util.stream.Stream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
+import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Segments;
 import nearjoin.results.update.ResultUpdate;
 
 /** Deltas of a chosen shape and size, for tests and benchmarks. */
@@ -111,5 +114,17 @@ public final class Deltas {
     String kind = List.of("deed", "owner", "parcel").get(random.nextInt(3));
     String name = "office-" + (1000 + office);
     return new RecordRef(name, sequence, kind.charAt(0) + "-" + (10_000_000 + sequence), kind);
+  }
+
+  /** What a voter makes of an update, read back from its files. */
+  public static Result received(Result base, List<byte[]> parts, String digest) {
+    ResultUpdate.Receiver receiver = new ResultUpdate.Receiver(base, PagedFile::inMemory);
+    parts.forEach(receiver::apply);
+    Segments made = receiver.finish(digest).segments();
+    return new Result(Manifest.decode(made.manifest().encode()), made::file);
+  }
+
+  public static Result received(Result base, ResultUpdate update) {
+    return received(base, update.parts(), update.result().digest());
   }
 }

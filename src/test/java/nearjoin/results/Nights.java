@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta.BlockChange;
@@ -93,6 +94,10 @@ public final class Nights {
     return pairs;
   }
 
+  Set<String> words() {
+    return live.values().stream().flatMap(it -> it.tokens().stream()).collect(Collectors.toSet());
+  }
+
   private void forEachPair(BiConsumer<Live, Live> consumer) {
     for (Live a : live.values()) {
       for (Live b : live.values()) {
@@ -144,7 +149,7 @@ public final class Nights {
     for (int i = 0; i < removals && !tokens.isEmpty(); i++) {
       tokens.remove(pick(List.copyOf(tokens)));
     }
-    random.ints(additions, 0, vocabulary).forEach(token -> tokens.add("T" + token));
+    random.ints(additions, 0, vocabulary).forEach(token -> tokens.add("T" + token + "W"));
     return tokens;
   }
 

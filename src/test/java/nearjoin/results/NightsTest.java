@@ -2,22 +2,34 @@ package nearjoin.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.results.Nights.Name;
+import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Cluster;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.query.ClusterSet;
+import nearjoin.results.query.Clusters;
 import nearjoin.results.query.PairDiffCounts;
 import nearjoin.results.query.PairDifference;
 import nearjoin.results.query.Result;
-import nearjoin.results.query.ResultFile;
+import nearjoin.results.query.ResultRecords;
+import nearjoin.results.segment.Manifest;
+import nearjoin.results.update.Renaming;
 import nearjoin.results.update.ResultUpdate;
+import nearjoin.results.update.UpdateOptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -34,10 +46,14 @@ class NightsTest {
     Result leader = Result.EMPTY;
     Result voter = Result.EMPTY;
     Map<List<Name>, Score> before = Map.of();
-    for (int night = 0; night < 12; night++) {
+    for (int night = 0; night < 16; night++) {
       ResultDelta delta = nights.next(leader);
-      ResultUpdate update = ResultUpdate.prepare(leader, delta, nights.threshold());
-      voter = ResultFile.decode(ResultFile.encode(ResultUpdate.apply(voter, update.bytes())));
+      // Small segments make a night split its changes, and compact.
+      UpdateOptions options =
+          UpdateOptions.of(leader, delta, nights.threshold()).withSegmentsOf(1 << (2 + seed % 8));
+      ResultUpdate update =
+          ResultUpdate.prepare(leader, delta, options, Renaming.Judge.NONE, PagedFile::inMemory);
+      voter = Deltas.received(voter, update);
       Map<List<Name>, Score> expected = nights.pairs();
 
       assertThat(voter.digest()).isEqualTo(update.result().digest());
@@ -45,6 +61,9 @@ class NightsTest {
       checkSummary(voter, expected);
       checkPartners(voter, expected);
       checkClusters(voter, expected);
+      checkFilters(voter);
+      checkFreshness(leader, voter);
+      checkWords(voter, nights.words());
       checkDifferences(leader, before, voter, expected);
       leader = update.result();
       before = expected;
@@ -74,7 +93,7 @@ class NightsTest {
   private static void checkPartners(Result result, Map<List<Name>, Score> pairs) {
     Map<List<Name>, Score> found = new HashMap<>();
     int ends = 0;
-    for (int record = 0; record < result.records().size(); record++) {
+    for (int record : result.records().all().toArray()) {
       Name name = name(result, record);
       assertThat(result.records().withId(name.office(), name.id())).hasValue(record);
       List<Result.Partner> partners = result.partners(record);
@@ -92,7 +111,7 @@ class NightsTest {
   private static void checkClusters(Result result, Map<List<Name>, Score> pairs) {
     Set<Set<Name>> expected = connectedGroups(pairs.keySet());
     List<Cluster> clusters =
-        result.clusters().numbersWith(_ -> true, 0).mapToObj(result.clusters()::get).toList();
+        result.clusters().select().numbers().mapToObj(result.clusters()::get).toList();
     assertThat(clusters)
         .hasSize(expected.size())
         .hasSize(result.summary().clusters())
@@ -110,9 +129,58 @@ class NightsTest {
               .mapToInt(pair -> percent(pair.getValue()))
               .summaryStatistics();
       assertThat(expected).contains(names);
+      assertThat(collect(result, sink -> result.forEachPairOfCluster(cluster.number(), sink)))
+          .hasSize((int) percents.getCount());
+      assertThat(result.clusters().numberOf(cluster.records()[1])).hasValue(cluster.number());
       assertThat(cluster.pairs()).isEqualTo(percents.getCount());
       assertThat(cluster.lowestPercent()).isEqualTo(percents.getMin());
       assertThat(cluster.highestPercent()).isEqualTo(percents.getMax());
+    }
+  }
+
+  private static void checkFilters(Result result) {
+    Clusters clusters = result.clusters();
+    ResultRecords records = result.records();
+    IntPredicate deedOfBern =
+        it -> records.office(it).equals("bern") && records.kind(it).equals("deed");
+    ClusterSet chosen =
+        clusters.select(
+            ClusterFilter.withRecord(Optional.of("bern"), Optional.of("deed")),
+            ClusterFilter.scoring(90),
+            ClusterFilter.fresh());
+    assertThat(chosen.numbers().toArray())
+        .isEqualTo(
+            clusters
+                .select()
+                .numbers()
+                .mapToObj(clusters::get)
+                .filter(
+                    it ->
+                        it.highestPercent() >= 90
+                            && Arrays.stream(it.records()).anyMatch(deedOfBern))
+                .filter(it -> Arrays.stream(it.records()).anyMatch(result::isFresh))
+                .mapToInt(Cluster::number)
+                .toArray());
+  }
+
+  private static void checkFreshness(Result base, Result result) {
+    for (int record : result.records().all().toArray()) {
+      RecordRef ref = result.records().ref(record);
+      int old = base.records().find(ref.office(), ref.sequence());
+      assertThat(result.isFresh(record))
+          .isEqualTo(old == RecordTable.ABSENT || !base.records().id(old).equals(ref.id()));
+    }
+  }
+
+  /** No file of the result has a word that only dead records had. */
+  private static void checkWords(Result result, Set<String> live) {
+    for (Manifest.Item item : result.segments().manifest().segments()) {
+      for (String digest : item.blockFiles()) {
+        String text =
+            StandardCharsets.ISO_8859_1.decode(result.segments().file(digest).content()).toString();
+        assertThat(Pattern.compile("T\\d+W").matcher(text).results().map(MatchResult::group))
+            .isSubsetOf(live);
+      }
     }
   }
 

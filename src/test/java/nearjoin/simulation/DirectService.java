@@ -26,7 +26,7 @@ import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
-import nearjoin.results.RecordTable;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.PinnedResult;
@@ -175,7 +175,7 @@ final class DirectService implements Service {
   }
 
   private static Reading reading(PinnedResult pinned) {
-    RecordTable table = pinned.result().records();
+    ResultRecords table = pinned.result().records();
     List<Pair> pairs = new ArrayList<>();
     pinned
         .result()

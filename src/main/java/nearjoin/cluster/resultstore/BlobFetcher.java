@@ -1,50 +1,70 @@
 package nearjoin.cluster.resultstore;
 
+import static nearjoin.common.codec.ByteReader.malformed;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
 
-/** Copies files from other voters' shelves, in parts, and serves this voter's to them. */
-final class BlobFetcher {
-  private static final Route PART = new Route(13, ResultStore.PHASE);
-  private static final int PART_BYTES = 8 << 20;
+/** Copies files from other voters, in compressed parts, and serves this voter's to them. */
+public final class BlobFetcher {
+  private static final int PART_BYTES = 2 << 20;
+  private static final int ZSTD_LEVEL = 1;
 
   private final StoreContext context;
+  private final Route route;
 
   private record PartRequest(
       @JsonProperty("digest") String digest, @JsonProperty("offset") long offset) {}
 
-  BlobFetcher(StoreContext context, BlobStore blobs) {
+  /** This voter's files. */
+  public interface Source {
+    /** Fewer bytes than {@code length} only at the file's end. Empty without an intact copy. */
+    Optional<byte[]> part(String digest, long offset, int length);
+  }
+
+  public BlobFetcher(StoreContext context, Route route, Source source) {
     this.context = context;
+    this.route = route;
     context
         .transport()
         .serve(
-            PART,
+            route,
             (_, bytes) -> {
               PartRequest request = ControlCodec.decode(bytes, PartRequest.class);
-              return blobs
+              return source
                   .part(request.digest(), request.offset(), PART_BYTES)
+                  .map(part -> Zstd.compress(part, ZSTD_LEVEL))
                   .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_FOUND, "No intact copy."));
             });
   }
 
   /**
-   * Empty if every other voter says that it has no intact copy.
+   * Empty if no other voter has a copy that passes the test.
    *
    * @throws NearjoinException {@code NOT_READY} if a voter that may have one is absent
    */
-  Optional<byte[]> fromAnyVoter(String digest) throws InterruptedException {
+  public Optional<byte[]> fromAnyVoter(String digest, Predicate<byte[]> intact)
+      throws InterruptedException {
     List<String> absent = new ArrayList<>();
     for (String voter : context.voters()) {
       try {
-        if (!voter.equals(context.self())) {
-          return Optional.of(from(voter, digest));
+        Optional<byte[]> copy =
+            voter.equals(context.self())
+                ? Optional.empty()
+                : Optional.of(from(voter, digest)).filter(intact);
+        if (copy.isPresent()) {
+          return copy;
         }
       } catch (NearjoinException e) {
         if (e.code() == ErrorCode.UNSUPPORTED_VERSION) {
@@ -63,14 +83,32 @@ final class BlobFetcher {
             .formatted(context.self(), String.join(" or ", absent)));
   }
 
-  byte[] from(String voter, String digest) throws InterruptedException {
+  /** A file whose SHA-256 is the digest. */
+  public byte[] checkedFrom(String voter, String digest) throws InterruptedException {
+    byte[] content = from(voter, digest);
+    if (!Hashes.sha256Hex(content).equals(digest)) {
+      throw new NearjoinException(
+          ErrorCode.DAMAGED, voter + " sent another file than " + digest + ".");
+    }
+    return content;
+  }
+
+  private byte[] from(String voter, String digest) throws InterruptedException {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     byte[] part;
     do {
       byte[] request = ControlCodec.encode(new PartRequest(digest, content.size()));
-      part = context.transport().call(voter, PART, request, context.timing().patience());
+      part = unpack(context.transport().call(voter, route, request, context.timing().patience()));
       content.writeBytes(part);
     } while (part.length == PART_BYTES);
     return content.toByteArray();
+  }
+
+  private static byte[] unpack(byte[] part) {
+    try {
+      return Zstd.decompress(part, Math.clamp(Zstd.getFrameContentSize(part), 0, PART_BYTES));
+    } catch (ZstdException e) {
+      throw malformed("a part of a file that zstd refuses (" + e.getMessage() + ")");
+    }
   }
 }

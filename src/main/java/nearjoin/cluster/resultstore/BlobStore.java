@@ -2,12 +2,10 @@ package nearjoin.cluster.resultstore;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
@@ -23,6 +21,7 @@ import nearjoin.common.error.NearjoinException;
  */
 record BlobStore(Disk disk, Path folder) {
   private static final System.Logger LOG = System.getLogger(BlobStore.class.getName());
+  private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{16,128}");
   private static final FileFormat FORMAT = new FileFormat("archive", 1);
 
   void put(String digest, byte[] content) {
@@ -31,17 +30,6 @@ record BlobStore(Disk disk, Path folder) {
 
   Optional<byte[]> get(String digest) {
     return ifIntact(digest, SealedFile::read);
-  }
-
-  /** Reads the file through. */
-  boolean holds(String digest) {
-    return ifIntact(
-            digest,
-            file -> {
-              file.verify();
-              return true;
-            })
-        .isPresent();
   }
 
   /** Fewer bytes than {@code length} only at the file's end. */
@@ -58,21 +46,6 @@ record BlobStore(Disk disk, Path folder) {
         });
   }
 
-  void retainOnly(Set<String> digests) {
-    if (!Files.isDirectory(folder)) {
-      return;
-    }
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path file : files.toList()) {
-        if (!digests.contains(file.getFileName().toString())) {
-          disk.delete(file);
-        }
-      }
-    } catch (IOException e) {
-      throw DiskErrors.cannotWrite(folder, e);
-    }
-  }
-
   private <T> Optional<T> ifIntact(String digest, Function<SealedFile, T> reader) {
     SealedFile file = file(digest);
     try {
@@ -87,10 +60,15 @@ record BlobStore(Disk disk, Path folder) {
     }
   }
 
-  private SealedFile file(String digest) {
-    if (!digest.matches("[0-9a-f]{16,128}")) {
+  /** Keeps a name that came from a peer or a backup inside the folder. */
+  static String requireDigest(String digest) {
+    if (!DIGEST.matcher(digest).matches()) {
       throw ByteReader.malformed("a file name that is no digest");
     }
-    return new SealedFile(disk, folder.resolve(digest), FORMAT);
+    return digest;
+  }
+
+  private SealedFile file(String digest) {
+    return new SealedFile(disk, folder.resolve(requireDigest(digest)), FORMAT);
   }
 }

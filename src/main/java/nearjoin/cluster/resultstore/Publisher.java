@@ -1,5 +1,6 @@
 package nearjoin.cluster.resultstore;
 
+import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -8,7 +9,9 @@ import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
 import nearjoin.results.query.Result;
-import nearjoin.results.update.ResultUpdate;
+import nearjoin.results.update.Renaming;
+import nearjoin.results.update.UpdateOptions;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's way from a join's delta to a result that the run log can name. */
 public record Publisher(ResultStore store, Waits waits) {
@@ -32,19 +35,17 @@ public record Publisher(ResultStore store, Waits waits) {
   public Prepared prepare(RunReport run, Optional<Base> base, ResultDelta delta)
       throws InterruptedException {
     boolean rerun = log().read(state -> state.runs().isRerun(run, state.settings().nightly()));
+    Result nightBefore = nightBefore(rerun);
     Result before = resultOf(base);
-    ResultUpdate update = ResultUpdate.prepare(before, delta, run.settings().threshold());
-    store.addResult(update.result());
-    new Replication(store.context(), waits)
-        .spread(
-            new ResultStore.Holding(
-                log().applied(),
-                update.result().digest(),
-                base.map(it -> it.result().digest()).orElse(null),
-                store.addFile(update.bytes())));
-    Result nightBefore = resultOf(open(log().read(state -> state.runs().nightBefore(rerun))));
-    return new Prepared(
-        update.result(), rerun, PairDiffCounts.between(nightBefore, update.result()));
+    Renaming.Judge judge =
+        base.<Renaming.Judge>map(it -> new RenamingJudge(store.context(), it.report(), run))
+            .orElse(Renaming.Judge.NONE);
+    UpdateOptions options = UpdateOptions.of(before, delta, run.settings().threshold());
+    ResultStore.Built built =
+        store.build(before, delta, options.newSince(nightBefore), judge, false);
+    String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
+    replicate(built.result().digest(), baseDigest, built.update());
+    return new Prepared(built.result(), rerun, PairDiffCounts.between(nightBefore, built.result()));
   }
 
   /**
@@ -53,16 +54,14 @@ public record Publisher(ResultStore store, Waits waits) {
    */
   public Result interim(Optional<Base> base, ResultDelta delta, Threshold threshold)
       throws InterruptedException {
-    Result result = ResultUpdate.prepare(resultOf(base), delta, threshold).result();
-    store.addResult(result);
-    return result;
+    UpdateOptions options = UpdateOptions.of(resultOf(base), delta, threshold).withoutCompaction();
+    return store.build(resultOf(base), delta, options, Renaming.Judge.NONE, true).result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
   public String saveFile(byte[] content) throws InterruptedException {
     String digest = store.addFile(content);
-    new Replication(store.context(), waits)
-        .spread(ResultStore.Holding.ofFile(log().applied(), digest));
+    replicate(digest, null, List.of());
     return digest;
   }
 
@@ -71,17 +70,24 @@ public record Publisher(ResultStore store, Waits waits) {
     return waits.insist(store.context().self(), () -> store.file(digest));
   }
 
+  private void replicate(String digest, @Nullable String base, List<String> update)
+      throws InterruptedException {
+    new Replication(store.context(), waits)
+        .spread(ResultStore.HOLD, new ResultStore.Holding(log().applied(), digest, base, update));
+  }
+
+  private Result nightBefore(boolean rerun) throws InterruptedException {
+    return resultOf(open(log().read(state -> state.runs().nightBefore(rerun))));
+  }
+
   private Optional<Base> open(Optional<RunReport> run) throws InterruptedException {
     if (run.isEmpty()) {
       return Optional.empty();
     }
     String digest = run.get().facts().digest();
     try {
-      // The file first: the other voters cannot build on a result that is only in this one's cache.
       return waits
-          .insist(
-              store.context().self(),
-              () -> store.secure(digest) ? store.result(digest) : Optional.<Result>empty())
+          .insist(store.context().self(), () -> store.secure(digest))
           .map(result -> new Base(run.get(), result));
     } catch (NearjoinException e) {
       throw new NearjoinException(

@@ -10,17 +10,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.concurrent.Parallel;
 
-/** Has a file that the leader holds synced on a majority of voters. */
-record Replication(StoreContext context, Waits waits) {
+/** Has a file that this voter holds synced on a majority of voters. */
+public record Replication(StoreContext context, Waits waits) {
 
   /**
    * The other voters get a moment more, unless they have failed already. That keeps their copies
    * inside the run's byte count, and spares them a repair.
    */
-  void spread(ResultStore.Holding holding) throws InterruptedException {
+  public <Q> void spread(Call<Q, Nothing> hold, Q holding) throws InterruptedException {
     List<String> voters = context.voters();
     CountDownLatch firstTries = new CountDownLatch(voters.size());
     Set<String> tried = ConcurrentHashMap.newKeySet();
@@ -30,7 +31,7 @@ record Replication(StoreContext context, Waits waits) {
         for (String voter : voters) {
           var _ =
               copies.submit(
-                  () -> waits.insist(voter, () -> ask(voter, holding, tried, firstTries)));
+                  () -> waits.insist(voter, () -> ask(voter, hold, holding, tried, firstTries)));
         }
         awaitMajority(copies, voters.size());
         var _ =
@@ -57,11 +58,11 @@ record Replication(StoreContext context, Waits waits) {
     }
   }
 
-  private Nothing ask(
-      String voter, ResultStore.Holding holding, Set<String> tried, CountDownLatch firstTries)
+  private <Q> Nothing ask(
+      String voter, Call<Q, Nothing> hold, Q holding, Set<String> tried, CountDownLatch firstTries)
       throws InterruptedException {
     try {
-      return ResultStore.HOLD.ask(context.transport(), voter, holding, context.timing().patience());
+      return hold.ask(context.transport(), voter, holding, context.timing().patience());
     } finally {
       if (tried.add(voter)) {
         firstTries.countDown();

@@ -7,11 +7,11 @@ import nearjoin.net.transport.Transport;
 
 /** What a voter's stores work with. */
 public record StoreContext(Transport transport, RunLog log, Timing timing) {
-  String self() {
+  public String self() {
     return transport.self();
   }
 
-  List<String> voters() {
+  public List<String> voters() {
     return log.read(state -> state.roster().voters());
   }
 }

@@ -2,13 +2,12 @@ package nearjoin.results.blocks;
 
 import java.util.Arrays;
 import java.util.List;
-import nearjoin.results.RecordTable;
 import nearjoin.results.format.Columns;
 
 /**
  * A duplicate cluster whose pairs are computed instead of listed.
  *
- * @param records each member's index in the result's record table, ascending
+ * @param records each member's index in the table of its graph or segment, ascending
  */
 public record Block(int[] records, TokenSets sets) {
   public int size() {
@@ -20,13 +19,13 @@ public record Block(int[] records, TokenSets sets) {
     return Arrays.binarySearch(records, record);
   }
 
-  public void write(Columns.Writer out, List<String> knownPivot) {
+  public void write(Columns.Sink out, List<String> knownPivot) {
     out.recordSet(records);
     sets.write(out, knownPivot);
   }
 
-  public static Block read(Columns.Reader in, RecordTable table, List<String> knownPivot) {
-    int[] records = in.recordSet(table.size());
+  public static Block read(Columns.Source in, int recordLimit, List<String> knownPivot) {
+    int[] records = in.recordSet(recordLimit);
     return new Block(records, TokenSets.read(in, records.length, knownPivot));
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import nearjoin.records.tokens.Threshold;
-import nearjoin.results.RecordTable;
+import nearjoin.results.RecordOffices;
 
 /**
  * Keeps a running count of some of a block's cross-office pairs, without listing them.
@@ -17,12 +17,12 @@ public final class BlockCounter {
   private static final int CLASSES_WORTH_SUBSETS = 1000;
 
   private final Block block;
-  private final RecordTable records;
+  private final RecordOffices records;
   private final Threshold threshold;
   private final PairTotals total = new PairTotals();
   private final int[] partners;
 
-  public BlockCounter(Block block, RecordTable records, Threshold threshold) {
+  public BlockCounter(Block block, RecordOffices records, Threshold threshold) {
     this.block = block;
     this.records = records;
     this.threshold = threshold;

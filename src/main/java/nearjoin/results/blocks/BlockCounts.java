@@ -10,7 +10,7 @@ import nearjoin.results.format.Columns.Name;
  * @param groups for each member, the first member of those that the block's pairs connect it to
  */
 public record BlockCounts(PairTotals total, int[] partners, int[] groups) {
-  public void write(Columns.Writer out) {
+  public void write(Columns.Sink out) {
     total.write(out.column(Name.STRUCTURE));
     out.column(Name.STRUCTURE).number(partners.length);
     for (int member = 0; member < partners.length; member++) {
@@ -19,7 +19,7 @@ public record BlockCounts(PairTotals total, int[] partners, int[] groups) {
     }
   }
 
-  public static BlockCounts read(Columns.Reader in) {
+  public static BlockCounts read(Columns.Source in) {
     PairTotals total = PairTotals.read(in.column(Name.STRUCTURE));
     int[] partners = new int[in.countOf(Name.GROUPS)];
     int[] groups = new int[partners.length];

@@ -3,7 +3,7 @@ package nearjoin.results.blocks;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import nearjoin.records.tokens.Threshold;
-import nearjoin.results.RecordTable;
+import nearjoin.results.RecordOffices;
 
 /** Lists a block's pairs, with exact scores. It reuses one row, so it serves one thread. */
 public final class BlockExpander {
@@ -15,7 +15,7 @@ public final class BlockExpander {
   private final int[] sizes;
   private final int[] overlaps;
 
-  public BlockExpander(Block block, RecordTable records, Threshold threshold) {
+  public BlockExpander(Block block, RecordOffices records, Threshold threshold) {
     this.threshold = threshold;
     rows = new OverlapRows(block.sets());
     offices = Arrays.stream(block.records()).map(records::officeNumber).toArray();

@@ -50,12 +50,12 @@ public final class PairTotals {
     return histogram;
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.fixed(checksum, Long.BYTES)
         .list(pairsByPercent().entrySet(), bar -> out.number(bar.getKey()).number(bar.getValue()));
   }
 
-  static PairTotals read(ByteReader in) {
+  public static PairTotals read(ByteReader in) {
     PairTotals totals = new PairTotals();
     totals.checksum = in.fixed(Long.BYTES);
     for (int left = in.count(); left > 0; left--) {

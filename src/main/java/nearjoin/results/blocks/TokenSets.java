@@ -60,6 +60,33 @@ public final class TokenSets {
     return Arrays.copyOfRange(differences, starts[member], starts[member + 1]);
   }
 
+  /** The same sets with no token that none of them has: a dead member's words must not stay. */
+  public TokenSets withoutUnusedTokens() {
+    int[] counts = new int[tokens.size()];
+    Arrays.stream(differences).forEach(token -> counts[token]++);
+    int[] used =
+        IntStream.range(0, counts.length)
+            .filter(token -> counts[token] != (token < pivotSize ? members() : 0))
+            .toArray();
+    if (used.length == counts.length) {
+      return this;
+    }
+    Builder sets =
+        new Builder(
+            Arrays.stream(used).filter(it -> it < pivotSize).mapToObj(tokens::get).toList());
+    sets.declare(
+        Arrays.stream(used).filter(it -> it >= pivotSize).mapToObj(tokens::get).toList(),
+        sets.pivotSize);
+    for (int member = 0; member < members(); member++) {
+      sets.add(
+          Arrays.stream(differences(member))
+              .map(it -> Arrays.binarySearch(used, it))
+              .filter(it -> it >= 0)
+              .toArray());
+    }
+    return sets.build();
+  }
+
   /** For each difference that a member in focus has, in how many of these members it occurs. */
   IntIntHashMap frequencies(int[] members, IntPredicate focus) {
     IntIntHashMap frequencies = new IntIntHashMap();
@@ -94,7 +121,7 @@ public final class TokenSets {
    *
    * @param knownPivot a pivot that the reader has, and that is left out if it is this one
    */
-  void write(Columns.Writer out, List<String> knownPivot) {
+  void write(Columns.Sink out, List<String> knownPivot) {
     boolean known = pivot().equals(knownPivot);
     ByteWriter text = out.column(Name.TOKENS).flag(known);
     if (!known) {
@@ -117,7 +144,7 @@ public final class TokenSets {
     }
   }
 
-  static TokenSets read(Columns.Reader in, int members, List<String> knownPivot) {
+  static TokenSets read(Columns.Source in, int members, List<String> knownPivot) {
     ByteReader text = in.column(Name.TOKENS);
     Builder sets = new Builder(text.flag() ? knownPivot : text.list(text::text));
     int tokenCount = sets.declare(text.list(text::text), sets.pivotSize);

@@ -90,7 +90,36 @@ public final class Columns {
     }
   }
 
-  public static final class Writer {
+  /** Where columns are written. */
+  public interface Sink {
+    ByteWriter column(Name name);
+
+    default void recordSet(int[] ascending) {
+      column(Name.RECORD_SETS).ascending(Arrays.stream(ascending).asLongStream().toArray());
+    }
+  }
+
+  /** Where columns are read. */
+  public interface Source {
+    ByteReader column(Name name);
+
+    /** How many items follow, each of which takes a byte or more of the named column. */
+    default int countOf(Name name) {
+      return column(Name.STRUCTURE).below(column(name).remaining() + 1);
+    }
+
+    default int[] recordSet(int records) {
+      long[] values = column(Name.RECORD_SETS).ascending();
+      for (int i = 0; i < values.length; i++) {
+        if (values[i] >= records || (i > 0 && values[i] == values[i - 1])) {
+          throw malformed("an unknown or repeated record");
+        }
+      }
+      return Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
+    }
+  }
+
+  public static final class Writer implements Sink {
     private final Map<Name, PackedColumn> columns = new EnumMap<>(Name.class);
 
     public Writer() {
@@ -99,12 +128,9 @@ public final class Columns {
       }
     }
 
+    @Override
     public ByteWriter column(Name name) {
       return Objects.requireNonNull(columns.get(name)).end();
-    }
-
-    public void recordSet(int[] ascending) {
-      column(Name.RECORD_SETS).ascending(Arrays.stream(ascending).asLongStream().toArray());
     }
 
     public byte[] pack() {
@@ -116,7 +142,7 @@ public final class Columns {
     }
   }
 
-  public static final class Reader {
+  public static final class Reader implements Source {
     private final Map<Name, ByteReader> columns = new EnumMap<>(Name.class);
 
     /** Memory grows with what a frame really yields, not with what it claims. */
@@ -126,23 +152,9 @@ public final class Columns {
           (name, length, plain) -> columns.put(name, new ByteReader(plain.readNBytes(length))));
     }
 
+    @Override
     public ByteReader column(Name name) {
       return Objects.requireNonNull(columns.get(name));
-    }
-
-    /** How many items follow, each of which takes a byte or more of the named column. */
-    public int countOf(Name name) {
-      return column(Name.STRUCTURE).below(column(name).remaining() + 1);
-    }
-
-    public int[] recordSet(int records) {
-      long[] values = column(Name.RECORD_SETS).ascending();
-      for (int i = 0; i < values.length; i++) {
-        if (values[i] >= records || (i > 0 && values[i] == values[i - 1])) {
-          throw malformed("an unknown or repeated record");
-        }
-      }
-      return Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
     }
   }
 }

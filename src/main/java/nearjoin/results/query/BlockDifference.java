@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import nearjoin.results.Blocks;
 import nearjoin.results.PairSink;
 import nearjoin.results.RecordTable;
-import nearjoin.results.blocks.Block;
 import nearjoin.results.blocks.BlockCounter;
 import nearjoin.results.blocks.BlockExpander;
 import nearjoin.results.blocks.TokenSets;
@@ -25,18 +25,17 @@ import nearjoin.results.blocks.TokenSets;
  * are expanded.
  */
 final class BlockDifference {
-  private final Result result;
-  private final Block block;
+  private final ResultBlock block;
   private final Result other;
   private final int[] counterparts;
   private final BitSet settled;
   private final Map<Integer, BlockExpander> otherExpanders = new HashMap<>();
 
-  BlockDifference(Result result, Block block, Result other, int[] counterpartOfRecord) {
-    this.result = result;
+  BlockDifference(ResultBlock block, Result other, IntUnaryOperator counterpartOfRecord) {
     this.block = block;
     this.other = other;
-    counterparts = Arrays.stream(block.records()).map(at -> counterpartOfRecord[at]).toArray();
+    counterparts =
+        IntStream.range(0, block.size()).map(block::record).map(counterpartOfRecord).toArray();
     settled = settledMembers();
   }
 
@@ -47,7 +46,7 @@ final class BlockDifference {
   /** Every pair of a member that the other result does not name differs, so none is listed. */
   long count() {
     IntPredicate named = member -> counterparts[member] != RecordTable.ABSENT;
-    BlockCounter unnamed = new BlockCounter(block, result.records(), result.threshold());
+    BlockCounter unnamed = block.counter();
     LongAdder rest = new LongAdder();
     forEachAmong(named, (_, _, _, _) -> rest.increment());
     return unnamed.count(named.negate()).total().pairs() + rest.sum();
@@ -59,7 +58,7 @@ final class BlockDifference {
     if (changed.length == 0) {
       return;
     }
-    BlockExpander expander = new BlockExpander(block, result.records(), result.threshold());
+    BlockExpander expander = block.expander();
     for (int member : changed) {
       IntPredicate partnerInOther = partnersInOther(counterparts[member]);
       expander.forEachPartner(
@@ -69,8 +68,8 @@ final class BlockDifference {
             boolean reportedHere =
                 settled.get(partner) || (partner > member && among.test(partner));
             if (reportedHere && !partnerInOther.test(counterparts[partner])) {
-              int first = block.records()[Math.min(member, partner)];
-              sink.accept(first, block.records()[Math.max(member, partner)], overlap, union);
+              int first = block.record(Math.min(member, partner));
+              sink.accept(first, block.record(Math.max(member, partner)), overlap, union);
             }
           });
     }
@@ -84,25 +83,25 @@ final class BlockDifference {
     int number = other.blockOf(record);
     BitSet inBlock = new BitSet();
     if (number != Blocks.NONE) {
-      Block home = other.block(number);
+      ResultBlock home = other.block(number);
       otherExpanders
-          .computeIfAbsent(number, _ -> new BlockExpander(home, other.records(), other.threshold()))
-          .forEachPartner(home.memberOf(record), 0, (at, _, _) -> inBlock.set(home.records()[at]));
+          .computeIfAbsent(number, _ -> home.expander())
+          .forEachPartner(home.memberOf(record), 0, (at, _, _) -> inBlock.set(home.record(at)));
     }
     return partner ->
         partner != RecordTable.ABSENT
             && ((number != Blocks.NONE && other.blockOf(partner) == number)
                 ? inBlock.get(partner)
-                : other.listed().score(record, partner).isPresent());
+                : other.listedScore(record, partner).isPresent());
   }
 
   private BitSet settledMembers() {
     BitSet same = new BitSet();
     int number = commonestOtherBlock();
-    if (number == Blocks.NONE || !result.threshold().equals(other.threshold())) {
+    if (number == Blocks.NONE || !block.threshold().equals(other.threshold())) {
       return same;
     }
-    Block twin = other.block(number);
+    ResultBlock twin = other.block(number);
     TokenSets.Builder common = new TokenSets.Builder(block.sets().pivot());
     IntFunction<int[]> here = common.translatorFrom(block.sets());
     IntFunction<int[]> there = common.translatorFrom(twin.sets());

@@ -4,8 +4,8 @@ package nearjoin.results.query;
  * Records that pairs connect. In a chain, its two ends need not be a pair themselves.
  *
  * @param number its place in the run's list of clusters, from 1
- * @param records indexes into the result's record table, ascending
- * @param fresh whether it has a record that is new or changed since the base run
+ * @param records the result's numbers for them, ascending
+ * @param fresh whether it has a record that is new or changed since the night before
  * @param lowestPercent the score of its weakest pair, rounded down
  */
 public record Cluster(

@@ -1,55 +1,56 @@
 package nearjoin.results.query;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
-import java.util.function.IntPredicate;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.results.DisjointSets;
-import nearjoin.results.blocks.CountedBlock;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RankedBits;
+import nearjoin.results.segment.SegmentClusters;
+import nearjoin.results.segment.Segments;
 
 /** A result's clusters, numbered from 1: fresh ones first, and then the largest first. */
 public final class Clusters {
-  private static final int NONE = 0;
+  private final Segments segments;
+  private final List<Stretch> stretches = new ArrayList<>();
 
-  private final Result result;
-  private final int[] partners;
-  private final int[] clusterOfRecord;
+  /** For each segment, the places of its stretches by their first cluster. */
+  private final List<NavigableMap<Integer, Integer>> placesBySegment = new ArrayList<>();
 
-  /** Cluster n has the members from {@code starts[n]} up to {@code starts[n + 1]}. */
-  private final int[] starts;
+  private final ClusterSet all;
 
-  private final int[] members;
-  private final ScoreRanges scores;
+  /** Neighbours in a segment that are neighbours in the list too. */
+  record Stretch(LiveSegment home, SegmentClusters.Range range, boolean fresh) {}
 
-  Clusters(Result result) {
-    this.result = result;
-    partners = partnersOfEach(result);
-    int[] roots = rootOfEach(result);
-    int[] sizes = new int[roots.length];
-    Arrays.stream(roots).forEach(root -> sizes[root]++);
-    int[] rootsInOrder = inOrder(roots, sizes);
-    clusterOfRecord = new int[roots.length];
-    starts = new int[rootsInOrder.length + 2];
-    for (int number = 1; number <= rootsInOrder.length; number++) {
-      clusterOfRecord[rootsInOrder[number - 1]] = number;
-      starts[number + 1] = starts[number] + sizes[rootsInOrder[number - 1]];
+  Clusters(Segments segments) {
+    this.segments = segments;
+    int newSince = segments.manifest().newSince();
+    for (LiveSegment segment : segments.all()) {
+      placesBySegment.add(new TreeMap<>());
+      segment.clusters().ranges().stream()
+          .filter(range -> range.size() > 1)
+          .forEach(range -> stretches.add(new Stretch(segment, range, range.birth() > newSince)));
     }
-    members = new int[starts[starts.length - 1]];
-    int[] next = starts.clone();
-    for (int record = 0; record < roots.length; record++) {
-      clusterOfRecord[record] = clusterOfRecord[roots[record]];
-      if (clusterOfRecord[record] != NONE) {
-        members[next[clusterOfRecord[record]]++] = record;
-      }
+    stretches.sort(
+        Comparator.comparing((Stretch it) -> !it.fresh())
+            .thenComparingInt(it -> -it.range().size()));
+    for (int place = 0; place < stretches.size(); place++) {
+      Stretch stretch = stretches.get(place);
+      placesBySegment.get(stretch.home().place()).put(stretch.range().from(), place);
     }
-    scores = new ScoreRanges(result, clusterOfRecord, count() + 1);
+    all = new ClusterSet(stretches, segments.all().stream().map(LiveSegment::live).toList(), null);
   }
 
   public int count() {
-    return starts.length - 2;
+    return all.count();
   }
 
   public Cluster get(long wanted) {
@@ -59,95 +60,67 @@ public final class Clusters {
           "This run has " + count() + " clusters; there is no " + wanted + ".");
     }
     int number = (int) wanted;
-    int[] records = Arrays.copyOfRange(members, starts[number], starts[number + 1]);
+    LiveSegment home = stretch(number).home();
+    int cluster = all.inSegment(number - 1);
+    int[] members = home.clusters().members(cluster);
     return new Cluster(
         number,
-        records,
-        Arrays.stream(records).mapToLong(this::partnerCount).sum() / 2,
+        Arrays.stream(members).map(member -> home.firstRecord() + member).toArray(),
+        Arrays.stream(members).mapToLong(home.segment()::partnerCount).sum() / 2,
         isFresh(number),
-        scores.lowestPercent(number),
-        scores.highestPercent(number));
+        home.clusters().lowestPercent(cluster),
+        home.clusters().highestPercent(cluster));
   }
 
   public int size(int number) {
-    return starts[number + 1] - starts[number];
+    return stretch(number).range().size();
   }
 
   public boolean isFresh(int number) {
-    return anyMember(number, result::isFresh);
+    return stretch(number).fresh();
   }
 
   /** The number of a record's cluster. A block's member that matches no other has none. */
   public OptionalInt numberOf(int record) {
-    return clusterOfRecord[record] == NONE
+    LiveSegment home = segments.ofRecord(record);
+    int cluster = home.clusters().of(record - home.firstRecord());
+    Map.Entry<Integer, Integer> place = placesBySegment.get(home.place()).floorEntry(cluster);
+    return place == null || partnerCount(record) == 0
         ? OptionalInt.empty()
-        : OptionalInt.of(clusterOfRecord[record]);
+        : OptionalInt.of(all.countBefore(place.getValue(), cluster) + 1);
   }
 
   public int partnerCount(int record) {
-    return partners[record];
+    LiveSegment home = segments.ofRecord(record);
+    return home.segment().partnerCount(record - home.firstRecord());
   }
 
-  /** The clusters that have a wanted record and a pair of at least this score, in order. */
-  public IntStream numbersWith(IntPredicate wanted, int leastPercent) {
-    return IntStream.rangeClosed(1, count())
-        .filter(
-            number -> scores.highestPercent(number) >= leastPercent && anyMember(number, wanted));
-  }
-
-  /** For each record, the first record of its cluster. */
-  static int[] rootOfEach(Result result) {
-    DisjointSets sets = new DisjointSets(result.records().size());
-    result.listed().forEach(sets::parent, (a, b, _, _) -> sets.join(a, b));
-    for (CountedBlock counted : result.countedBlocks()) {
-      int[] records = counted.block().records();
-      for (int member = 0; member < records.length; member++) {
-        sets.join(records[member], records[counted.counts().groups()[member]]);
-      }
+  /** The clusters that pass every filter. It takes a bit of heap for each cluster of the result. */
+  public ClusterSet select(ClusterFilter... filters) {
+    if (Arrays.stream(filters).allMatch(ClusterFilter.ALL::equals)) {
+      return all;
     }
-    return sets.roots();
+    List<RankedBits> chosen =
+        segments.all().parallelStream()
+            .map(
+                segment -> {
+                  BitSet clusters = segment.live().toBitSet();
+                  Arrays.stream(filters).forEach(it -> it.narrow(segments, segment, clusters));
+                  return new RankedBits(clusters);
+                })
+            .toList();
+    return new ClusterSet(stretches, chosen, all);
   }
 
-  private static int[] partnersOfEach(Result result) {
-    int[] partners = new int[result.records().size()];
-    result
-        .listed()
-        .forEach(
-            (a, b, _, _) -> {
-              partners[a]++;
-              partners[b]++;
-            });
-    for (CountedBlock counted : result.countedBlocks()) {
-      int[] records = counted.block().records();
-      for (int member = 0; member < records.length; member++) {
-        partners[records[member]] += counted.counts().partners()[member];
-      }
-    }
-    return partners;
+  int largestSize() {
+    return IntStream.range(0, stretches.size())
+        .filter(all::hasAnyOf)
+        .map(place -> stretches.get(place).range().size())
+        .max()
+        .orElse(0);
   }
 
-  /** Sorts keys of the form (0 if fresh, size inverted, root), which needs no boxing. */
-  private int[] inOrder(int[] roots, int[] sizes) {
-    BitSet fresh = new BitSet();
-    IntStream.range(0, roots.length).filter(result::isFresh).forEach(at -> fresh.set(roots[at]));
-    return IntStream.range(0, roots.length)
-        .filter(root -> sizes[root] > 1)
-        .mapToLong(
-            root ->
-                (fresh.get(root) ? 0 : 1L << 62)
-                    | (long) (Integer.MAX_VALUE - sizes[root]) << 31
-                    | root)
-        .sorted()
-        .mapToInt(key -> (int) (key & Integer.MAX_VALUE))
-        .toArray();
-  }
-
-  private boolean anyMember(int number, IntPredicate wanted) {
-    for (int at = starts[number]; at < starts[number + 1]; at++) {
-      if (wanted.test(members[at])) {
-        return true;
-      }
-    }
-    return false;
+  private Stretch stretch(int number) {
+    return stretches.get(all.placeOf(number - 1));
   }
 }

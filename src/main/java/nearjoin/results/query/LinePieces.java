@@ -2,16 +2,20 @@ package nearjoin.results.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import nearjoin.results.OfficeRecords;
-import nearjoin.results.RecordTable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import nearjoin.results.Score;
+import nearjoin.results.StoredIds;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
 
 /** The three pieces of a pair's line: its two records and its score. Threads may share it. */
 final class LinePieces {
   private static final int REMEMBERED_ENDINGS = 1 << 14;
   private static final int SLOTS_FOR_A_UNION = 128;
 
-  private final RecordTable records;
+  private final Segments segments;
   private final PairFormat format;
   private final Side first;
   private final Side second;
@@ -21,8 +25,8 @@ final class LinePieces {
 
   private record Ending(int overlap, int union, byte[] text) {}
 
-  LinePieces(RecordTable records, PairFormat format) {
-    this.records = records;
+  LinePieces(Segments segments, PairFormat format) {
+    this.segments = segments;
     this.format = format;
     first = new Side(format.beforeFirstOffice(), format.beforeId('a'));
     second = new Side(format.beforeSecondOffice(), format.beforeId('b'));
@@ -47,36 +51,43 @@ final class LinePieces {
   }
 
   final class Side {
-    private final byte[][] beforeIds;
+    /** By segment and office. */
+    private final byte[][][] beforeIds;
 
     private Side(String beforeOffice, String afterOffice) {
+      Map<String, byte[]> byOffice = new HashMap<>();
+      Function<String, byte[]> piece =
+          office -> (beforeOffice + format.cell(office) + afterOffice).getBytes(UTF_8);
       beforeIds =
-          records.offices().stream()
-              .map(office -> (beforeOffice + format.cell(office) + afterOffice).getBytes(UTF_8))
-              .toArray(byte[][]::new);
+          segments.all().stream()
+              .map(
+                  it ->
+                      it.records().offices().stream()
+                          .map(office -> byOffice.computeIfAbsent(office, piece))
+                          .toArray(byte[][]::new))
+              .toArray(byte[][][]::new);
     }
 
     byte[] of(int record) {
       Lines piece = new Lines(0);
-      append(record, piece);
+      append(record, storedId(record), piece);
       return piece.toBytes();
     }
 
-    void append(int record, Lines lines) {
-      int office = records.officeNumber(record);
-      OfficeRecords part = records.part(office);
-      int place = record - records.start(office);
-      append(office, part.idStart(place), part.idStart(place + 1), lines);
+    byte[] storedId(int record) {
+      LiveSegment home = segments.ofRecord(record);
+      return home.records().storedId(record - home.firstRecord());
     }
 
-    void append(int office, int idStart, int idEnd, Lines lines) {
-      lines.append(beforeIds[office]);
-      byte[] ids = records.part(office).idBytes();
-      if (format.isOwnCell(ids, idStart, idEnd)) {
-        lines.append(ids, idStart, idEnd);
-      } else {
-        lines.append(format.cell(new String(ids, idStart, idEnd - idStart, UTF_8)).getBytes(UTF_8));
-      }
+    void append(int record, byte[] storedId, Lines lines) {
+      LiveSegment home = segments.ofRecord(record);
+      lines.append(
+          beforeIds[home.place()][home.records().officeNumber(record - home.firstRecord())]);
+      byte[] id = StoredIds.utf8(storedId);
+      lines.append(
+          format.isOwnCell(id, 0, id.length)
+              ? id
+              : format.cell(new String(id, UTF_8)).getBytes(UTF_8));
     }
   }
 }

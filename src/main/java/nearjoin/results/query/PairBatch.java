@@ -1,17 +1,15 @@
 package nearjoin.results.query;
 
-import nearjoin.results.OfficeRecords;
-import nearjoin.results.RecordTable;
+import java.util.Arrays;
 
 /**
- * Some pairs that one core turns into lines. Their second records lie all over a large table, and
- * each costs several cache misses. In short loops over many pairs, those overlap.
+ * Some pairs that one core turns into lines. Their second records lie all over a segment, and each
+ * id costs a cache miss or two. In a short loop over many pairs, those overlap.
  */
 final class PairBatch {
   private static final int CAPACITY = 1024;
   private static final int USUAL_LINE_BYTES = 128;
 
-  private final RecordTable records;
   private final LinePieces pieces;
   private final int[] firsts = new int[CAPACITY];
   private final int[] seconds = new int[CAPACITY];
@@ -19,11 +17,7 @@ final class PairBatch {
   private final int[] unions = new int[CAPACITY];
   private int size;
 
-  /** Stored only so that the compiler keeps the reads that bring the ids into the cache. */
-  private final byte[] touched = new byte[CAPACITY];
-
-  PairBatch(RecordTable records, LinePieces pieces) {
-    this.records = records;
+  PairBatch(LinePieces pieces) {
     this.pieces = pieces;
   }
 
@@ -37,28 +31,12 @@ final class PairBatch {
   }
 
   Lines format() {
-    int[] offices = new int[size];
-    int[] idStarts = new int[size];
-    int[] idEnds = new int[size];
-    for (int pair = 0; pair < size; pair++) {
-      offices[pair] = records.officeNumber(seconds[pair]);
-    }
-    for (int pair = 0; pair < size; pair++) {
-      OfficeRecords part = records.part(offices[pair]);
-      int place = seconds[pair] - records.start(offices[pair]);
-      idStarts[pair] = part.idStart(place);
-      idEnds[pair] = part.idStart(place + 1);
-    }
-    for (int pair = 0; pair < size; pair++) {
-      if (idStarts[pair] < idEnds[pair]) {
-        byte[] ids = records.part(offices[pair]).idBytes();
-        touched[pair] = (byte) (ids[idStarts[pair]] ^ ids[idEnds[pair] - 1]);
-      }
-    }
+    byte[][] secondIds = new byte[size][];
+    Arrays.setAll(secondIds, pair -> pieces.second().storedId(seconds[pair]));
     Lines lines = new Lines(size * USUAL_LINE_BYTES);
     for (int pair = 0; pair < size; pair++) {
-      pieces.first().append(firsts[pair], lines);
-      pieces.second().append(offices[pair], idStarts[pair], idEnds[pair], lines);
+      pieces.first().append(firsts[pair], pieces.first().storedId(firsts[pair]), lines);
+      pieces.second().append(seconds[pair], secondIds[pair], lines);
       lines.append(pieces.ending(overlaps[pair], unions[pair]));
     }
     return lines;

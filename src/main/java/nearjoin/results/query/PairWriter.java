@@ -7,10 +7,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.results.PairSink;
 import nearjoin.results.RecordTable;
 
@@ -22,18 +24,22 @@ import nearjoin.results.RecordTable;
 public final class PairWriter implements PairSink {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int MOST_MEMBER_SLOTS = 1 << 21;
+
+  /** This many pairs in a row with one first record mean a block. */
+  private static final int LONG_ROW = 16;
+
   private static final int BATCHES_AHEAD = 16;
 
-  private final RecordTable records;
   private final LinePieces pieces;
   private final OutputStream out;
   private final Lines lines = new Lines(2 * BUFFER_BYTES);
-  private final BitSet blockMembers = new BitSet();
 
   /** A member has one possible slot, and takes it from any other. */
   private final int[] memberOfSlot;
 
   private final byte[][] secondPieces;
+  private int rowFirst = RecordTable.ABSENT;
+  private int rowLength;
   private int first = RecordTable.ABSENT;
   private byte[] firstPiece = new byte[0];
 
@@ -42,15 +48,14 @@ public final class PairWriter implements PairSink {
 
   private PairWriter(Result result, PairFormat format, OutputStream out) {
     this.out = out;
-    records = result.records();
-    pieces = new LinePieces(records, format);
-    batch = new PairBatch(records, pieces);
-    result
-        .countedBlocks()
-        .forEach(it -> Arrays.stream(it.block().records()).forEach(blockMembers::set));
-    memberOfSlot =
-        new int
-            [Integer.highestOneBit(Math.clamp(2L * blockMembers.length(), 1, MOST_MEMBER_SLOTS))];
+    pieces = new LinePieces(result.segments(), format);
+    batch = new PairBatch(pieces);
+    int slots =
+        Math.clamp(
+            Math.min(2L * result.segments().recordLimit(), 64L * result.summary().largestCluster()),
+            1,
+            MOST_MEMBER_SLOTS);
+    memberOfSlot = new int[Integer.highestOneBit(slots)];
     Arrays.fill(memberOfSlot, RecordTable.ABSENT);
     secondPieces = new byte[memberOfSlot.length][];
   }
@@ -72,7 +77,9 @@ public final class PairWriter implements PairSink {
 
   @Override
   public void accept(int a, int b, int overlap, int union) {
-    if (blockMembers.get(b)) {
+    rowLength = a == rowFirst ? rowLength + 1 : 1;
+    rowFirst = a;
+    if (rowLength >= LONG_ROW) {
       lines.append(firstPiece(a));
       lines.append(secondPiece(b));
       lines.append(pieces.ending(overlap, union));
@@ -81,7 +88,7 @@ public final class PairWriter implements PairSink {
       }
     } else if (batch.add(a, b, overlap, union)) {
       formatting.add(CompletableFuture.supplyAsync(batch::format));
-      batch = new PairBatch(records, pieces);
+      batch = new PairBatch(pieces);
       drainBatchesBeyond(BATCHES_AHEAD);
     }
   }
@@ -111,7 +118,7 @@ public final class PairWriter implements PairSink {
 
   private void drainBatchesBeyond(int ahead) {
     while (formatting.size() > ahead) {
-      drain(formatting.remove().join());
+      drain(await(formatting.remove()));
     }
   }
 
@@ -120,6 +127,14 @@ public final class PairWriter implements PairSink {
       full.moveTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Lines await(CompletableFuture<Lines> batch) {
+    try {
+      return batch.join();
+    } catch (CompletionException e) {
+      throw Parallel.explain(Objects.requireNonNull(e.getCause()));
     }
   }
 }

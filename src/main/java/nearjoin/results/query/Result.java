@@ -1,93 +1,75 @@
 package nearjoin.results.query;
 
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import nearjoin.common.codec.ByteReader;
+import java.util.function.Function;
+import nearjoin.common.codec.Hashes;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Blocks;
 import nearjoin.results.PairSink;
-import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
 import nearjoin.results.Score;
-import nearjoin.results.blocks.Block;
-import nearjoin.results.blocks.BlockCounts;
-import nearjoin.results.blocks.BlockExpander;
-import nearjoin.results.blocks.BlockIndex;
-import nearjoin.results.blocks.CountedBlock;
-import nearjoin.results.format.Columns;
-import nearjoin.results.format.Columns.Name;
-import nearjoin.results.format.PairColumns;
-import nearjoin.results.format.RecordColumns;
-import org.jspecify.annotations.Nullable;
+import nearjoin.results.format.PagedFile;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Segments;
 
 /** The pairs of one run. It never changes, and any number of threads may read it. */
 public final class Result {
   /** The base of a first run. */
   public static final Result EMPTY =
       new Result(
-          Threshold.DEFAULT,
-          RecordTable.of(List.of()),
-          new BitSet(),
-          PairTable.EMPTY,
-          List.of(),
-          null);
+          Manifest.EMPTY,
+          digest -> {
+            throw new NoSuchElementException(digest);
+          });
 
-  private final Threshold threshold;
-  private final RecordTable records;
-  private final BitSet fresh;
-  private final PairTable listed;
-  private final List<CountedBlock> blocks;
-  private final BlockIndex blockIndex;
-  private final Lazy<String> digest;
+  private final Segments segments;
+  private final String digest;
+  private final ResultRecords records;
+  private final Clusters clusters;
   private final Lazy<ResultSummary> summary = new Lazy<>(() -> ResultSummary.of(this));
-  private final Lazy<Clusters> clusters = new Lazy<>(() -> new Clusters(this));
-
-  /**
-   * The digest needs the packed form just before the file does, so it stays while there is room.
-   */
-  private volatile SoftReference<byte[]> packed = new SoftReference<>(null);
 
   /** A record's partner in one pair. */
   public record Partner(int record, Score score) {}
 
-  public Result(
-      Threshold threshold,
-      RecordTable records,
-      BitSet fresh,
-      PairTable listed,
-      List<CountedBlock> blocks,
-      @Nullable String knownDigest) {
-    this.threshold = threshold;
-    this.records = records;
-    this.fresh = fresh;
-    this.listed = listed;
-    this.blocks = blocks;
-    blockIndex = new BlockIndex(records, blocks);
-    digest = new Lazy<>(() -> knownDigest != null ? knownDigest : Columns.digest(packed()));
+  public Result(Manifest manifest, Function<String, PagedFile> files) {
+    segments = new Segments(manifest, files);
+    digest = Hashes.sha256Hex(manifest.encode());
+    records = new ResultRecords(segments);
+    clusters = new Clusters(segments);
+  }
+
+  public Segments segments() {
+    return segments;
   }
 
   public Threshold threshold() {
-    return threshold;
+    return segments.manifest().threshold();
   }
 
-  public RecordTable records() {
+  public ResultRecords records() {
     return records;
   }
 
-  /** Whether the base run's result did not name this version of the record. */
+  /** Whether the night before had no result that named this record with these tokens. */
   public boolean isFresh(int record) {
-    return fresh.get(record);
+    return birth(record) > segments.manifest().newSince();
   }
 
-  /** SHA-256 of the content, in hexadecimal. */
+  /** The generation that first named a record, or 0 if that is too long ago to matter. */
+  public int birth(int record) {
+    LiveSegment home = segments.ofRecord(record);
+    return home.segment().birth(record - home.firstRecord());
+  }
+
+  /** SHA-256 of the manifest, in hexadecimal. */
   public String digest() {
-    return digest.get();
+    return digest;
   }
 
   public ResultSummary summary() {
@@ -95,7 +77,7 @@ public final class Result {
   }
 
   public Clusters clusters() {
-    return clusters.get();
+    return clusters;
   }
 
   public Blocks blocks() {
@@ -103,7 +85,7 @@ public final class Result {
       @Override
       public int blockOf(String office, long sequence) {
         int record = records.find(office, sequence);
-        return record == RecordTable.ABSENT ? NONE : blockIndex.blockOf(record);
+        return record == RecordTable.ABSENT ? NONE : Result.this.blockOf(record);
       }
 
       @Override
@@ -113,129 +95,75 @@ public final class Result {
     };
   }
 
-  /** Reports every pair once, in memory that follows the largest block's members. */
-  public void forEachPair(PairSink sink) {
-    forEachPairAmong(_ -> true, sink);
+  /** The number of a record's block, or {@link Blocks#NONE}. */
+  public int blockOf(int record) {
+    LiveSegment home = segments.ofRecord(record);
+    int block = home.segment().blockOf(record - home.firstRecord());
+    return block == Blocks.NONE ? block : home.firstBlock() + block;
   }
 
-  /** Reports the pairs whose first record is wanted, without expanding the others. */
-  public void forEachPairAmong(IntPredicate wanted, PairSink sink) {
-    listed.forEach(
-        (a, b, overlap, union) -> {
-          if (wanted.test(a)) {
-            sink.accept(a, b, overlap, union);
-          }
-        });
-    for (CountedBlock counted : blocks) {
-      if (Arrays.stream(counted.block().records()).anyMatch(wanted)) {
-        expand(counted.block(), wanted, sink);
-      }
+  /** Reports every pair once, in memory that follows the largest block's members. */
+  public void forEachPair(PairSink sink) {
+    for (LiveSegment segment : segments.all()) {
+      segment.forEachListed(segment.live().toBitSet(), sink);
+      segment
+          .blocksOf(segment.live()::contains)
+          .forEach(it -> block(segment.firstBlock() + it).forEachPair(_ -> true, sink));
     }
+  }
+
+  public void forEachPairOfCluster(long number, PairSink sink) {
+    int[] members = clusters.get(number).records();
+    forEachListedAround(members[0], sink);
+    Arrays.stream(members)
+        .map(this::blockOf)
+        .filter(block -> block != Blocks.NONE)
+        .distinct()
+        .forEach(it -> block(it).forEachPair(at -> Arrays.binarySearch(members, at) >= 0, sink));
   }
 
   /** The score of two records, if they are a pair. */
   public Optional<Score> score(int a, int b) {
-    if (!blockIndex.holdsTogether(a, b)) {
-      return listed.score(a, b);
-    }
-    Block block = block(blockOf(a));
-    return scoreInBlock(block, block.memberOf(a), block.memberOf(b));
+    int block = blockOf(a);
+    return block != Blocks.NONE && block == blockOf(b)
+        ? block(block).score(a, b)
+        : listedScore(a, b);
   }
 
   /** A record's partners, the most similar first. */
   public List<Partner> partners(int record) {
     List<Partner> partners = new ArrayList<>();
-    listed.forEach(
+    forEachListedAround(
+        record,
         (a, b, overlap, union) -> {
           if (a == record || b == record) {
             partners.add(new Partner(a == record ? b : a, new Score(overlap, union)));
           }
         });
     if (blockOf(record) != Blocks.NONE) {
-      Block block = block(blockOf(record));
-      int member = block.memberOf(record);
-      for (int other = 0; other < block.size(); other++) {
-        int partner = block.records()[other];
-        scoreInBlock(block, member, other).ifPresent(it -> partners.add(new Partner(partner, it)));
-      }
+      block(blockOf(record)).addPartners(record, partners);
     }
     partners.sort(Comparator.comparing(Partner::score).reversed());
     return partners;
   }
 
-  public PairTable listed() {
-    return listed;
+  Optional<Score> listedScore(int a, int b) {
+    LiveSegment home = segments.ofRecord(a);
+    int first = Math.min(a, b) - home.firstRecord();
+    int second = Math.max(a, b) - home.firstRecord();
+    return home.place() == segments.ofRecord(b).place()
+        ? home.segment().pairs().score(home.clusters().of(first), first, second)
+        : Optional.empty();
   }
 
-  public List<CountedBlock> countedBlocks() {
-    return blocks;
+  ResultBlock block(int number) {
+    LiveSegment home = segments.ofBlock(number);
+    return new ResultBlock(home, home.block(number - home.firstBlock()).block(), threshold());
   }
 
-  Block block(int number) {
-    return blocks.get(number).block();
-  }
-
-  public int blockOf(int record) {
-    return blockIndex.blockOf(record);
-  }
-
-  byte[] packed() {
-    byte[] bytes = packed.get();
-    if (bytes == null) {
-      bytes = columns().pack();
-      packed = new SoftReference<>(bytes);
-    }
-    return bytes;
-  }
-
-  private Columns.Writer columns() {
-    Columns.Writer out = new Columns.Writer();
-    out.column(Name.STRUCTURE).text(threshold.toString());
-    RecordColumns.write(records, out);
-    out.column(Name.RECORD_SETS).bytes(fresh.toByteArray());
-    PairColumns.write(listed, out);
-    out.column(Name.STRUCTURE).number(blocks.size());
-    for (CountedBlock counted : blocks) {
-      counted.block().write(out, List.of());
-      counted.counts().write(out);
-    }
-    return out;
-  }
-
-  static Result read(byte[] packed) {
-    Columns.Reader in = new Columns.Reader(packed);
-    ByteReader structure = in.column(Name.STRUCTURE);
-    Threshold threshold = Threshold.parse(structure.text());
-    RecordTable records = RecordColumns.read(in);
-    return new Result(
-        threshold,
-        records,
-        BitSet.valueOf(in.column(Name.RECORD_SETS).bytes()),
-        PairColumns.read(in, records, threshold),
-        structure.list(
-            () -> new CountedBlock(Block.read(in, records, List.of()), BlockCounts.read(in))),
-        Columns.digest(packed));
-  }
-
-  private void expand(Block block, IntPredicate wanted, PairSink sink) {
-    BlockExpander expander = new BlockExpander(block, records, threshold);
-    int[] members = block.records();
-    for (int member = 0; member < members.length; member++) {
-      int a = members[member];
-      if (wanted.test(a)) {
-        expander.forEachPartner(
-            member,
-            member + 1,
-            (partner, overlap, union) -> sink.accept(a, members[partner], overlap, union));
-      }
-    }
-  }
-
-  private Optional<Score> scoreInBlock(Block block, int x, int y) {
-    if (records.officeNumber(block.records()[x]) == records.officeNumber(block.records()[y])) {
-      return Optional.empty();
-    }
-    return Optional.of(block.sets().score(x, y))
-        .filter(score -> threshold.isMetBy(score.overlap(), score.union()));
+  private void forEachListedAround(int record, PairSink sink) {
+    LiveSegment home = segments.ofRecord(record);
+    int cluster = home.clusters().of(record - home.firstRecord());
+    home.segment().pairs().forEach(cluster, cluster + 1, home.firstRecord(), sink);
   }
 }

@@ -18,7 +18,7 @@ import nearjoin.results.blocks.BlockGroups;
 import nearjoin.results.blocks.CountedBlock;
 import nearjoin.results.blocks.PairTotals;
 import nearjoin.results.blocks.TokenSets;
-import nearjoin.results.query.Result;
+import nearjoin.results.segment.Graph;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class BlockMerge {
   /** Below this many comparisons, a voter counts sooner than the counts would reach it. */
   private static final long COMPARISONS_WORTH_SENDING = 100_000_000;
 
-  private final Result base;
+  private final Graph base;
   private final RecordTable records;
   private final Block block;
 
@@ -38,11 +38,11 @@ final class BlockMerge {
 
   private final int[] fromBase;
 
-  BlockMerge(Result base, List<Integer> baseBlocks, @Nullable Block added, RecordMerge merged) {
+  BlockMerge(Graph base, List<Integer> baseBlocks, @Nullable Block added, RecordMerge merged) {
     this.base = base;
     records = merged.records();
     fromBase = merged.fromBase();
-    List<CountedBlock> old = baseBlocks.stream().map(base.countedBlocks()::get).toList();
+    List<CountedBlock> old = baseBlocks.stream().map(base.blocks()::get).toList();
     anchor =
         old.stream()
             .filter(counted -> 2L * survivors(counted.block()) > counted.block().size())
@@ -53,7 +53,8 @@ final class BlockMerge {
     if (added != null) {
       parts.add(renumbered(added, merged.fromAdded()));
     }
-    block = joined(parts);
+    Block joined = joined(parts);
+    block = new Block(joined.records(), joined.sets().withoutUnusedTokens());
   }
 
   Block block() {

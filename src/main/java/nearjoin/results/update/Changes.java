@@ -1,8 +1,10 @@
 package nearjoin.results.update;
 
+import static nearjoin.common.codec.ByteReader.malformed;
+
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.tokens.Threshold;
@@ -14,23 +16,33 @@ import nearjoin.results.format.Columns.Name;
 import nearjoin.results.format.PairColumns;
 import nearjoin.results.format.RecordColumns;
 import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
 
 /**
- * A {@link ResultDelta} restated against one base result, in the form that travels: every record is
- * named once, and of the dead versions only those that the base names are kept.
+ * A {@link ResultDelta}, or a part of one, restated against one base result in the form that
+ * travels: every record is named once, and of the dead versions only those that the base names.
  *
- * @param removed indexes into the base's records
+ * @param removed the base's numbers for them, ascending
  * @param records what {@code pairs} and the merges' added members refer to
+ * @param births for a record that only continues an earlier version, that one's birth; else {@link
+ *     #UNSAID}
  */
 record Changes(
-    Threshold threshold, BitSet removed, RecordTable records, PairTable pairs, List<Merge> merges) {
+    int[] removed, RecordTable records, PairTable pairs, List<Merge> merges, int[] births) {
+  static final int UNSAID = -1;
 
   /** Base blocks that become one, with the pivot and the members of {@code added}. */
   record Merge(List<Integer> baseBlocks, Block added) {}
 
+  static int[] unsaidBirths(RecordTable records) {
+    int[] births = new int[records.size()];
+    Arrays.fill(births, UNSAID);
+    return births;
+  }
+
   void write(Columns.Writer out, Result base) {
-    ByteWriter structure = out.column(Name.STRUCTURE).text(threshold.toString());
-    out.recordSet(removed.stream().toArray());
+    ByteWriter structure = out.column(Name.STRUCTURE);
+    out.recordSet(removed);
     RecordColumns.write(records, out);
     PairColumns.write(pairs, out);
     structure.list(
@@ -39,23 +51,36 @@ record Changes(
           structure.list(merge.baseBlocks(), block -> structure.number(block));
           merge.added().write(out, knownPivot(base, merge.baseBlocks()));
         });
+    int[] said = IntStream.range(0, births.length).filter(it -> births[it] != UNSAID).toArray();
+    out.recordSet(said);
+    Arrays.stream(said).forEach(it -> out.column(Name.STRUCTURE).number(births[it]));
   }
 
-  static Changes read(Columns.Reader in, Result base) {
+  static Changes read(Columns.Reader in, Result base, Threshold threshold) {
     ByteReader structure = in.column(Name.STRUCTURE);
-    Threshold threshold = Threshold.parse(structure.text());
-    BitSet removed = new BitSet();
-    Arrays.stream(in.recordSet(base.records().size())).forEach(removed::set);
+    int[] removed = in.recordSet(base.segments().recordLimit());
     RecordTable records = RecordColumns.read(in);
     PairTable pairs = PairColumns.read(in, records, threshold);
     List<Merge> merges =
         structure.list(
             () -> {
               List<Integer> blocks =
-                  structure.list(() -> structure.below(base.countedBlocks().size()));
-              return new Merge(blocks, Block.read(in, records, knownPivot(base, blocks)));
+                  structure.list(() -> requireLive(base, structure.smallNumber()));
+              return new Merge(blocks, Block.read(in, records.size(), knownPivot(base, blocks)));
             });
-    return new Changes(threshold, removed, records, pairs, merges);
+    int[] births = unsaidBirths(records);
+    Arrays.stream(in.recordSet(records.size())).forEach(it -> births[it] = structure.smallNumber());
+    return new Changes(removed, records, pairs, merges, births);
+  }
+
+  static int requireLive(Result base, int block) {
+    if (block >= 0 && block < base.segments().blockLimit()) {
+      LiveSegment home = base.segments().ofBlock(block);
+      if (home.live().contains(home.segment().clusterOfBlock(block - home.firstBlock()))) {
+        return block;
+      }
+    }
+    throw malformed("an unknown block");
   }
 
   private static List<String> knownPivot(Result base, List<Integer> baseBlocks) {

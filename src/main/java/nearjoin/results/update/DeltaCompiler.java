@@ -16,6 +16,7 @@ import nearjoin.results.ResultDelta.Member;
 import nearjoin.results.blocks.Block;
 import nearjoin.results.blocks.TokenSets;
 import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
 
 /** Turns a delta into {@link Changes}. The order in which a delta gives things has no effect. */
 final class DeltaCompiler {
@@ -33,11 +34,11 @@ final class DeltaCompiler {
   static Changes compile(Result base, ResultDelta delta, Threshold threshold) {
     DeltaCompiler compiler = new DeltaCompiler(delta);
     return new Changes(
-        threshold,
-        compiler.removedFrom(base.records()),
+        delta.fromNothing() ? new int[0] : compiler.removedFrom(base.records()),
         compiler.named.records(),
         compiler.pairs(threshold),
-        compiler.merges());
+        compiler.merges(base),
+        Changes.unsaidBirths(compiler.named.records()));
   }
 
   private RecordTable addedMembers() {
@@ -45,19 +46,18 @@ final class DeltaCompiler {
         delta.blocks().stream().flatMap(block -> block.added().stream()).map(Member::record));
   }
 
-  private BitSet removedFrom(RecordTable base) {
+  private int[] removedFrom(ResultRecords base) {
     BitSet removed = new BitSet();
-    removed.set(0, base.size(), delta.fromNothing());
     delta.droppedOffices().forEach(office -> base.ofOffice(office).forEach(removed::set));
-    delta
-        .deadVersions()
-        .forEach(
-            (office, sequences) ->
-                Arrays.stream(sequences)
-                    .mapToInt(sequence -> base.find(office, sequence))
-                    .filter(record -> record != RecordTable.ABSENT)
-                    .forEach(removed::set));
-    return removed;
+    delta.deadVersions().entrySet().parallelStream()
+        .map(
+            dead ->
+                Arrays.stream(base.findAll(dead.getKey(), dead.getValue()))
+                    .filter(it -> it != RecordTable.ABSENT)
+                    .toArray())
+        .toList()
+        .forEach(records -> Arrays.stream(records).forEach(removed::set));
+    return removed.stream().toArray();
   }
 
   private PairTable pairs(Threshold threshold) {
@@ -71,20 +71,26 @@ final class DeltaCompiler {
     return table.build();
   }
 
-  private List<Changes.Merge> merges() {
+  private List<Changes.Merge> merges(Result base) {
     return delta.blocks().stream()
         .filter(change -> !change.added().isEmpty() || change.baseBlocks().size() > 1)
-        .map(this::merge)
+        .map(change -> merge(change, base))
+        .filter(merge -> merge.added().size() > 0 || !merge.baseBlocks().isEmpty())
         .toList();
   }
 
-  private Changes.Merge merge(BlockChange change) {
+  private Changes.Merge merge(BlockChange change, Result base) {
     SortedMap<Integer, Member> members = new TreeMap<>();
     change.added().forEach(member -> members.put(index(member.record()), member));
     TokenSets.Builder sets = new TokenSets.Builder(change.pivot());
     members.values().forEach(member -> sets.add(member.missing(), member.extra()));
     int[] indexes = members.keySet().stream().mapToInt(Integer::intValue).toArray();
-    return new Changes.Merge(change.baseBlocks(), new Block(indexes, sets.build()));
+    List<Integer> baseBlocks =
+        change.baseBlocks().stream()
+            .map(block -> Changes.requireLive(base, block))
+            .filter(_ -> !delta.fromNothing())
+            .toList();
+    return new Changes.Merge(baseBlocks, new Block(indexes, sets.build()));
   }
 
   private int index(RecordRef record) {

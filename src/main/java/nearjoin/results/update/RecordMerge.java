@@ -44,20 +44,18 @@ final class RecordMerge {
     return fromAdded;
   }
 
-  /** The new indexes of the versions that the base did not name. */
-  BitSet fresh() {
-    BitSet fresh = new BitSet();
-    for (String office : added.offices()) {
-      OfficeRecords old = base.part(office);
-      OfficeRecords part = added.part(office);
-      int start = added.start(office);
-      for (int place = 0; place < part.size(); place++) {
-        int known = old.find(part.sequence(place));
-        // After an accepted loss, another record may take an old sequence number.
-        fresh.set(fromAdded[start + place], known == ABSENT || !old.hasIdOf(known, part, place));
+  /** A number for each merged record: the added one's, or else the base's. */
+  int[] combine(int[] ofBase, int[] ofAdded) {
+    int[] combined = new int[records.size()];
+    for (int at = 0; at < fromBase.length; at++) {
+      if (fromBase[at] != ABSENT) {
+        combined[fromBase[at]] = ofBase[at];
       }
     }
-    return fresh;
+    for (int at = 0; at < fromAdded.length; at++) {
+      combined[fromAdded[at]] = ofAdded[at];
+    }
+    return combined;
   }
 
   /** Notes each record's new place within the office. */

@@ -1,8 +1,12 @@
 package nearjoin.results.update;
 
-import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
@@ -12,65 +16,124 @@ import nearjoin.results.ResultDelta;
 import nearjoin.results.blocks.BlockCounts;
 import nearjoin.results.format.Columns;
 import nearjoin.results.format.Columns.Name;
+import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new result, and the few bytes from which any holder of its base can rebuild it.
  *
- * <p>The bytes are {@link Columns} that hold the digests of the base and of the outcome, the {@link
- * Changes}, and the counts of the blocks that are costly to count.
+ * @param parts one for each new segment: {@link Columns} that hold the {@link UpdateOptions}, the
+ *     {@link Changes}, and the counts of the blocks that are costly to count
  */
-public record ResultUpdate(Result result, byte[] bytes) {
-  private static final int DIGEST_BYTES = 32;
+public record ResultUpdate(Result result, List<byte[]> parts) {
 
-  /** The leader's side. Refuses a delta that breaks a result's invariants. */
+  /** Builds the result on the heap. */
   public static ResultUpdate prepare(Result base, ResultDelta delta, Threshold threshold) {
-    Changes changes = DeltaCompiler.compile(base, delta, threshold);
-    ResultMerge merge = new ResultMerge(base, changes);
-    Result result = merge.finish(Map.of());
-    Columns.Writer columns = new Columns.Writer();
-    ByteWriter structure = columns.column(Name.STRUCTURE);
-    structure.raw(HexFormat.of().parseHex(base.digest() + result.digest()));
-    changes.write(columns, base);
-    structure.list(
-        merge.costlyBlocks(),
-        block -> {
-          structure.number(block);
-          result.countedBlocks().get(block).counts().write(columns);
-        });
-    return new ResultUpdate(result, columns.pack());
+    return prepare(
+        base,
+        delta,
+        UpdateOptions.of(base, delta, threshold),
+        Renaming.Judge.NONE,
+        PagedFile::inMemory);
   }
 
-  /** A voter's side. Returns exactly the leader's result, or throws {@code DAMAGED}. */
-  public static Result apply(Result base, byte[] bytes) {
-    Received update = Received.read(base, bytes);
-    Result result = new ResultMerge(base, update.changes()).finish(update.counts());
-    requireDigest(result, update.digest(), "new result");
-    return result;
+  /**
+   * The leader's side. Refuses a delta that breaks a result's invariants.
+   *
+   * @param files keeps a new file, and opens it
+   */
+  public static ResultUpdate prepare(
+      Result base,
+      ResultDelta delta,
+      UpdateOptions options,
+      Renaming.Judge judge,
+      Function<byte[], PagedFile> files) {
+    Changes changes = DeltaCompiler.compile(base, delta, options.threshold());
+    Footprint footprint = new Footprint(base, changes, options.fromNothing());
+    Renaming.inheritBirths(base, changes, footprint, options.fromNothing(), judge);
+    return build(base, changes, footprint, options, files);
   }
 
-  /** Read apart, so that the unpacked columns are garbage before the result is built. */
-  private record Received(byte[] digest, Changes changes, Map<Integer, BlockCounts> counts) {
-    static Received read(Result base, byte[] bytes) {
-      Columns.Reader columns = new Columns.Reader(bytes);
-      ByteReader structure = columns.column(Name.STRUCTURE);
-      requireDigest(base, structure.raw(DIGEST_BYTES), "base result");
-      byte[] digest = structure.raw(DIGEST_BYTES);
-      Changes changes = Changes.read(columns, base);
-      Map<Integer, BlockCounts> counts = new HashMap<>();
-      for (int left = structure.count(); left > 0; left--) {
-        counts.put(structure.smallNumber(), BlockCounts.read(columns));
+  /** A voter's side. It takes the parts in their order. */
+  public static final class Receiver {
+    private final Result base;
+    private final Function<byte[], PagedFile> files;
+    private @Nullable ResultBuilder builder;
+
+    public Receiver(Result base, Function<byte[], PagedFile> files) {
+      this.base = base;
+      this.files = files;
+    }
+
+    public void apply(byte[] bytes) {
+      Part part = Part.read(base, bytes);
+      builder = builder == null ? new ResultBuilder(base, part.options(), files) : builder;
+      Footprint touched = new Footprint(base, part.changes(), part.options().fromNothing());
+      builder.add(part.changes(), touched, part.counts());
+    }
+
+    /** Returns exactly the result with that digest, or throws {@code DAMAGED}. */
+    public Result finish(String digest) {
+      Result result = Objects.requireNonNull(builder, "an update has a part").finish();
+      if (!result.digest().equals(digest)) {
+        throw new NearjoinException(
+            ErrorCode.DAMAGED,
+            "The new result should have the digest %s; on this base result it has %s."
+                .formatted(digest, result.digest()));
       }
-      return new Received(digest, changes, counts);
+      return result;
     }
   }
 
-  private static void requireDigest(Result result, byte[] expected, String what) {
-    String digest = HexFormat.of().formatHex(expected);
-    if (!result.digest().equals(digest)) {
-      throw new NearjoinException(
-          ErrorCode.DAMAGED,
-          "The " + what + " should have the digest " + digest + "; found " + result.digest() + ".");
+  /** What goes to each voter. */
+  public long byteCount() {
+    return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
+  static ResultUpdate build(
+      Result base,
+      Changes changes,
+      Footprint footprint,
+      UpdateOptions options,
+      Function<byte[], PagedFile> files) {
+    ResultBuilder builder = new ResultBuilder(base, options, files);
+    List<byte[]> parts = new ArrayList<>();
+    boolean fits = ChangeSplitter.fits(changes, footprint, options);
+    for (Changes part :
+        fits ? List.of(changes) : ChangeSplitter.split(changes, footprint, options)) {
+      Footprint touched = fits ? footprint : new Footprint(base, part, options.fromNothing());
+      parts.add(new Part(options, part, builder.add(part, touched, Map.of())).write(base));
+    }
+    return new ResultUpdate(builder.finish(), parts);
+  }
+
+  private record Part(
+      UpdateOptions options, Changes changes, SortedMap<Integer, BlockCounts> counts) {
+    byte[] write(Result base) {
+      Columns.Writer columns = new Columns.Writer();
+      ByteWriter structure = columns.column(Name.STRUCTURE);
+      options.write(structure);
+      changes.write(columns, base);
+      structure.list(
+          counts.entrySet(),
+          block -> {
+            structure.number(block.getKey());
+            block.getValue().write(columns);
+          });
+      return columns.pack();
+    }
+
+    static Part read(Result base, byte[] bytes) {
+      Columns.Reader columns = new Columns.Reader(bytes);
+      ByteReader structure = columns.column(Name.STRUCTURE);
+      UpdateOptions options = UpdateOptions.read(structure);
+      Changes changes = Changes.read(columns, base, options.threshold());
+      SortedMap<Integer, BlockCounts> counts = new TreeMap<>();
+      for (int left = structure.count(); left > 0; left--) {
+        counts.put(structure.smallNumber(), BlockCounts.read(columns));
+      }
+      return new Part(options, changes, counts);
     }
   }
 }

@@ -10,6 +10,7 @@ import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -55,6 +56,7 @@ final class OfficeRpcHandlers {
     OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
     NodeCalls.VERSION.serve(voters, (_, name) -> version(name));
     RecordAtCutoff.CALL.serve(voters, (_, request) -> record(request));
+    TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
   }
 
@@ -116,6 +118,11 @@ final class OfficeRpcHandlers {
   private Version record(RecordAtCutoff request) throws InterruptedException {
     gate.requireOpen();
     return request.answer(office, store);
+  }
+
+  private byte[] tokenDigests(TokenDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
   }
 
   /** Begins the incarnation after the logged one, with the records that are left. */

@@ -9,8 +9,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.RecordRef;
-import nearjoin.results.RecordTable;
 import nearjoin.results.Score;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ public record Comparison(
       throws InterruptedException {
     RunReview review = new RunReview(pinned, control);
     int[] pair = review.recordsOfPair(name);
-    RecordTable records = pinned.result().records();
+    ResultRecords records = pinned.result().records();
     int named = records.office(pair[0]).equals(name.officeA()) ? 0 : 1;
     List<RecordRef> refs = List.of(records.ref(pair[named]), records.ref(pair[1 - named]));
     List<Fetched> both = Parallel.map(refs.size(), at -> fetch(pinned, control, refs.get(at)));

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.json.Json;
-import nearjoin.results.RecordTable;
 import nearjoin.results.query.PairFormat;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.PinnedResult;
 
 /**
@@ -52,7 +52,7 @@ public final class Export {
 
   /** A pair names both its records, and a larger cluster only its first. */
   private Map<String, Object> row(Verdicts.Applied applied) {
-    RecordTable records = pinned.result().records();
+    ResultRecords records = pinned.result().records();
     int[] subject = applied.records();
     Verdict verdict = applied.verdict();
     Map<String, Object> row = new LinkedHashMap<>();

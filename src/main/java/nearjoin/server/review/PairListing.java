@@ -2,9 +2,7 @@ package nearjoin.server.review;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import nearjoin.results.PairSink;
 import nearjoin.results.query.PairDifference;
 import nearjoin.results.query.PairFormat;
@@ -23,10 +21,9 @@ public record PairListing(Result holder, Consumer<PairSink> pairs, String title)
   }
 
   public static PairListing ofCluster(Result result, long number) {
-    int[] members = result.clusters().get(number).records();
-    IntPredicate inCluster = record -> Arrays.binarySearch(members, record) >= 0;
+    int known = result.clusters().get(number).number();
     return new PairListing(
-        result, sink -> result.forEachPairAmong(inCluster, sink), "pairs of cluster " + number);
+        result, sink -> result.forEachPairOfCluster(known, sink), "pairs of cluster " + number);
   }
 
   public static PairListing gained(Result base, Result result) {

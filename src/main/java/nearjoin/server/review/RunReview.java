@@ -2,19 +2,20 @@ package nearjoin.server.review;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.RecordTable;
 import nearjoin.results.Score;
 import nearjoin.results.query.Cluster;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.query.ClusterSet;
 import nearjoin.results.query.Clusters;
 import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.PinnedResult;
 import nearjoin.server.review.Window.Page;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunReview {
   private final long run;
   private final Result result;
-  private final RecordTable records;
+  private final ResultRecords records;
   private final Verdicts verdicts;
 
   /** Which of the selected clusters to list. */
@@ -77,12 +78,12 @@ public final class RunReview {
 
   public Page<ClusterRow> clusters(Selection selection, Show show, Window window) {
     Clusters clusters = result.clusters();
-    int[] numbers =
-        clusters
-            .numbersWith(selection.wanted(records), selection.leastPercent())
-            .filter(shown(show))
-            .toArray();
-    return window.of(run, numbers.length, at -> row(clusters.get(numbers[at])));
+    ClusterSet chosen =
+        clusters.select(
+            ClusterFilter.withRecord(selection.office(), selection.kind()),
+            ClusterFilter.scoring(selection.leastPercent()),
+            shown(show));
+    return window.of(run, chosen.count(), at -> row(clusters.get(chosen.number(at))));
   }
 
   public ClusterDetail cluster(long number, Window window) {
@@ -124,27 +125,12 @@ public final class RunReview {
     return pair;
   }
 
-  private IntPredicate shown(Show show) {
+  private ClusterFilter shown(Show show) {
     return switch (show) {
-      case ALL -> _ -> true;
-      case NEW -> result.clusters()::isFresh;
-      case UNREVIEWED -> {
-        BitSet reviewed = reviewedClusters();
-        yield number -> !reviewed.get(number);
-      }
+      case ALL -> ClusterFilter.ALL;
+      case NEW -> ClusterFilter.fresh();
+      case UNREVIEWED -> verdicts.unreviewed();
     };
-  }
-
-  private BitSet reviewedClusters() {
-    Clusters clusters = result.clusters();
-    BitSet reviewed = new BitSet();
-    for (int[] subject : verdicts.all().map(Verdicts.Applied::records).toList()) {
-      int number = clusters.numberOf(subject[0]).orElseThrow();
-      if (clusters.size(number) == subject.length) {
-        reviewed.set(number);
-      }
-    }
-    return reviewed;
   }
 
   private RecordRow row(int record) {

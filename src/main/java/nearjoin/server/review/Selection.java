@@ -1,14 +1,12 @@
 package nearjoin.server.review;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import nearjoin.results.PairSink;
-import nearjoin.results.RecordTable;
 import nearjoin.results.Score;
+import nearjoin.results.query.ResultRecords;
 
 /**
  * An auditor's filter. It takes a pair or cluster that has a record of that office and kind, and a
@@ -17,18 +15,14 @@ import nearjoin.results.Score;
 public record Selection(Optional<String> office, Optional<String> kind, int leastPercent) {
   private static final String EVERYTHING = "none";
 
-  IntPredicate wanted(RecordTable records) {
-    BitSet wanted = new BitSet();
-    office
-        .map(records::ofOffice)
-        .orElseGet(() -> IntStream.range(0, records.size()))
-        .filter(record -> kind.isEmpty() || kind.get().equals(records.kind(record)))
-        .forEach(wanted::set);
-    return wanted::get;
+  IntPredicate wanted(ResultRecords records) {
+    return record ->
+        (office.isEmpty() || office.get().equals(records.office(record)))
+            && (kind.isEmpty() || kind.get().equals(records.kind(record)));
   }
 
   /** Passes the selected pairs on. */
-  PairSink narrow(RecordTable records, PairSink sink) {
+  PairSink narrow(ResultRecords records, PairSink sink) {
     if (office.isEmpty() && kind.isEmpty() && leastPercent == 0) {
       return sink;
     }

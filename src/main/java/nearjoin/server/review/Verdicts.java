@@ -16,7 +16,9 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.results.RecordTable;
+import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.query.Clusters;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ public final class Verdicts {
   private static final String KEY_PREFIX = "v1:";
 
   private final PinnedResult pinned;
-  private final RecordTable records;
+  private final ResultRecords records;
   private final Control control;
   private final Map<String, String> logged;
 
@@ -78,6 +80,21 @@ public final class Verdicts {
                   .map(subject -> new Applied(subject, entry.verdict()))
                   .stream();
             });
+  }
+
+  /** The clusters with no verdict on the whole. */
+  ClusterFilter unreviewed() {
+    List<int[]> judged = all().map(Applied::records).toList();
+    return (result, segment, clusters) -> {
+      for (int[] subject : judged) {
+        if (result.ofRecord(subject[0]).place() == segment.place()) {
+          int cluster = segment.clusters().of(subject[0] - segment.firstRecord());
+          if (segment.clusters().size(cluster) == subject.length) {
+            clusters.clear(cluster);
+          }
+        }
+      }
+    };
   }
 
   private Optional<int[]> subjectOf(Entry entry) {

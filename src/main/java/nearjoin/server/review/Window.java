@@ -11,7 +11,8 @@ public record Window(long offset, long limit) {
 
   /** Makes only the items within the window. */
   <T> Page<T> of(long run, int total, IntFunction<T> itemAt) {
-    List<T> items = IntStream.range(0, total).skip(offset).limit(limit).mapToObj(itemAt).toList();
+    List<T> items =
+        IntStream.range(Math.clamp(offset, 0, total), total).limit(limit).mapToObj(itemAt).toList();
     return new Page<>(run, total, offset, items);
   }
 }

@@ -116,7 +116,7 @@ final class JoinRig implements AutoCloseable {
     Join.Outcome outcome = leader.lead(joins.get(stores.lastKey()), input, log);
     ResultUpdate update = ResultUpdate.prepare(result, outcome.delta(), settings.threshold());
     result = update.result();
-    updateBytes = update.bytes().length;
+    updateBytes = Math.toIntExact(update.byteCount());
     notes = outcome.notes();
     keptFiles.putAll(log.files);
 

@@ -13,8 +13,8 @@ import nearjoin.records.store.Change;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.ValidRecord;
-import nearjoin.results.RecordTable;
 import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
 
 /** Writes records as plain words to a rig, and knows their pairs by brute force. */
 final class Sets {
@@ -92,7 +92,7 @@ final class Sets {
   }
 
   static List<String> pairsOf(Result result) {
-    RecordTable records = result.records();
+    ResultRecords records = result.records();
     List<String> pairs = new ArrayList<>();
     result.forEachPair(
         (a, b, overlap, union) ->

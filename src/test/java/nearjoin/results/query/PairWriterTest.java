@@ -10,7 +10,6 @@ import java.util.List;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPair;
 import nearjoin.results.RecordRef;
-import nearjoin.results.RecordTable;
 import nearjoin.results.Score;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +24,21 @@ class PairWriterTest {
     assertThat(write("007", PairFormat.CSV)).isEqualTo(HEADER + "Zug,007,aarau,7,28,35,0.8000\n");
     assertThat(write("=a,\"é\"\n", PairFormat.CSV))
         .isEqualTo(HEADER + "Zug,\"=a,\"\"é\"\"\n\",aarau,7,28,35,0.8000\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0a1b2c3d-4e5f-6789-abcd-ef0123456789",
+        "0A1B2C3D-4E5F-6789-ABCD-EF0123456789",
+        "0a1B2c3d-4e5f-6789-abcd-ef0123456789",
+        "0a1b2c3d-4e5f-6789-abcd_ef0123456789",
+        "0a1b2c3d-4e5f-6789-abcd-ef012345678g",
+        "00000000-0000-0000-0000-000000000000"
+      })
+  void whatLooksLikeAUuidComesBackAsItWas(String id) throws IOException {
+    assertThat(write(id, PairFormat.CSV))
+        .isEqualTo(HEADER + "Zug," + id + ",aarau,7,28,35,0.8000\n");
   }
 
   @Test
@@ -62,7 +76,7 @@ class PairWriterTest {
     Deltas deltas = new Deltas(1);
     Result result = Deltas.resultOf(deltas.lonePairs(30_000), List.of(deltas.copies(200, 5)));
     List<String> expected = new ArrayList<>(List.of(HEADER.strip()));
-    RecordTable records = result.records();
+    ResultRecords records = result.records();
     result.forEachPair(
         (a, b, overlap, union) ->
             expected.add(

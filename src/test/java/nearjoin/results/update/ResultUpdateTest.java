@@ -3,6 +3,7 @@ package nearjoin.results.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -13,13 +14,15 @@ import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPair;
 import nearjoin.results.ListedPairs;
+import nearjoin.results.PairChecksum;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
 import nearjoin.results.blocks.PairTotals;
+import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
-import nearjoin.results.query.ResultFile;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.results.query.ResultSummary;
 import org.junit.jupiter.api.Test;
 
@@ -30,8 +33,8 @@ class ResultUpdateTest {
   @Test
   void aLonePairTravelsInUnderTwentyBytes() {
     List<ListedPair> pairs = new Deltas(1).lonePairs(20_000);
-    assertThat(prepare(Result.EMPTY, Deltas.adding(pairs, List.of())).bytes().length)
-        .isLessThan(20 * pairs.size());
+    assertThat(prepare(Result.EMPTY, Deltas.adding(pairs, List.of())).byteCount())
+        .isLessThan(20L * pairs.size());
   }
 
   @Test
@@ -40,8 +43,7 @@ class ResultUpdateTest {
     ResultUpdate update =
         prepare(Result.EMPTY, new ResultDelta(true, Set.of(), Map.of(), pairs, List.of()));
 
-    Result read =
-        ResultFile.decode(ResultFile.encode(ResultUpdate.apply(Result.EMPTY, update.bytes())));
+    Result read = Deltas.received(Result.EMPTY, update);
 
     assertThat(read.digest()).isEqualTo(update.result().digest());
     assertThat(read.summary()).isEqualTo(update.result().summary());
@@ -60,7 +62,7 @@ class ResultUpdateTest {
 
     ResultUpdate update = prepare(base, delta);
 
-    assertThat(update.bytes().length).isLessThan(128);
+    assertThat(update.byteCount()).isLessThan(128);
     assertThat(update.result().summary()).isEqualTo(base.summary());
   }
 
@@ -69,12 +71,16 @@ class ResultUpdateTest {
     Deltas deltas = new Deltas(3);
     ResultUpdate first =
         prepare(Result.EMPTY, Deltas.adding(List.of(), List.of(deltas.copies(10_000, 9))));
-    Result voter = ResultUpdate.apply(Result.EMPTY, first.bytes());
+    Result voter = Deltas.received(Result.EMPTY, first);
     ResultUpdate second =
         prepare(voter, Deltas.adding(List.of(), List.of(deltas.copies(500, 9, 0))));
-    Result result = ResultUpdate.apply(first.result(), second.bytes());
+    Result result = Deltas.received(first.result(), second);
 
-    long[] checksums = IntStream.range(0, 10_500).mapToLong(result.records()::checksum).toArray();
+    long[] checksums =
+        IntStream.range(0, 10_500)
+            .mapToLong(
+                it -> PairChecksum.ofRecord(result.records().office(it), result.records().id(it)))
+            .toArray();
     PairTotals expanded = new PairTotals();
     result.forEachPair(
         (a, b, overlap, union) -> expanded.add(overlap, union, 1, checksums[a] * checksums[b]));
@@ -82,7 +88,8 @@ class ResultUpdateTest {
         .isBetween(5_000_000L, 50_000_000L)
         .isEqualTo(result.summary().pairs());
     assertThat(expanded.checksum()).isEqualTo(result.summary().checksum());
-    assertThat(ResultFile.encode(result).length).isLessThan(40 * 10_500);
+    assertThat(first.byteCount() + second.byteCount()).isLessThan(40 * 10_500);
+    assertThat(bytesOf(result, Result.EMPTY)).as("on disk, with indexes").isLessThan(60 * 10_500);
   }
 
   @Test
@@ -103,8 +110,8 @@ class ResultUpdateTest {
   @Test
   void refusesAnUpdateMadeForAnotherBase() {
     Result base = Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 4, 5)), List.of());
-    byte[] bytes = prepare(base, Deltas.adding(List.of(), List.of())).bytes();
-    assertThatThrownBy(() -> ResultUpdate.apply(Result.EMPTY, bytes))
+    ResultUpdate update = prepare(base, Deltas.adding(List.of(), List.of()));
+    assertThatThrownBy(() -> Deltas.received(Result.EMPTY, update))
         .hasMessageContaining("base result");
   }
 
@@ -143,6 +150,88 @@ class ResultUpdateTest {
                     true, Set.of(), Map.of(), ListedPair.inColumns(List.of(corrected)), List.of()))
             .result();
     assertThat(List.of(result.isFresh(0), result.isFresh(1))).containsExactly(false, true);
+  }
+
+  @Test
+  void aRenamedRecordWithItsOldTokensIsNotFresh() {
+    Result base = Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 4, 5)), List.of());
+    for (int overlap : List.of(4, 5)) {
+      ListedPair renamed = new ListedPair(BERN, new RecordRef("chur", 2, "7", ""), overlap, 5);
+      ResultDelta delta =
+          new ResultDelta(
+              false,
+              Set.of(),
+              Map.of("chur", new long[] {1}),
+              ListedPair.inColumns(List.of(renamed)),
+              List.of());
+      Set<Renaming> asked = new HashSet<>();
+      Renaming.Judge judge = all -> asked.addAll(all) ? all : Set.of();
+      ResultUpdate update =
+          ResultUpdate.prepare(
+              base,
+              delta,
+              UpdateOptions.of(base, delta, Threshold.DEFAULT),
+              judge,
+              PagedFile::inMemory);
+
+      assertThat(Deltas.received(base, update).clusters().isFresh(1)).isEqualTo(overlap == 5);
+      assertThat(asked).as("another score settles it unasked").hasSize(overlap == 5 ? 0 : 1);
+    }
+  }
+
+  @Test
+  void aVersionMayLeaveAndComeBackWithFewerPairsBesideAnotherOfItsId() {
+    RecordRef zug = new RecordRef("zug", 1, "z", "");
+    RecordRef later = new RecordRef("bern", 2, BERN.id(), "");
+    Result base =
+        Deltas.resultOf(
+            List.of(new ListedPair(BERN, CHUR, 4, 5), new ListedPair(BERN, zug, 4, 5)), List.of());
+    ListedPairs pairs =
+        ListedPair.inColumns(
+            List.of(new ListedPair(BERN, zug, 4, 5), new ListedPair(later, CHUR, 5, 5)));
+
+    Result result =
+        prepare(
+                base,
+                new ResultDelta(false, Set.of(), Map.of("bern", new long[] {1}), pairs, List.of()))
+            .result();
+
+    ResultRecords records = result.records();
+    assertThat(
+            result.partners(records.find("bern", 1)).stream().map(it -> records.ref(it.record())))
+        .containsExactly(zug);
+    assertThat(
+            result.partners(records.find("bern", 2)).stream().map(it -> records.ref(it.record())))
+        .containsExactly(CHUR);
+    assertThat(records.withId("bern", BERN.id())).hasValue(records.find("bern", 2));
+  }
+
+  @Test
+  void smallNightsWriteLittleAndLeaveFewFiles() {
+    Deltas deltas = new Deltas(6);
+    Result result = Deltas.resultOf(deltas.lonePairs(50_000), List.of());
+    long first = bytesOf(result, Result.EMPTY);
+    long written = 0;
+    for (int night = 0; night < 100; night++) {
+      ResultRecords records = result.records();
+      RecordRef dead = records.ref(result.clusters().get(result.clusters().count()).records()[0]);
+      ListedPairs pairs = ListedPair.inColumns(deltas.lonePairs(10));
+      Map<String, long[]> died = Map.of(dead.office(), new long[] {dead.sequence()});
+      Result next =
+          prepare(result, new ResultDelta(false, Set.of(), died, pairs, List.of())).result();
+      written += bytesOf(next, result);
+      result = next;
+    }
+    assertThat(written).isLessThan(first / 4);
+    assertThat(result.segments().files()).hasSizeLessThan(24);
+  }
+
+  /** Of the files that the base does not have. */
+  private static long bytesOf(Result result, Result base) {
+    return result.segments().files().values().stream()
+        .filter(file -> !base.segments().files().containsKey(file.digest()))
+        .mapToLong(file -> file.content().limit())
+        .sum();
   }
 
   private static BlockChange block(List<Integer> baseBlocks, Member member) {

@@ -1,4 +1,4 @@
-package nearjoin.results.query;
+package nearjoin.results.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
@@ -18,15 +18,15 @@ final class ScoreRanges {
   private final int[] lowest;
   private final int[] highest;
 
-  ScoreRanges(Result result, int[] clusterOfRecord, int numbers) {
+  ScoreRanges(Graph graph, int[] clusterOfRecord, int numbers) {
     lowest = new int[numbers];
     highest = new int[numbers];
-    Arrays.fill(lowest, Integer.MAX_VALUE);
-    result
+    Arrays.fill(lowest, 100);
+    graph
         .listed()
         .forEach(
             (a, _, overlap, union) -> widen(clusterOfRecord[a], Score.percent(overlap, union)));
-    result.countedBlocks().forEach(counted -> addBlock(result, counted, clusterOfRecord));
+    graph.blocks().forEach(counted -> addBlock(graph, counted, clusterOfRecord));
   }
 
   int lowestPercent(int cluster) {
@@ -41,7 +41,7 @@ final class ScoreRanges {
    * A block may span several clusters. All but its largest part are counted again, and the largest
    * has what is left of the stored totals.
    */
-  private void addBlock(Result result, CountedBlock counted, int[] clusterOfRecord) {
+  private void addBlock(Graph graph, CountedBlock counted, int[] clusterOfRecord) {
     Block block = counted.block();
     Map<Integer, IntArrayList> parts = new HashMap<>();
     for (int member = 0; member < block.size(); member++) {
@@ -57,7 +57,7 @@ final class ScoreRanges {
     for (Map.Entry<Integer, IntArrayList> part : bySize) {
       PairTotals own = rest;
       if (!part.equals(bySize.getLast())) {
-        BlockCounter counter = new BlockCounter(block, result.records(), result.threshold());
+        BlockCounter counter = new BlockCounter(block, graph.records(), graph.threshold());
         own = counter.count(part.getValue().toArray(), _ -> true).total();
         rest.add(own, -1);
       }

@@ -10,34 +10,34 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.results.PairSink;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
 import nearjoin.results.blocks.BlockCounts;
 import nearjoin.results.blocks.BlockIndex;
 import nearjoin.results.blocks.CountedBlock;
-import nearjoin.results.query.Result;
+import nearjoin.results.segment.Graph;
+import nearjoin.results.segment.GraphLoader;
 import org.jspecify.annotations.Nullable;
 
-/** Applies changes to a base result. The outcome depends on nothing else. */
-final class ResultMerge {
-  private final Result base;
+/** Applies changes to the clusters that they touch. */
+final class GraphMerge {
+  private final GraphLoader loaded;
+  private final Graph base;
   private final Changes changes;
   private final RecordMerge merged;
   private final List<BlockMerge> blocks;
 
-  ResultMerge(Result base, Changes changes) {
-    boolean carriesOver = changes.removed().cardinality() < base.records().size();
-    if (carriesOver && !base.threshold().equals(changes.threshold())) {
-      throw malformed("pairs carried over to another threshold");
-    }
-    this.base = base;
+  GraphMerge(GraphLoader loaded, Changes changes) {
+    this.loaded = loaded;
     this.changes = changes;
+    base = loaded.graph();
     merged = new RecordMerge(base.records(), stillNeeded(), changes.records());
     blocks = mergeBlocks();
   }
 
-  /** The numbers of the new result's blocks whose counts are worth sending to other nodes. */
+  /** The numbers of the new graph's blocks whose counts are worth sending to other nodes. */
   List<Integer> costlyBlocks() {
     return IntStream.range(0, blocks.size())
         .filter(number -> blocks.get(number).isCostlyToCount())
@@ -45,12 +45,14 @@ final class ResultMerge {
         .toList();
   }
 
-  /** Builds the result, and counts every block whose counts are not given. */
-  Result finish(Map<Integer, BlockCounts> known) {
+  /**
+   * Takes the births of the changes' records, and counts every block whose counts are not given.
+   */
+  Graph finish(Threshold threshold, int[] addedBirths, Map<Integer, BlockCounts> known) {
     List<CountedBlock> counted =
         IntStream.range(0, blocks.size())
             .parallel()
-            .mapToObj(number -> counted(blocks.get(number), known.get(number)))
+            .mapToObj(number -> counted(blocks.get(number), known.get(number), threshold))
             .toList();
     BlockIndex index = new BlockIndex(merged.records(), counted);
     PairTable.Builder added = new PairTable.Builder();
@@ -59,12 +61,14 @@ final class ResultMerge {
         added
             .build()
             .with(sink -> forEachStillListed(base.listed(), merged.fromBase(), index, sink));
-    return new Result(changes.threshold(), merged.records(), merged.fresh(), listed, counted, null);
+    return new Graph(
+        threshold, merged.records(), merged.combine(base.births(), addedBirths), listed, counted);
   }
 
   /** The live records that are in a block, or in a listed pair whose other record lives too. */
   private BitSet stillNeeded() {
-    BitSet removed = changes.removed();
+    BitSet removed = new BitSet();
+    Arrays.stream(changes.removed()).map(loaded::indexOf).forEach(removed::set);
     BitSet needed = new BitSet(base.records().size());
     base.listed()
         .forEach(
@@ -74,14 +78,13 @@ final class ResultMerge {
                 needed.set(b);
               }
             });
-    base.countedBlocks().forEach(it -> Arrays.stream(it.block().records()).forEach(needed::set));
+    base.blocks().forEach(it -> Arrays.stream(it.block().records()).forEach(needed::set));
     needed.andNot(removed);
     return needed;
   }
 
-  private CountedBlock counted(BlockMerge merge, @Nullable BlockCounts given) {
-    return new CountedBlock(
-        merge.block(), given == null ? merge.count(changes.threshold()) : given);
+  private CountedBlock counted(BlockMerge merge, @Nullable BlockCounts given, Threshold threshold) {
+    return new CountedBlock(merge.block(), given == null ? merge.count(threshold) : given);
   }
 
   /** The base blocks that no merge names, then the merges' blocks. Empty ones are left out. */
@@ -89,17 +92,23 @@ final class ResultMerge {
     Set<Integer> named = new HashSet<>();
     for (Changes.Merge merge : changes.merges()) {
       for (int block : merge.baseBlocks()) {
-        if (block < 0 || block >= base.countedBlocks().size() || !named.add(block)) {
-          throw malformed("an unknown block, or one that is merged twice");
+        if (!named.add(loaded.blockOf(block))) {
+          throw malformed("a block that is merged twice");
         }
       }
     }
     return Stream.concat(
-            IntStream.range(0, base.countedBlocks().size())
+            IntStream.range(0, base.blocks().size())
                 .filter(block -> !named.contains(block))
                 .mapToObj(block -> new BlockMerge(base, List.of(block), null, merged)),
             changes.merges().stream()
-                .map(merge -> new BlockMerge(base, merge.baseBlocks(), merge.added(), merged)))
+                .map(
+                    merge ->
+                        new BlockMerge(
+                            base,
+                            merge.baseBlocks().stream().map(loaded::blockOf).toList(),
+                            merge.added(),
+                            merged)))
         .filter(merge -> merge.block().size() > 0)
         .toList();
   }

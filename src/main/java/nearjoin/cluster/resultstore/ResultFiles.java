@@ -1,0 +1,97 @@
+package nearjoin.cluster.resultstore;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Route;
+import nearjoin.results.format.PagedFile;
+import nearjoin.results.segment.Manifest;
+import nearjoin.results.update.WholeResultFile;
+
+/**
+ * The files of a voter's results folder. What this disk lacks is copied from another voter. Serving
+ * a copy takes no lock, so voters cannot deadlock; callers take turns at all that writes.
+ */
+final class ResultFiles {
+  private final BlobStore blobs;
+  private final PagedStore pages;
+  private final Sweeper sweeper;
+  private final BlobFetcher blobFetcher;
+  private final BlobFetcher pageFetcher;
+
+  ResultFiles(StoreContext context, Disk disk, Path folder) {
+    blobs = new BlobStore(disk, folder);
+    pages = new PagedStore(disk, folder);
+    sweeper = new Sweeper(disk, folder);
+    blobFetcher = new BlobFetcher(context, new Route(13, ResultStore.PHASE), blobs::part);
+    pageFetcher = new BlobFetcher(context, new Route(24, ResultStore.PHASE), pages::part);
+  }
+
+  PagedStore pages() {
+    return pages;
+  }
+
+  Sweeper sweeper() {
+    return sweeper;
+  }
+
+  Optional<byte[]> localBlob(String digest) {
+    return blobs.get(digest).filter(content -> matches(digest, content));
+  }
+
+  /** Empty if no voter has it. Throws {@code NOT_READY} if only an absent one may. */
+  Optional<byte[]> blob(String digest) throws InterruptedException {
+    Optional<byte[]> content = localBlob(digest);
+    if (content.isEmpty() && sweeper.bringBack(digest)) {
+      content = localBlob(digest);
+    }
+    if (content.isEmpty()) {
+      content = blobFetcher.fromAnyVoter(digest, copy -> matches(digest, copy));
+      content.ifPresent(copy -> blobs.put(digest, copy));
+    }
+    return content;
+  }
+
+  /** A later release may digest its results in another way, so a mismatch does not prove damage. */
+  void requireKnownVersion(String result) {
+    blobs
+        .get(result)
+        .filter(it -> it.length > 0 && !WholeResultFile.isOne(it))
+        .ifPresent(it -> Manifest.requireVersion(new ByteReader(it)));
+  }
+
+  /** Like {@link #blob}. */
+  Optional<PagedFile> paged(String digest) throws InterruptedException {
+    return pages.getOrFetch(digest, sweeper, pageFetcher);
+  }
+
+  byte[] blobFrom(String voter, String digest) throws InterruptedException {
+    return blobFetcher.checkedFrom(voter, digest);
+  }
+
+  /** Returns the file's digest. */
+  String addBlob(byte[] content) {
+    String digest = Hashes.sha256Hex(content);
+    addBlob(digest, content);
+    return digest;
+  }
+
+  void addBlob(String digest, byte[] content) {
+    if (localBlob(digest).isEmpty()) {
+      blobs.put(digest, content);
+    }
+  }
+
+  /** That a file has a digest which the log names proves that it is this cluster's. */
+  static boolean matches(String digest, byte[] content) {
+    try {
+      return Hashes.sha256Hex(content).equals(digest)
+          || (WholeResultFile.isOne(content) && WholeResultFile.digest(content).equals(digest));
+    } catch (NearjoinException _) {
+      return false;
+    }
+  }
+}

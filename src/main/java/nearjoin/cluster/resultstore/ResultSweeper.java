@@ -1,0 +1,104 @@
+package nearjoin.cluster.resultstore;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of the results folder's files stay: those that the log names, and those that a run
+ * under way may be about to name. Callers take turns.
+ */
+final class ResultSweeper {
+  private final RunLog log;
+  private final ResultFiles files;
+  private final OpenResults results;
+
+  /** By file name, and by a result's digest: the runs for which each was saved. */
+  private final Map<String, Set<Long>> sparedFiles = new HashMap<>();
+
+  private final Map<String, Set<Long>> sparedResults = new HashMap<>();
+  private @Nullable String newestInterim;
+  private boolean sweptBefore;
+
+  private record View(Holdings named, Sweeper.Mark mark, boolean passedMark) {}
+
+  ResultSweeper(RunLog log, ResultFiles files, OpenResults results) {
+    this.log = log;
+    this.files = files;
+    this.results = results;
+  }
+
+  String spareFile(String digest) {
+    sparedFiles.put(digest, unfinished());
+    return digest;
+  }
+
+  void spareResult(String digest, boolean interim) {
+    if (interim) {
+      newestInterim = digest;
+    } else {
+      sparedResults.put(digest, unfinished());
+    }
+  }
+
+  void sweep() {
+    Optional<Sweeper.Mark> mark = files.sweeper().mark();
+    View view = log.read(state -> view(state.runs(), mark));
+    Holdings named = view.named();
+    if (!sweptBefore && (view.passedMark() || mark.isEmpty())) {
+      // Before it restarted, this voter may have promised any of them to a run that is still open.
+      files.sweeper().list().forEach(name -> sparedFiles.putIfAbsent(name, named.unfinished()));
+    }
+    sweptBefore = true;
+    sparedFiles.values().removeIf(runs -> Collections.disjoint(runs, named.unfinished()));
+    sparedResults.values().removeIf(runs -> Collections.disjoint(runs, named.unfinished()));
+    newestInterim = named.unfinished().isEmpty() ? null : newestInterim;
+
+    Set<String> wanted = new HashSet<>(named.results());
+    wanted.addAll(named.interim());
+    wanted.addAll(sparedResults.keySet());
+    Optional.ofNullable(newestInterim).ifPresent(wanted::add);
+    Set<String> paged = new HashSet<>();
+    for (String result : wanted) {
+      Optional<Set<String>> parts = results.filesOf(result);
+      if (parts.isEmpty() && named.results().contains(result)) {
+        // Any file may be one of its own, and a copy of its manifest may still turn up.
+        return;
+      }
+      parts.ifPresent(paged::addAll);
+    }
+    results.closeAllBut(wanted);
+    files.pages().closeAllBut(paged);
+    wanted.addAll(named.files());
+    wanted.addAll(sparedFiles.keySet());
+    paged.forEach(digest -> wanted.add(PagedStore.fileName(digest)));
+    files.sweeper().sweep(wanted, view.mark(), view.passedMark());
+  }
+
+  private Set<Long> unfinished() {
+    return log.read(state -> Holdings.of(state.runs())).unfinished();
+  }
+
+  private static View view(RunStateMachine runs, Optional<Sweeper.Mark> before) {
+    Sweeper.Mark none = new Sweeper.Mark(0, "");
+    Set<Sweeper.Mark> passed = new HashSet<>(Set.of(none));
+    runs.newest(Integer.MAX_VALUE).stream()
+        .filter(run -> run.published() != null)
+        .forEach(run -> passed.add(markOf(run)));
+    return new View(
+        Holdings.of(runs),
+        runs.latestComplete().map(ResultSweeper::markOf).orElse(none),
+        before.filter(passed::contains).isPresent());
+  }
+
+  private static Sweeper.Mark markOf(RunReport run) {
+    return new Sweeper.Mark(run.run(), run.facts().digest());
+  }
+}

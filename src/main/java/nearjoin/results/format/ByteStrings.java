@@ -1,0 +1,9 @@
+package nearjoin.results.format;
+
+/** Byte strings in a {@link PagedFile}, one after the other, with where each starts. */
+public record ByteStrings(PagedFile file, int offset, PackedNumbers starts) {
+  public byte[] get(int index) {
+    int start = starts.getInt(index);
+    return file.read(offset + start, starts.getInt(index + 1) - start);
+  }
+}

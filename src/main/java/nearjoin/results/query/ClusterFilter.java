@@ -1,0 +1,68 @@
+package nearjoin.results.query;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.SegmentRecords;
+import nearjoin.results.segment.Segments;
+
+/** Chooses clusters, a segment at a time. What takes a scan is remembered with the segment. */
+public interface ClusterFilter {
+  ClusterFilter ALL = (_, _, _) -> {};
+
+  /** Clears, from a set of the segment's clusters, those that do not pass. */
+  void narrow(Segments result, LiveSegment segment, BitSet clusters);
+
+  /** Those with a record that is new since the night before. */
+  static ClusterFilter fresh() {
+    return (result, segment, clusters) ->
+        segment.clusters().ranges().stream()
+            .filter(range -> range.birth() <= result.manifest().newSince())
+            .forEach(range -> clusters.clear(range.from(), range.to()));
+  }
+
+  /** Those with a pair that scores at least this. */
+  static ClusterFilter scoring(int leastPercent) {
+    return leastPercent == 0
+        ? ALL
+        : (_, segment, clusters) ->
+            clusters.and(
+                remembered(
+                    segment,
+                    List.of("percent", leastPercent),
+                    IntStream.range(0, segment.clusters().count())
+                        .filter(it -> segment.clusters().highestPercent(it) >= leastPercent)));
+  }
+
+  /** Those with a record that has both the office and the kind, as far as they are given. */
+  static ClusterFilter withRecord(Optional<String> office, Optional<String> kind) {
+    if (office.isEmpty() && kind.isEmpty()) {
+      return ALL;
+    }
+    return (_, segment, clusters) -> {
+      SegmentRecords records = segment.records();
+      int wanted = kind.map(records.kinds()::indexOf).orElse(0);
+      int from = office.map(records::start).orElse(0);
+      int to = wanted < 0 ? from : office.map(records::end).orElse(records.size());
+      IntStream passing =
+          IntStream.range(from, to)
+              .filter(record -> kind.isEmpty() || records.kindNumber(record) == wanted)
+              .map(segment.clusters()::of);
+      // A set takes a bit for each cluster, which few records are not worth.
+      boolean many = to - from > records.size() / 64;
+      clusters.and(many ? remembered(segment, List.of(office, kind), passing) : toSet(passing));
+    };
+  }
+
+  private static BitSet remembered(LiveSegment segment, Object key, IntStream clusters) {
+    return segment.segment().file().memo().get(key, BitSet.class, () -> toSet(clusters));
+  }
+
+  private static BitSet toSet(IntStream numbers) {
+    BitSet set = new BitSet();
+    numbers.forEach(set::set);
+    return set;
+  }
+}

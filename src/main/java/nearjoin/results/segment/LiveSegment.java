@@ -1,0 +1,83 @@
+package nearjoin.results.segment;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.PairSink;
+import nearjoin.results.blocks.CountedBlock;
+
+/**
+ * A segment as one result has it. The result numbers its records, clusters and blocks through all
+ * segments, dead ones included. The methods here take the segment's own numbers.
+ *
+ * @param place among the result's segments
+ * @param live its clusters that have no tombstone
+ */
+public record LiveSegment(
+    Manifest.Item item,
+    Segment segment,
+    List<BlockFile> blockFiles,
+    RankedBits live,
+    int place,
+    int firstRecord,
+    int firstCluster,
+    int firstBlock) {
+
+  public SegmentRecords records() {
+    return segment.records();
+  }
+
+  public SegmentClusters clusters() {
+    return segment.clusters();
+  }
+
+  public boolean isLive(int record) {
+    return live.contains(clusters().of(record));
+  }
+
+  public int liveRecords() {
+    return clusters().ranges().stream()
+        .mapToInt(it -> it.size() * (live.countBelow(it.to()) - live.countBelow(it.from())))
+        .sum();
+  }
+
+  /** The blocks of some live clusters, which must include all or none of each block's. */
+  public IntStream blocksOf(IntPredicate clusters) {
+    return IntStream.range(0, segment.blockCount())
+        .filter(block -> clusters.test(segment.clusterOfBlock(block)));
+  }
+
+  public CountedBlock block(int number) {
+    int file =
+        NumberColumn.firstAtLeast(number, blockFiles.size(), at -> blockFiles.get(at).lastNumber());
+    return blockFiles.get(file).block(number);
+  }
+
+  /** Reports the listed pairs of some clusters, with the result's numbers for their records. */
+  public void forEachListed(BitSet clusters, PairSink sink) {
+    for (int from = clusters.nextSetBit(0), to; from >= 0; from = clusters.nextSetBit(to)) {
+      to = clusters.nextClearBit(from);
+      segment.pairs().forEach(from, to, firstRecord, sink);
+    }
+  }
+
+  /** Reports, ascending, the live records of a range that have the id. */
+  void forEachWithId(byte[] storedId, long hash, int from, int to, IntConsumer sink) {
+    if (from < to) {
+      records()
+          .forEachWithId(
+              storedId,
+              hash,
+              from,
+              to,
+              record -> {
+                if (isLive(record)) {
+                  sink.accept(firstRecord + record);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package nearjoin.results.segment;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.RecordTable;
+import nearjoin.results.format.PackedNumbers;
+
+/** Finds live records in some of a result's segments. It answers with the result's numbers. */
+public record RecordFinder(List<LiveSegment> segments) {
+
+  /** The records with an id, in any office. */
+  public int[] withId(byte[] storedId) {
+    long hash = IdIndex.hash(storedId);
+    IntArrayList found = new IntArrayList();
+    segments.forEach(it -> it.forEachWithId(storedId, hash, 0, it.records().size(), found::add));
+    return found.toArray();
+  }
+
+  /** The office's version of an id, or {@link RecordTable#ABSENT}. Of two, the later. */
+  public int withId(String office, byte[] storedId) {
+    long hash = IdIndex.hash(storedId);
+    long[] best = {RecordTable.ABSENT, -1};
+    for (LiveSegment segment : segments) {
+      SegmentRecords records = segment.records();
+      segment.forEachWithId(
+          storedId,
+          hash,
+          records.start(office),
+          records.end(office),
+          record -> {
+            long sequence = records.sequences().get(record - segment.firstRecord());
+            if (sequence > best[1]) {
+              best[0] = record;
+              best[1] = sequence;
+            }
+          });
+    }
+    return (int) best[0];
+  }
+
+  /**
+   * For each of an office's ascending sequence numbers, its record or {@link RecordTable#ABSENT}.
+   */
+  public int[] findAll(String office, long[] sequences) {
+    int[] found = new int[sequences.length];
+    Arrays.fill(found, RecordTable.ABSENT);
+    for (LiveSegment segment : segments) {
+      PackedNumbers stored = segment.records().sequences();
+      int end = segment.records().end(office);
+      int record = segment.records().start(office);
+      // Each side skips ahead to the other, so the shorter one sets the cost.
+      for (int at = 0; at < sequences.length && record < end; ) {
+        long sequence = stored.get(record);
+        if (sequence < sequences[at]) {
+          record = skip(record, end, sequences[at], stored::get);
+        } else if (sequence > sequences[at]) {
+          at = skip(at, sequences.length, sequence, index -> sequences[index]);
+        } else {
+          found[at] = segment.isLive(record) ? segment.firstRecord() + record : found[at];
+          at++;
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The first index after {@code from} whose number is at least the wanted one, by galloping. */
+  private static int skip(int from, int end, long wanted, IntToLongFunction ascending) {
+    int low = from + 1;
+    int high = low;
+    for (long step = 1; high < end && ascending.applyAsLong(high) < wanted; step *= 4) {
+      low = high + 1;
+      high = (int) Math.min(end, high + step);
+    }
+    int start = low;
+    return low
+        + NumberColumn.firstAtLeast(wanted, high - low, at -> ascending.applyAsLong(start + at));
+  }
+}

@@ -1,0 +1,146 @@
+package nearjoin.results.segment;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.results.format.PackedNumbers;
+import nearjoin.results.format.PagedReader;
+import nearjoin.results.format.PagedWriter;
+
+/**
+ * A segment's clusters, numbered from 0. A block's member that matches no other is a cluster of one
+ * here. Clusters of one size and birth are neighbours, so that they are listed without sorting.
+ */
+public final class SegmentClusters {
+  private static final int SIZE_BITS = 24;
+  private static final int MOST_SIZE = (1 << SIZE_BITS) - 1;
+
+  private final List<Range> ranges;
+  private final PackedNumbers clusterOfRecord;
+  private final PackedNumbers memberStarts;
+  private final PackedNumbers members;
+  private final PackedNumbers lowestPercents;
+  private final PackedNumbers highestPercents;
+
+  /**
+   * The clusters from one number up to another.
+   *
+   * @param size how many records each has
+   * @param birth that of each one's youngest record
+   */
+  public record Range(int from, int to, int size, int birth) {}
+
+  /** Each record's cluster, and how many there are. */
+  record Numbering(int[] clusterOfRecord, int count) {}
+
+  SegmentClusters(PagedReader in) {
+    ByteReader directory = in.directory();
+    ranges =
+        directory.list(
+            () ->
+                new Range(
+                    directory.smallNumber(),
+                    directory.smallNumber(),
+                    directory.smallNumber(),
+                    directory.smallNumber()));
+    clusterOfRecord = in.numbers();
+    memberStarts = in.numbers();
+    members = in.numbers();
+    lowestPercents = in.numbers();
+    highestPercents = in.numbers();
+  }
+
+  static Numbering write(Graph graph, PagedWriter out) {
+    int[] roots = graph.roots();
+    int[] sizes = new int[roots.length];
+    int[] births = new int[roots.length];
+    for (int record = 0; record < roots.length; record++) {
+      sizes[roots[record]]++;
+      births[roots[record]] = Math.max(births[roots[record]], graph.births()[record]);
+    }
+    int[] order = inOrder(sizes, births);
+    int[] clusters = new int[roots.length];
+    List<Range> ranges = new ArrayList<>();
+    for (int cluster = 0, from = 0; cluster < order.length; cluster++) {
+      int root = order[cluster];
+      clusters[root] = cluster;
+      int next = cluster + 1;
+      if (next == order.length
+          || sizes[order[next]] != sizes[root]
+          || births[order[next]] != births[root]) {
+        ranges.add(new Range(from, next, sizes[root], births[root]));
+        from = next;
+      }
+    }
+    Arrays.setAll(clusters, record -> clusters[roots[record]]);
+    ByteWriter directory = out.directory();
+    directory.list(
+        ranges,
+        it -> directory.number(it.from()).number(it.to()).number(it.size()).number(it.birth()));
+    Buckets members = Buckets.of(clusters.length, order.length, record -> clusters[record]);
+    ScoreRanges scores = new ScoreRanges(graph, clusters, order.length);
+    out.numbers(clusters)
+        .numbers(members.starts())
+        .numbers(members.items())
+        .numbers(order.length, scores::lowestPercent)
+        .numbers(order.length, scores::highestPercent);
+    return new Numbering(clusters, order.length);
+  }
+
+  public int count() {
+    return lowestPercents.size();
+  }
+
+  public List<Range> ranges() {
+    return ranges;
+  }
+
+  public int of(int record) {
+    return clusterOfRecord.getInt(record);
+  }
+
+  public int size(int cluster) {
+    return memberStarts.getInt(cluster + 1) - memberStarts.getInt(cluster);
+  }
+
+  public int firstMember(int cluster) {
+    return members.getInt(memberStarts.getInt(cluster));
+  }
+
+  /** Ascending. */
+  public int[] members(int cluster) {
+    int start = memberStarts.getInt(cluster);
+    int[] records = new int[memberStarts.getInt(cluster + 1) - start];
+    Arrays.setAll(records, at -> members.getInt(start + at));
+    return records;
+  }
+
+  public int lowestPercent(int cluster) {
+    return lowestPercents.getInt(cluster);
+  }
+
+  public int highestPercent(int cluster) {
+    return highestPercents.getInt(cluster);
+  }
+
+  /**
+   * The clusters' first records. The keys only bring like clusters together, so they may be cut.
+   */
+  private static int[] inOrder(int[] sizes, int[] births) {
+    long[] keys =
+        IntStream.range(0, sizes.length)
+            .filter(root -> sizes[root] > 0)
+            .mapToLong(
+                root ->
+                    ((long) (births[root] & 0xff) << SIZE_BITS
+                                | Math.max(0, MOST_SIZE - sizes[root]))
+                            << 31
+                        | root)
+            .toArray();
+    Arrays.parallelSort(keys);
+    return Arrays.stream(keys).mapToInt(key -> (int) (key & Integer.MAX_VALUE)).toArray();
+  }
+}

@@ -1,0 +1,114 @@
+package nearjoin.results.segment;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.format.PagedFile;
+
+/** The open files of one result. */
+public final class Segments {
+  private final Manifest manifest;
+  private final Map<String, PagedFile> files = new HashMap<>();
+  private final List<LiveSegment> all = new ArrayList<>();
+  private final int[] recordStarts;
+
+  public Segments(Manifest manifest, Function<String, PagedFile> opener) {
+    this.manifest = manifest;
+    manifest.files().forEach(digest -> files.put(digest, opener.apply(digest)));
+    Tombstones dead = new Tombstones();
+    manifest.tombstones().forEach(digest -> dead.addAll(file(digest)));
+    recordStarts = new int[manifest.segments().size() + 1];
+    int clusters = 0;
+    int blocks = 0;
+    for (Manifest.Item item : manifest.segments()) {
+      Segment segment = Segment.open(file(item.segment()));
+      BitSet live = dead.of(item.serial());
+      live.flip(0, segment.clusters().count());
+      List<BlockFile> blockFiles =
+          item.blockFiles().stream().map(it -> new BlockFile(file(it))).toList();
+      int place = all.size();
+      all.add(
+          new LiveSegment(
+              item,
+              segment,
+              blockFiles,
+              new RankedBits(live),
+              place,
+              recordStarts[place],
+              clusters,
+              blocks));
+      recordStarts[place + 1] = Math.addExact(recordStarts[place], segment.records().size());
+      clusters += segment.clusters().count();
+      blocks += segment.blockCount();
+    }
+  }
+
+  public Manifest manifest() {
+    return manifest;
+  }
+
+  public Map<String, PagedFile> files() {
+    return Collections.unmodifiableMap(files);
+  }
+
+  public PagedFile file(String digest) {
+    return Objects.requireNonNull(files.get(digest), digest);
+  }
+
+  public List<LiveSegment> all() {
+    return Collections.unmodifiableList(all);
+  }
+
+  /** Records are numbered below this. */
+  public int recordLimit() {
+    return recordStarts[all.size()];
+  }
+
+  public int blockLimit() {
+    return all.isEmpty() ? 0 : all.getLast().firstBlock() + all.getLast().segment().blockCount();
+  }
+
+  public LiveSegment ofRecord(int record) {
+    int found = Arrays.binarySearch(recordStarts, record);
+    return all.get(found >= 0 ? found : -found - 2);
+  }
+
+  public LiveSegment ofCluster(int cluster) {
+    return lastFrom(cluster, LiveSegment::firstCluster);
+  }
+
+  public LiveSegment ofBlock(int block) {
+    return lastFrom(block, LiveSegment::firstBlock);
+  }
+
+  /**
+   * For each segment, the live clusters that are not live in the same segment of another result.
+   */
+  public List<BitSet> clustersNotIn(Segments other) {
+    Map<String, RankedBits> theirs = new HashMap<>();
+    other.all.forEach(it -> theirs.put(it.item().segment(), it.live()));
+    List<BitSet> own = new ArrayList<>();
+    for (LiveSegment segment : all) {
+      own.add(segment.live().toBitSet());
+      RankedBits shared = theirs.get(segment.item().segment());
+      if (shared != null) {
+        own.getLast().andNot(shared.toBitSet());
+      }
+    }
+    return own;
+  }
+
+  private LiveSegment lastFrom(int number, ToIntFunction<LiveSegment> first) {
+    return all.get(
+        NumberColumn.firstAtLeast(number + 1L, all.size(), at -> first.applyAsInt(all.get(at)))
+            - 1);
+  }
+}

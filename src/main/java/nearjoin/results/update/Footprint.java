@@ -1,0 +1,111 @@
+package nearjoin.results.update;
+
+import static nearjoin.common.codec.ByteReader.malformed;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import nearjoin.results.Blocks;
+import nearjoin.results.RecordTable;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
+
+/**
+ * The base's clusters that some changes touch. They come in <em>groups</em>: a cluster, with every
+ * other that shares a block with it, since a block is rewritten whole.
+ */
+final class Footprint {
+  private final Segments base;
+  private final int[] known;
+  private final IntIntHashMap groupOfCluster = new IntIntHashMap();
+  private final IntArrayList groupSizes = new IntArrayList();
+  private final List<BitSet> clusters = new ArrayList<>();
+
+  Footprint(Result base, Changes changes, boolean fromNothing) {
+    this.base = base.segments();
+    this.base.all().forEach(_ -> clusters.add(new BitSet()));
+    RecordTable records = changes.records();
+    known = new int[records.size()];
+    records.offices().parallelStream()
+        .forEach(
+            office -> {
+              long[] sequences = records.ofOffice(office).mapToLong(records::sequence).toArray();
+              int[] found = base.records().findAll(office, sequences);
+              System.arraycopy(found, 0, known, records.start(office), found.length);
+            });
+    if (!fromNothing) {
+      Arrays.stream(known).filter(it -> it != RecordTable.ABSENT).forEach(this::groupOfRecord);
+      Arrays.stream(changes.removed()).forEach(this::groupOfRecord);
+      changes.merges().forEach(merge -> merge.baseBlocks().forEach(this::groupOfBlock));
+    }
+  }
+
+  /** The base's record with the office and sequence number of one that the changes name, if any. */
+  int known(int named) {
+    return known[named];
+  }
+
+  /** A set for each segment. */
+  List<BitSet> clusters() {
+    return clusters;
+  }
+
+  /** In records. */
+  int[] groupSizes() {
+    return groupSizes.toArray();
+  }
+
+  int groupOfRecord(int record) {
+    LiveSegment home = base.ofRecord(record);
+    return groupOf(home, home.clusters().of(record - home.firstRecord()));
+  }
+
+  int groupOfBlock(int block) {
+    LiveSegment home = base.ofBlock(block);
+    return groupOf(home, home.segment().clusterOfBlock(block - home.firstBlock()));
+  }
+
+  private int groupOf(LiveSegment home, int cluster) {
+    if (!home.live().contains(cluster)) {
+      throw malformed("a record that the base no longer names");
+    } else if (!clusters.get(home.place()).get(cluster)) {
+      groupSizes.add(gather(home, cluster));
+    }
+    return groupOfCluster.get(home.firstCluster() + cluster);
+  }
+
+  /** Starts the next group, and returns its size. */
+  private int gather(LiveSegment home, int first) {
+    IntArrayList found = new IntArrayList(1);
+    IntConsumer add =
+        cluster -> {
+          if (groupOfCluster.putIfAbsent(home.firstCluster() + cluster, groupSizes.size())) {
+            clusters.get(home.place()).set(cluster);
+            found.add(cluster);
+          }
+        };
+    add.accept(first);
+    if (home.segment().blockCount() == 0) {
+      return home.clusters().size(first);
+    }
+    Set<Integer> blocks = new HashSet<>();
+    int size = 0;
+    for (int next = 0; next < found.size(); next++) {
+      for (int member : home.clusters().members(found.get(next))) {
+        size++;
+        int block = home.segment().blockOf(member);
+        if (block != Blocks.NONE && blocks.add(block)) {
+          Arrays.stream(home.block(block).block().records()).map(home.clusters()::of).forEach(add);
+        }
+      }
+    }
+    return size;
+  }
+}

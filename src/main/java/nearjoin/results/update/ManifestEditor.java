@@ -1,0 +1,151 @@
+package nearjoin.results.update;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import nearjoin.results.format.PagedFile;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.BlockFile;
+import nearjoin.results.segment.Graph;
+import nearjoin.results.segment.GraphLoader;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Segment;
+import nearjoin.results.segment.Segments;
+import nearjoin.results.segment.Tombstones;
+import nearjoin.results.segment.Totals;
+
+/** Writes the files by which a result differs from its base, and then its manifest. */
+final class ManifestEditor {
+  private final Segments base;
+  private final UpdateOptions options;
+  private final Totals totals;
+  private final Function<byte[], PagedFile> sink;
+  private final Map<String, PagedFile> files;
+  private final List<Manifest.Item> added = new ArrayList<>();
+  private final Tombstones dying = new Tombstones();
+  private int nextSerial;
+
+  ManifestEditor(
+      Segments base, UpdateOptions options, Totals totals, Function<byte[], PagedFile> sink) {
+    this.base = base;
+    this.options = options;
+    this.totals = totals;
+    this.sink = sink;
+    files = new HashMap<>(base.files());
+    nextSerial = base.manifest().nextSerial();
+  }
+
+  /** Takes a set of clusters for each of the base's segments. */
+  void remove(List<BitSet> clusters) {
+    base.all().forEach(it -> dying.of(it.item().serial()).or(clusters.get(it.place())));
+  }
+
+  void add(Graph graph) {
+    if (graph.records().size() > 0) {
+      // Births that can no longer make a record new are all alike, and so take no room.
+      Arrays.setAll(
+          graph.births(), at -> graph.births()[at] > options.newSince() ? graph.births()[at] : 0);
+      List<String> blockFiles = BlockFile.encode(graph.blocks()).stream().map(this::write).toList();
+      added.add(
+          new Manifest.Item(nextSerial++, write(Segment.encode(graph, blockFiles)), blockFiles));
+    }
+  }
+
+  Result finish() {
+    if (options.compacts() && !options.fromNothing()) {
+      compact();
+    }
+    List<Manifest.Item> items = new ArrayList<>();
+    for (LiveSegment segment : options.fromNothing() ? List.<LiveSegment>of() : base.all()) {
+      BitSet left = surviving(segment);
+      if (!left.isEmpty()) {
+        items.add(
+            new Manifest.Item(
+                segment.item().serial(), segment.item().segment(), blockFiles(segment, left)));
+      }
+    }
+    List<String> tombstones =
+        tombstones(items.stream().map(Manifest.Item::serial).collect(Collectors.toSet()));
+    items.addAll(added);
+    int generation = base.manifest().generation() + 1;
+    return new Result(
+        new Manifest(
+            options.threshold(),
+            generation,
+            options.newSince(),
+            nextSerial,
+            totals,
+            items,
+            tombstones),
+        digest -> Objects.requireNonNull(files.get(digest)));
+  }
+
+  private void compact() {
+    List<CompactionPolicy.Size> sizes = new ArrayList<>();
+    for (LiveSegment segment : base.all()) {
+      int dead = dying.of(segment.item().serial()).stream().map(segment.clusters()::size).sum();
+      sizes.add(
+          new CompactionPolicy.Size(
+              segment.place(), segment.records().size(), segment.liveRecords() - dead));
+    }
+    for (Set<Integer> places :
+        CompactionPolicy.choose(sizes, options.segmentRecords(), added.size())) {
+      List<BitSet> clusters =
+          base.all().stream()
+              .map(it -> places.contains(it.place()) ? surviving(it) : new BitSet())
+              .toList();
+      add(new GraphLoader(base, clusters).graph());
+      remove(clusters);
+    }
+  }
+
+  private BitSet surviving(LiveSegment segment) {
+    BitSet left = segment.live().toBitSet();
+    left.andNot(dying.of(segment.item().serial()));
+    return left;
+  }
+
+  private List<String> blockFiles(LiveSegment segment, BitSet clusters) {
+    List<String> digests = new ArrayList<>();
+    for (BlockFile file : segment.blockFiles()) {
+      int[] alive =
+          file.numbers().filter(it -> clusters.get(segment.segment().clusterOfBlock(it))).toArray();
+      if (alive.length > 0) {
+        digests.add(
+            alive.length == file.numbers().count() ? file.digest() : write(file.keeping(alive)));
+      }
+    }
+    return digests;
+  }
+
+  /** A file takes in the one before it unless that is over twice as large, so there are few. */
+  private List<String> tombstones(Set<Integer> serials) {
+    List<String> digests = new ArrayList<>(base.manifest().tombstones());
+    digests.removeIf(it -> Tombstones.count(base.file(it), serials) == 0);
+    dying.retain(serials);
+    while (options.compacts()
+        && !digests.isEmpty()
+        && Tombstones.count(base.file(digests.getLast()), serials) <= 2 * dying.count()) {
+      dying.addAll(base.file(digests.removeLast()));
+      dying.retain(serials);
+    }
+    if (dying.count() > 0) {
+      digests.add(write(dying.encode()));
+    }
+    return digests;
+  }
+
+  private String write(byte[] content) {
+    PagedFile file = sink.apply(content);
+    files.put(file.digest(), file);
+    return file.digest();
+  }
+}

@@ -1,0 +1,84 @@
+package nearjoin.results.update;
+
+import static nearjoin.common.codec.ByteReader.malformed;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import nearjoin.results.RecordTable;
+import nearjoin.results.blocks.BlockCounts;
+import nearjoin.results.format.PagedFile;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.Graph;
+import nearjoin.results.segment.GraphLoader;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Totals;
+
+/** Applies the parts of an update to a base. The outcome depends on nothing else. */
+final class ResultBuilder {
+  private final Result base;
+  private final UpdateOptions options;
+  private final ManifestEditor editor;
+  private final Totals totals = new Totals();
+  private long removed;
+
+  ResultBuilder(Result base, UpdateOptions options, Function<byte[], PagedFile> files) {
+    this.base = base;
+    this.options = options;
+    editor = new ManifestEditor(base.segments(), options, totals, files);
+    if (!options.fromNothing()) {
+      totals.add(base.segments().manifest().totals());
+    }
+  }
+
+  /**
+   * Writes the clusters that the changes touch or add into one new segment.
+   *
+   * @param known the counts of blocks that the leader has counted
+   * @return the counts of the blocks that are costly to count
+   */
+  SortedMap<Integer, BlockCounts> add(
+      Changes changes, Footprint footprint, Map<Integer, BlockCounts> known) {
+    GraphLoader loader = new GraphLoader(base.segments(), footprint.clusters());
+    GraphMerge merge = new GraphMerge(loader, changes);
+    Graph graph = merge.finish(options.threshold(), births(changes, footprint), known);
+    totals.add(loader.graph(), -1);
+    totals.add(graph, 1);
+    editor.remove(footprint.clusters());
+    editor.add(graph);
+    removed += changes.removed().length;
+    SortedMap<Integer, BlockCounts> costly = new TreeMap<>();
+    merge.costlyBlocks().forEach(block -> costly.put(block, graph.blocks().get(block).counts()));
+    return costly;
+  }
+
+  Result finish() {
+    if (!options.fromNothing()
+        && !options.threshold().equals(base.threshold())
+        && removed < base.segments().all().stream().mapToLong(LiveSegment::liveRecords).sum()) {
+      throw malformed("pairs carried over to another threshold");
+    }
+    return editor.finish();
+  }
+
+  /** After an accepted loss, another record may take an old sequence number. */
+  private int[] births(Changes changes, Footprint footprint) {
+    int now = base.segments().manifest().generation() + 1;
+    int[] births = new int[changes.records().size()];
+    Arrays.parallelSetAll(
+        births,
+        record -> {
+          if (changes.births()[record] != Changes.UNSAID) {
+            return changes.births()[record];
+          }
+          int old = footprint.known(record);
+          return old != RecordTable.ABSENT
+                  && Arrays.equals(base.records().storedId(old), changes.records().storedId(record))
+              ? base.birth(old)
+              : now;
+        });
+    return births;
+  }
+}
