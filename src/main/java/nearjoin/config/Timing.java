@@ -43,7 +43,7 @@ public record Timing(int patienceMs, int electionMs) {
 
   /** For a peer that may stay away for long. */
   public RetryPolicy retries() {
-    return new RetryPolicy(pause(), election());
+    return new RetryPolicy(pause(), election().dividedBy(5));
   }
 
   /** How long a request waits for a leader: enough for a few elections. */

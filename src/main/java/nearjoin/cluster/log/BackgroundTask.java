@@ -3,6 +3,7 @@ package nearjoin.cluster.log;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.Semaphore;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public final class BackgroundTask implements AutoCloseable {
           wakings.acquire();
         }
         failures = trouble == null ? 0 : failures + 1;
-        Thread.sleep(timing.retries().pause(failures));
+        Thread.sleep(new RetryPolicy(timing.pause(), timing.election()).pause(failures));
       }
     } catch (InterruptedException e) {
       // Closed.

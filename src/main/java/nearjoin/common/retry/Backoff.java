@@ -1,6 +1,7 @@
 package nearjoin.common.retry;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import nearjoin.common.error.NearjoinException;
 
 /** The failures of one request so far, for a caller that writes its own loop. For one thread. */
@@ -8,7 +9,15 @@ public final class Backoff {
   /** How many {@link Outlook#LASTING} failures end a request. */
   public static final int LASTING_TRIES = 3;
 
+  /**
+   * A peer that is away all night is asked ever less often, and its return seen 5% late at most.
+   */
+  private static final int WAIT_TO_PAUSE = 20;
+
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
+
   private final RetryPolicy policy;
+  private long firstFailureNanos;
   private int failures;
   private int lastingFailures;
 
@@ -28,7 +37,11 @@ public final class Backoff {
       throw failure;
     }
     Duration pause = outlook == Outlook.PASSING ? policy.pause(failures) : policy.longestPause();
-    failures++;
-    Thread.sleep(pause);
+    if (failures++ == 0) {
+      firstFailureNanos = System.nanoTime();
+    }
+    long patientNanos = (System.nanoTime() - firstFailureNanos) / WAIT_TO_PAUSE;
+    TimeUnit.NANOSECONDS.sleep(
+        Math.max(pause.toNanos(), Math.min(patientNanos, LONGEST_PAUSE.toNanos())));
   }
 }

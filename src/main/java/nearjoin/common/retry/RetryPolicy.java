@@ -5,7 +5,10 @@ import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
-/** Repeats requests, with pauses that double from the first to the longest. */
+/**
+ * Repeats requests, with pauses that double from the first to the longest. Only a long wait
+ * stretches them further; see {@link Backoff}.
+ */
 public record RetryPolicy(Duration firstPause, Duration longestPause) {
   private static final int MOST_DOUBLINGS = 20;
 

@@ -18,14 +18,22 @@ import org.jspecify.annotations.Nullable;
 public final class TlsContexts {
   private static final char[] NO_PASSWORD = {};
 
+  /** The most that TLS allows. The JDK's one day would end just before the next night's run. */
+  private static final int SESSION_SECONDS = 7 * 24 * 60 * 60;
+
   static {
     // Extras that cost bytes in every handshake. The JDK offers only system properties for them,
-    // and reads each once. Without tickets no session is resumed, so every peer shows its
-    // certificate.
+    // and reads each once. A ticket names a session that the server remembers. The JDK's other
+    // kind holds the whole session, and is longer than the certificates that it saves.
     Map.of(
-            "jdk.tls.client.useCompatibilityMode", "false",
-            "jdk.tls.client.enableStatusRequestExtension", "false",
-            "jdk.tls.server.newSessionTicketCount", "0")
+            "jdk.tls.client.useCompatibilityMode",
+            "false",
+            "jdk.tls.client.enableStatusRequestExtension",
+            "false",
+            "jdk.tls.server.enableSessionTicketExtension",
+            "false",
+            "jdk.tls.server.newSessionTicketCount",
+            "1")
         .forEach(System.getProperties()::putIfAbsent);
   }
 
@@ -33,7 +41,10 @@ public final class TlsContexts {
 
   /** For a node: shows its identity, and trusts the authority alone. */
   public static SSLContext mutual(Identity identity, Path authority) {
-    return create(identity, Certificates.readAll(authority));
+    SSLContext context = create(identity, Certificates.readAll(authority));
+    context.getClientSessionContext().setSessionTimeout(SESSION_SECONDS);
+    context.getServerSessionContext().setSessionTimeout(SESSION_SECONDS);
+    return context;
   }
 
   /** For the HTTPS server. */

@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import javax.net.ssl.SSLSocket;
 import nearjoin.net.pki.Certificates;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frames to and from one peer. Each is one TLS record, so the bytes that crossed the socket for it
@@ -22,18 +24,21 @@ final class Channel {
   private final String peer;
   private final String serial;
   private final Instant expiry;
-  private final boolean dialled;
+  private final @Nullable Address dialled;
   private final Traffic traffic;
   private final CongestionDetector crowding;
 
   /** Fair, so that messages take turns frame by frame. */
   private final Lock writing = new ReentrantLock(true);
 
+  /** The end that dialled gets its ticket for the next handshake with the first frame. */
+  private boolean ticketDue;
+
   Channel(
       MeteredSocket socket,
       SSLSocket secure,
       X509Certificate certificate,
-      boolean dialled,
+      @Nullable Address dialled,
       TransportContext station)
       throws IOException {
     this.socket = socket;
@@ -43,6 +48,7 @@ final class Channel {
     this.serial = Certificates.serial(certificate);
     this.expiry = certificate.getNotAfter().toInstant();
     this.dialled = dialled;
+    this.ticketDue = dialled != null;
     this.traffic = station.traffic();
     this.crowding = station.crowding();
   }
@@ -61,7 +67,12 @@ final class Channel {
   }
 
   boolean dialled() {
-    return dialled;
+    return dialled != null;
+  }
+
+  /** Empty if the peer dialled. */
+  Optional<Address> dialledAddress() {
+    return Optional.ofNullable(dialled);
   }
 
   MeteredSocket socket() {
@@ -80,15 +91,32 @@ final class Channel {
     afterFrame(frame);
   }
 
+  /** Sends the end of the handshake, unless a frame has carried it by now. */
+  void finishHandshake() throws IOException {
+    writing.lock();
+    try {
+      socket.sendFlight();
+    } finally {
+      writing.unlock();
+    }
+  }
+
   Frame read(Function<Frame, String> phaseOf) throws IOException {
     Frame frame = Frame.read(in);
-    traffic.add(peer, phaseOf.apply(frame), 0, socket.takeReceived());
+    long received = socket.takeReceived();
+    if (ticketDue) {
+      long ticket = received - frame.encode().length - Frame.TLS_RECORD_BYTES;
+      traffic.add(peer, Traffic.HANDSHAKE, 0, ticket);
+      received -= ticket;
+      ticketDue = false;
+    }
+    traffic.add(peer, phaseOf.apply(frame), 0, received);
     afterFrame(frame);
     return frame;
   }
 
   void close() {
-    socket.abort();
+    socket.reset();
   }
 
   private void afterFrame(Frame frame) throws IOException {

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Frame.Kind;
@@ -30,6 +31,8 @@ final class Connection {
   /** How long a caller may stay silent in the middle of a large request or answer. */
   private static final Duration PATIENCE_WITH_CALLERS = Duration.ofMinutes(2);
 
+  private static final Duration LONGEST_HANDSHAKE_DELAY = Duration.ofSeconds(1);
+
   private final Channel channel;
   private final TransportContext station;
   private final Liveness liveness;
@@ -43,7 +46,8 @@ final class Connection {
     void run() throws InterruptedException;
   }
 
-  Connection(Channel channel, TransportContext station) {
+  /** {@code onDoubt} hears that a caller's probe has had no reply. It must not block. */
+  Connection(Channel channel, TransportContext station, Consumer<Connection> onDoubt) {
     this.channel = channel;
     this.station = station;
     this.nextCall = new AtomicLong(channel.dialled() ? 2 : 1);
@@ -51,7 +55,8 @@ final class Connection {
         new Liveness(
             channel.socket(),
             station.crowding(),
-            () -> signal(Frame.signal(Kind.PROBE, 0, 0), Traffic.UPKEEP));
+            () -> signal(Frame.signal(Kind.PROBE, 0, 0), Traffic.UPKEEP),
+            () -> onDoubt.accept(this));
   }
 
   Channel channel() {
@@ -64,6 +69,28 @@ final class Connection {
 
   boolean isOpen() {
     return closing.get() == null;
+  }
+
+  /** Whether this end began the call of that number. */
+  boolean isOwn(long call) {
+    return ((call ^ nextCall.get()) & 1) == 0;
+  }
+
+  boolean hasCallers() {
+    return isOpen() && places.availablePermits() < MAX_CALLS;
+  }
+
+  /** For a connection that was dialled. The peer waits only so long for a first frame. */
+  void finishHandshakeSoon() {
+    spawn(
+        () -> {
+          Thread.sleep(LONGEST_HANDSHAKE_DELAY);
+          try {
+            channel.finishHandshake();
+          } catch (IOException e) {
+            close(String.valueOf(e.getMessage()));
+          }
+        });
   }
 
   byte[] call(Route route, byte[] request, Duration patience) throws InterruptedException {
@@ -174,7 +201,7 @@ final class Connection {
   }
 
   private void beginServing(Frame head) {
-    if (((head.call() ^ nextCall.get()) & 1) == 0 || exchanges.containsKey(head.call())) {
+    if (isOwn(head.call()) || exchanges.containsKey(head.call())) {
       throw ByteReader.malformed("a call number that is not the peer's to use");
     }
     if (channel.isExpired()) {

@@ -140,7 +140,8 @@ final class Exchange {
     synchronized (this) {
       while (!condition.getAsBoolean()) {
         checkOpen();
-        long nanos = connection.liveness().nanosToWait(sinceNanos, patience);
+        long nanos =
+            connection.liveness().nanosToWait(sinceNanos, patience, connection.isOwn(call));
         if (nanos > 0) {
           TimeUnit.NANOSECONDS.timedWait(this, nanos);
         } else {

@@ -22,6 +22,9 @@ record Frame(Kind kind, long call, int route, int size, byte[] chunk) {
   /** The JDK puts at most 16,367 bytes in a record. This leaves room for the longest header. */
   static final int CHUNK_BYTES = 16_346;
 
+  /** What TLS adds to each. */
+  static final int TLS_RECORD_BYTES = 38;
+
   private static final int MAX_LENGTH = CHUNK_BYTES + 16;
   private static final Kind[] KINDS = Kind.values();
 

@@ -4,15 +4,17 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLSocketFactory;
 import nearjoin.net.pki.Certificates;
 import org.jspecify.annotations.Nullable;
 
@@ -26,27 +28,33 @@ final class Handshake {
 
   private final SSLContext tls;
   private final TransportContext station;
-  private final InetAddress ownAddress;
+  private final Dialler dialler;
+
+  /** The JDK holds sessions by soft references, and would let them go between two nights. */
+  private final Map<String, SSLSession> latestSessions = new ConcurrentHashMap<>();
+
+  /** Puts TLS over a socket, as its client or its server. */
+  private interface Layering {
+    Socket open() throws IOException;
+  }
 
   Handshake(SSLContext tls, TransportContext station, InetAddress ownAddress) {
-    this.ownAddress = ownAddress;
+    this.dialler = new Dialler(ownAddress);
     this.tls = tls;
     this.station = station;
   }
 
   Channel dial(String peer, Address address, Duration patience)
       throws IOException, InterruptedException {
-    MeteredSocket socket = new MeteredSocket();
-    int patienceMs = Math.clamp(patience.toMillis(), 1, Integer.MAX_VALUE);
-    try {
-      bindSource(socket);
-      socket.connect(address.resolve(), patienceMs);
-    } catch (IOException e) {
-      socket.abort();
-      throw e;
-    }
-    socket.setSoTimeout(patienceMs);
-    Channel channel = shake(socket, null);
+    MeteredSocket socket = dialler.connect(address, patience);
+    socket.setSoTimeout(Math.clamp(patience.toMillis(), 1, Integer.MAX_VALUE));
+    // The JDK files sessions for resumption under the host and port given here.
+    String sessionKey = peer + "@" + address.host();
+    Channel channel =
+        shake(
+            socket,
+            address,
+            () -> tls.getSocketFactory().createSocket(socket, sessionKey, address.port(), false));
     if (!channel.peer().equals(peer)) {
       channel.close();
       throw new SSLHandshakeException(address + " has the certificate of " + channel.peer());
@@ -55,28 +63,19 @@ final class Handshake {
   }
 
   Channel accept(MeteredSocket socket, byte firstByte) throws IOException, InterruptedException {
-    return shake(socket, new ByteArrayInputStream(new byte[] {firstByte}));
+    InputStream heard = new ByteArrayInputStream(new byte[] {firstByte});
+    return shake(socket, null, () -> tls.getSocketFactory().createSocket(socket, heard, false));
   }
 
-  /**
-   * A node that listens on one address dials from it, as firewalls expect. 127.0.0.1 is the source
-   * anyway, and binding to it would make a large local cluster run out of ports.
-   */
-  private void bindSource(MeteredSocket socket) throws IOException {
-    if (!ownAddress.isAnyLocalAddress() && !ownAddress.equals(InetAddress.getLoopbackAddress())) {
-      socket.bind(new InetSocketAddress(ownAddress, 0));
-    }
-  }
-
-  /** {@code heard} is what the peer has said already, or null if this end dialled. */
-  private Channel shake(MeteredSocket socket, @Nullable InputStream heard)
+  private Channel shake(MeteredSocket socket, @Nullable Address dialled, Layering layering)
       throws IOException, InterruptedException {
     String peer = STRANGER;
     try {
-      SSLSocket secure = secure(socket, heard);
+      SSLSocket secure = secure(socket, layering);
       X509Certificate certificate = (X509Certificate) secure.getSession().getPeerCertificates()[0];
       peer = Certificates.office(certificate);
-      return new Channel(socket, secure, certificate, heard == null, station);
+      latestSessions.put((dialled == null ? "from " : "to ") + peer, secure.getSession());
+      return new Channel(socket, secure, certificate, dialled, station);
     } catch (IOException | InterruptedException e) {
       socket.abort();
       throw e;
@@ -89,26 +88,22 @@ final class Handshake {
     }
   }
 
-  private SSLSocket secure(MeteredSocket socket, @Nullable InputStream heard)
+  private SSLSocket secure(MeteredSocket socket, Layering layering)
       throws IOException, InterruptedException {
     // An imitated link owes two round trips here, TCP's and TLS's. Each end pays its half of both.
     station.shaper().delay();
     station.shaper().delay();
     socket.setTcpNoDelay(true);
-    SSLSocketFactory factory = tls.getSocketFactory();
-    // The first makes a client, the second a server.
-    SSLSocket secure =
-        (SSLSocket)
-            (heard == null
-                ? factory.createSocket(socket, null, 0, false)
-                : factory.createSocket(socket, heard, false));
+    SSLSocket secure = (SSLSocket) layering.open();
     secure.setSSLParameters(parameters());
     try {
       secure.startHandshake();
-    } finally {
-      // After a failure this sends the alert that tells the peer why.
-      socket.endHandshake();
+    } catch (IOException e) {
+      // The alert that tells the peer why.
+      socket.sendFlight();
+      throw e;
     }
+    socket.endHandshake();
     if (!VERSION.equals(secure.getApplicationProtocol())) {
       throw new SSLHandshakeException("The peer does not speak " + VERSION);
     }

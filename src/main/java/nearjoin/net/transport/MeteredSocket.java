@@ -11,18 +11,18 @@ import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import jdk.net.ExtendedSocketOptions;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The socket under TLS. It counts bytes, and sends each flight of the handshake in one write, where
- * the JDK would send a packet for each record.
+ * the JDK would send a packet for each record. The last flight shares the first frame's packet.
  */
 final class MeteredSocket extends Socket {
   private final AtomicLong sent = new AtomicLong();
   private final AtomicLong received = new AtomicLong();
   private volatile LongConsumer sentCounter = sent::addAndGet;
   private volatile long heardNanos = System.nanoTime();
-  private @Nullable ByteArrayOutputStream flight = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream flight = new ByteArrayOutputStream();
+  private volatile boolean shaking = true;
 
   /** Accepts metered sockets. */
   static final class Listener extends ServerSocket {
@@ -51,7 +51,10 @@ final class MeteredSocket extends Socket {
 
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
-        sendFlight();
+        if (shaking) {
+          sendFlight();
+          delayAcks();
+        }
         int count = in.read(bytes, offset, length);
         received.addAndGet(Math.max(count, 0));
         heardNanos = System.nanoTime();
@@ -70,19 +73,23 @@ final class MeteredSocket extends Socket {
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        if (flight == null) {
-          send(bytes, offset, length);
-        } else {
+        // Counted first, so that whoever has seen the answer finds the request in the count.
+        sentCounter.accept(length);
+        if (shaking || flight.size() > 0) {
           flight.write(bytes, offset, length);
+          if (!shaking) {
+            sendFlight();
+          }
+        } else {
+          send(bytes, offset, length);
         }
       }
     };
   }
 
-  /** Sends the last flight. From now on each write leaves at once. */
-  void endHandshake() throws IOException {
-    sendFlight();
-    flight = null;
+  /** From now on each write leaves at once, the first with what is left of the handshake. */
+  void endHandshake() {
+    shaking = false;
   }
 
   long handshakeBytesSent() {
@@ -120,7 +127,20 @@ final class MeteredSocket extends Socket {
     }
   }
 
-  /** Never blocks. TLS's own goodbye could, and frames carry their length, so none is needed. */
+  /**
+   * Never blocks. Frames carry their length, so neither TLS's goodbye nor TCP's is needed. One
+   * reset takes the place of four packets, and of many more where the path is dead.
+   */
+  void reset() {
+    try {
+      setSoLinger(true, 0);
+    } catch (IOException ignored) {
+      // It is closed already.
+    }
+    abort();
+  }
+
+  /** Never blocks. What was written is still delivered. */
   void abort() {
     try {
       close();
@@ -129,8 +149,9 @@ final class MeteredSocket extends Socket {
     }
   }
 
-  private void sendFlight() throws IOException {
-    if (flight != null && flight.size() > 0) {
+  /** Not to be called beside a write. */
+  void sendFlight() throws IOException {
+    if (flight.size() > 0) {
       byte[] bytes = flight.toByteArray();
       flight.reset();
       send(bytes, 0, bytes.length);
@@ -138,8 +159,6 @@ final class MeteredSocket extends Socket {
   }
 
   private void send(byte[] bytes, int offset, int length) throws IOException {
-    // Counted first, so that whoever has seen the answer finds the request in the count.
-    sentCounter.accept(length);
     super.getOutputStream().write(bytes, offset, length);
   }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class Pacer {
   private static final int SEGMENT_BYTES = 1448;
   private static final int PACKET_HEADER_BYTES = 66;
-  private static final int TLS_RECORD_BYTES = 38;
 
   /** Unused time is kept this long, so that a thread which oversleeps costs no throughput. */
   private static final long CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -56,7 +55,7 @@ final class Pacer {
     if (rate == null) {
       return 0;
     }
-    long record = bytes + TLS_RECORD_BYTES;
+    long record = bytes + Frame.TLS_RECORD_BYTES;
     long nanos = rate.nanosFor(record + Math.ceilDiv(record, SEGMENT_BYTES) * PACKET_HEADER_BYTES);
     synchronized (this) {
       long now = System.nanoTime();

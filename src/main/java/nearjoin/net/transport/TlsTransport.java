@@ -9,18 +9,34 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.Identity;
 import nearjoin.net.pki.TlsContexts;
 
 /**
- * The transport of real nodes. It dials a peer at the first call, unless the peer has dialled
- * first, and keeps the connection. If both dial at once both connections stay: idle ones cost
- * nothing.
+ * The transport of real nodes. It dials a peer at the first call, and keeps the connection.
+ *
+ * <p>A certificate does not tell an office from a clone of its machine, but its address does. So a
+ * call goes over a connection that the peer dialled only if its {@link Route} allows that, or if
+ * the peer has no known address.
  */
 public final class TlsTransport implements Transport, AutoCloseable {
+  /**
+   * Most firewalls have forgotten a connection by then, and finding that out costs a new one's
+   * bytes.
+   */
+  private static final Duration LONGEST_IDLE = Duration.ofHours(1);
+
+  private static final Duration PATIENCE_WITH_REPLACEMENT = Duration.ofSeconds(30);
+  private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(2);
+
+  private static final String REPLACED =
+      "it stopped answering on one connection, and has another now";
+
   private final String self;
   private final Peers peers;
   private final TransportContext station;
@@ -84,7 +100,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
     return peer.equals(self)
         ? station.routes().answerOwn(self, route, request)
-        : connectionTo(peer, patience).call(route, request, patience);
+        : connectionTo(peer, route, patience).call(route, request, patience);
   }
 
   @Override
@@ -100,9 +116,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
     connections().forEach(this::closeIfUnwanted);
   }
 
-  private Connection connectionTo(String peer, Duration patience) throws InterruptedException {
+  private Connection connectionTo(String peer, Route route, Duration patience)
+      throws InterruptedException {
     Lock lock = dialling.computeIfAbsent(peer, _ -> new ReentrantLock());
-    Optional<Connection> open = freshest(peer);
+    Optional<Connection> open = usable(peer, route);
     if (open.isPresent()) {
       return open.get();
     }
@@ -110,26 +127,60 @@ public final class TlsTransport implements Transport, AutoCloseable {
       throw Failure.unreachable(peer, "it does not take the connection");
     }
     try {
-      open = freshest(peer);
-      return open.isPresent() ? open.get() : dial(peer, patience);
+      open = usable(peer, route);
+      return open.isPresent() ? open.get() : adopt(dial(peer, patience));
     } finally {
       lock.unlock();
     }
   }
 
   /** Of two connections, the one heard from last: the other may date from before a restart. */
-  private Optional<Connection> freshest(String peer) {
+  private Optional<Connection> usable(String peer, Route route) {
+    boolean mayCallBack = route.anyProcess() || peers.address(peer).isEmpty();
     return Stream.concat(
-            Stream.ofNullable(dialled.get(peer)), Stream.ofNullable(accepted.get(peer)))
+            Stream.ofNullable(dialled.get(peer)).filter(own -> leadsToAddressOf(own, peer)),
+            Stream.ofNullable(mayCallBack ? accepted.get(peer) : null))
         .filter(connection -> connection.isOpen() && !connection.channel().isExpired())
+        .filter(connection -> System.nanoTime() - heardNanos(connection) < LONGEST_IDLE.toNanos())
         .max((one, other) -> Long.signum(heardNanos(one) - heardNanos(other)));
   }
 
-  private Connection dial(String peer, Duration patience) throws InterruptedException {
+  /** An office that has moved may have left a process behind. */
+  private boolean leadsToAddressOf(Connection connection, String peer) {
+    return peers.address(peer).equals(connection.channel().dialledAddress());
+  }
+
+  /**
+   * After a partition, TCP may rest for as long again, and a firewall may have forgotten the
+   * connection for good. If a new one gets through first, the callers are told to ask again.
+   */
+  private void replaceIfSilent(Connection doubted) {
+    long heard = heardNanos(doubted);
+    BooleanSupplier silent = () -> doubted.hasCallers() && heardNanos(doubted) == heard;
+    try {
+      while (silent.getAsBoolean()) {
+        try {
+          Channel fresh = dial(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
+          if (silent.getAsBoolean()) {
+            adopt(fresh);
+            doubted.close(REPLACED);
+          } else {
+            fresh.close();
+          }
+        } catch (NearjoinException _) {
+          Thread.sleep(PAUSE_AFTER_REFUSAL);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The callers' own patience ends their wait.
+    }
+  }
+
+  private Channel dial(String peer, Duration patience) throws InterruptedException {
     Address address =
         peers.address(peer).orElseThrow(() -> Failure.unreachable(peer, "its address is unknown"));
     try {
-      return adopt(handshake.dial(peer, address, patience));
+      return handshake.dial(peer, address, patience);
     } catch (IOException e) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
@@ -139,16 +190,21 @@ public final class TlsTransport implements Transport, AutoCloseable {
   }
 
   private Connection adopt(Channel channel) {
-    Connection connection = new Connection(channel, station);
+    Connection connection =
+        new Connection(
+            channel, station, doubted -> Thread.startVirtualThread(() -> replaceIfSilent(doubted)));
     Map<String, Connection> kept = channel.dialled() ? dialled : accepted;
     // Checked before, so that a revoked certificate displaces nobody, and after, in case of a race.
     closeIfUnwanted(connection);
     if (connection.isOpen()) {
       Connection earlier = kept.put(channel.peer(), connection);
       if (earlier != null) {
-        earlier.close("it has connected anew");
+        earlier.close(REPLACED);
       }
       closeIfUnwanted(connection);
+      if (channel.dialled()) {
+        connection.finishHandshakeSoon();
+      }
       Thread.startVirtualThread(
           () -> {
             connection.read();
@@ -166,7 +222,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
   }
 
-  private Stream<Connection> connections() {
+  Stream<Connection> connections() {
     return Stream.concat(dialled.values().stream(), accepted.values().stream());
   }
 

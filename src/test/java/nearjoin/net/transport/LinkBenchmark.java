@@ -24,7 +24,7 @@ import nearjoin.net.transport.TlsNodes.Node;
 public final class LinkBenchmark {
   private static final Route ROUTE = new Route(1, "bench");
   private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final int BULK_BYTES = 20_000_000;
+  private static final int BULK_BYTES = Integer.getInteger("bulk", 20_000_000);
 
   private final Node hub;
   private final List<String> offices;
@@ -54,6 +54,12 @@ public final class LinkBenchmark {
         "case                   seconds  failed  slowest probe ms  packets a call  bytes a call  over payload");
     measure("connect, 10 B each way", offices, 10, 10, false);
     measure("10 B each way", offices, 10, 10, false);
+    for (int night = 0; night < 2; night++) {
+      hub.transport().connections().forEach(connection -> connection.close("the night is over"));
+      System.gc();
+      Thread.sleep(1000);
+      measure("connect again, 10 B", offices, 10, 10, false);
+    }
     measure("send to one", one, BULK_BYTES / 2, 10, true);
     measure("fetch from one", one, 10, BULK_BYTES / 2, true);
     measure("send to all", offices, share, 10, true);

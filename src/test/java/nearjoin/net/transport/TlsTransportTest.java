@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class TlsTransportTest {
-  private static final Route ECHO = new Route(1, "echo");
+  private static final Route ECHO = Route.toAnyProcess(1, "echo");
   private static final Route WORK = new Route(2, "work");
   private static final Duration PATIENT = Duration.ofSeconds(60);
   private static final Duration HASTY = Duration.ofSeconds(1);

@@ -6,7 +6,7 @@ import nearjoin.net.transport.Route;
 public final class JoinRoutes {
   public static final Route TASK = new Route(64, "tasks");
   public static final Route SAMPLE = new Route(65, "sample");
-  public static final Route ORDER = new Route(66, "order");
+  public static final Route ORDER = Route.toAnyProcess(66, "order");
   public static final Route CENSUS = new Route(67, "census");
   public static final Route GUESTS = new Route(68, "push");
   public static final Route PUSH = new Route(69, "push");
