@@ -1,6 +1,7 @@
 package nearjoin.cli;
 
 import java.nio.file.Path;
+import nearjoin.common.disk.PrivateFiles;
 import nearjoin.config.NodeConfig;
 import nearjoin.lab.local.HeapTrimmer;
 import nearjoin.server.api.Api;
@@ -24,6 +25,8 @@ final class NodeCommand extends Subcommand {
   void execute(Terminal terminal) throws InterruptedException {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     NodeConfig config = NodeConfig.read(file);
+    // Results, verdicts and working files all tell of records.
+    PrivateFiles.protectFolder(config.data());
     try (Node node = Node.start(config);
         ApiServer _ = Api.serve(node, config)) {
 

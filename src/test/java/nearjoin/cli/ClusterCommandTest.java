@@ -7,8 +7,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import nearjoin.cli.Cli.Outcome;
+import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import org.apache.commons.io.file.PathUtils;
@@ -64,6 +66,20 @@ class ClusterCommandTest {
     PathUtils.deleteDirectory(folder.resolve(OTHER));
     PathUtils.deleteDirectory(folder.resolve("mirror").resolve(OTHER));
     assertThat(Cli.run("cluster", "up", folder).err()).contains("All nodes are up.", OTHER);
+  }
+
+  @Test
+  void aCopyOfARunningClusterDoesNotPassForUpAndNoOtherUserReadsEither(@TempDir Path copy)
+      throws IOException {
+    Cli.run("cluster", "up", folder, "--offices", 1).succeeded();
+    for (String part : List.of(VOTER, "mirror/" + VOTER, "_logs")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(part))))
+          .isEqualTo("rwx------");
+    }
+    Folders.replace(copy, folder);
+    Outcome up = Cli.run("cluster", "up", copy);
+    assertThat(up.exitCode()).isNotZero();
+    assertThat(up.err()).contains("Another node answers", "copy of a running cluster");
   }
 
   @Test

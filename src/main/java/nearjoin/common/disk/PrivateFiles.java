@@ -34,6 +34,25 @@ public final class PrivateFiles {
     }
   }
 
+  /**
+   * Creates a folder for its owner alone. One that exists keeps what its group may do, which an
+   * operator may have chosen, but is closed to all others.
+   */
+  public static void protectFolder(Path folder) {
+    try {
+      boolean isNew = !Files.isDirectory(folder);
+      Disk.REAL.createFolder(folder);
+      String before = PosixFilePermissions.toString(Files.getPosixFilePermissions(folder));
+      String after = isNew ? "rwx------" : before.substring(0, "rwxrwx".length()) + "---";
+      if (!after.equals(before)) {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString(after));
+      }
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED, "Cannot close " + folder + " to other users: " + e, e);
+    }
+  }
+
   /** Refuses a file that other users can get at. */
   public static String read(Path file) throws IOException {
     if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {

@@ -15,7 +15,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import nearjoin.common.disk.PrivateFiles;
 import nearjoin.config.NodeConfig;
 
 /** One node's process, found again through its pid file. */
@@ -71,7 +73,7 @@ record NodeProcess(FolderLayout layout, String office) {
     command.addAll(
         List.of(
             "nearjoin.cli.Main", "node", "--lean=" + lean, "--config", configFile().toString()));
-    Files.createDirectories(layout.log(office).getParent());
+    PrivateFiles.protectFolder(Objects.requireNonNull(layout.log(office).getParent()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(layout.run().toFile())

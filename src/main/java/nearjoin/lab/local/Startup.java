@@ -121,6 +121,9 @@ final class Startup {
     void step() throws IOException, InterruptedException {
       if (stage == Stage.WAITING) {
         startedHere = process.find().isEmpty();
+        if (startedHere) {
+          requireNoOtherAnswers();
+        }
         handle = spawner.spawn();
         stage = Stage.BOOTING;
       } else if (startedHere && !handle.isAlive()) {
@@ -136,6 +139,18 @@ final class Startup {
         stage = Stage.WAITING;
       } else {
         probe();
+      }
+    }
+
+    /** Otherwise that one's answers would pass for those of the node started here. */
+    private void requireNoOtherAnswers() throws IOException, InterruptedException {
+      probe();
+      if (stage != Stage.WAITING && process.find().isEmpty()) {
+        throw new NearjoinException(
+            ErrorCode.NOT_ALLOWED,
+            ("Another node answers at %s, where %s should start. If this folder is a copy of a"
+                    + " running cluster's, take that cluster down first.")
+                .formatted(api, process.office()));
       }
     }
 

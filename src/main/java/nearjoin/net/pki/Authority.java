@@ -54,7 +54,7 @@ public final class Authority {
     return KeyFiles.in(folder, NODES_ROOT).certificate();
   }
 
-  /** The certificate that clients and browsers trust. */
+  /** The certificate that clients and browsers trust, for the hosts issued so far. */
   public Path httpsRoot() {
     return KeyFiles.in(folder, HTTPS_ROOT).certificate();
   }
@@ -67,8 +67,7 @@ public final class Authority {
    */
   public X509Certificate issue(String office, List<String> hosts, Duration life, Path to) {
     if (!hosts.isEmpty()) {
-      Identity httpsRoot = Identity.read(KeyFiles.in(folder, HTTPS_ROOT));
-      Issuer.write(Issuer.server(httpsRoot, hosts, life), KeyFiles.in(to, KeyFiles.HTTPS));
+      Issuer.write(issueForServer(hosts, life), KeyFiles.in(to, KeyFiles.HTTPS));
     }
     Identity node = Issuer.node(nodesRoot, office, life);
     String copy = Certificates.serial(node.certificate()) + ".pem";
@@ -100,6 +99,20 @@ public final class Authority {
                   .thenComparing(X509Certificate::getNotBefore))
           .toList();
     }
+  }
+
+  /** Widens the root's limits to these hosts. A root that an operator has deleted is made anew. */
+  private synchronized Identity issueForServer(List<String> hosts, Duration life) {
+    KeyFiles files = KeyFiles.in(folder, HTTPS_ROOT);
+    if (Files.notExists(files.certificate()) && Files.notExists(files.key())) {
+      Issuer.write(Issuer.httpsRoot(ROOT_LIFE), files);
+    }
+    Identity root = Identity.read(files);
+    Identity server = Issuer.server(root, hosts, life);
+    NameLimits.of(root.certificate())
+        .filter(limits -> !limits.with(hosts).equals(limits))
+        .ifPresent(limits -> Issuer.write(Issuer.limited(root, limits.with(hosts)), files));
+    return server;
   }
 
   private Path issuedFolder() {

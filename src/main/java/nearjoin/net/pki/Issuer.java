@@ -31,6 +31,7 @@ import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
@@ -47,7 +48,7 @@ import org.bouncycastle.util.IPAddress;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.jspecify.annotations.Nullable;
 
-/** Makes keys and certificates. The one class that uses Bouncy Castle. */
+/** Makes keys and certificates. */
 final class Issuer {
   /** A certificate is valid at once, even where the clock is behind. */
   private static final Duration BACKDATING = Duration.ofDays(1);
@@ -61,18 +62,29 @@ final class Issuer {
 
   /** Its name travels four times in a handshake, so it is short. */
   static Identity nodesRoot(Duration life) {
-    return issue(null, "nj", "Ed25519", life, Issuer::addRootExtensions);
+    return issue(null, "nj", newKeys("Ed25519"), life, Issuer::addRootExtensions);
   }
 
   /** Its name is unique, so that a browser can trust several clusters. */
   static Identity httpsRoot(Duration life) {
     String name = "nearjoin HTTPS " + newSerial().toString(16);
-    return issue(null, name, "EC", life, Issuer::addRootExtensions);
+    return issue(null, name, newKeys("EC"), life, httpsRootExtensions(NameLimits.NO_HOST));
+  }
+
+  /** The same root with other limits. What it has signed stays good, since name and key stay. */
+  static Identity limited(Identity root, NameLimits limits) {
+    X509Certificate before = root.certificate();
+    return issue(
+        null,
+        Certificates.office(before),
+        new KeyPair(before.getPublicKey(), root.key()),
+        Duration.between(Instant.now(), before.getNotAfter().toInstant()),
+        httpsRootExtensions(limits));
   }
 
   /** No extensions: its root signs nothing else, and without them it can sign nothing itself. */
   static Identity node(Identity root, String office, Duration life) {
-    return issue(root, office, "Ed25519", life, (_, _) -> {});
+    return issue(root, office, newKeys("Ed25519"), life, (_, _) -> {});
   }
 
   static Identity server(Identity root, List<String> hosts, Duration life) {
@@ -81,7 +93,7 @@ final class Issuer {
     return issue(
         root,
         "nearjoin API",
-        "EC",
+        newKeys("EC"),
         life,
         (certificate, _) ->
             certificate
@@ -113,13 +125,8 @@ final class Issuer {
 
   /** Without a signer, the certificate signs itself. */
   private static Identity issue(
-      @Nullable Identity signer,
-      String name,
-      String algorithm,
-      Duration life,
-      Extensions extensions) {
+      @Nullable Identity signer, String name, KeyPair keys, Duration life, Extensions extensions) {
     try {
-      KeyPair keys = newKeys(algorithm);
       X500Name subject = new X500NameBuilder().addRDN(BCStyle.CN, name).build();
       Instant now = Instant.now();
       X509v3CertificateBuilder builder =
@@ -142,6 +149,16 @@ final class Issuer {
     }
   }
 
+  private static Extensions httpsRootExtensions(NameLimits limits) {
+    return (certificate, key) -> {
+      addRootExtensions(certificate, key);
+      certificate
+          .addExtension(Extension.nameConstraints, true, limits.extension())
+          .addExtension(
+              extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth));
+    };
+  }
+
   private static void addRootExtensions(X509v3CertificateBuilder certificate, PublicKey key)
       throws IOException, GeneralSecurityException {
     certificate
@@ -153,12 +170,16 @@ final class Issuer {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  private static KeyPair newKeys(String algorithm) throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
-    if (algorithm.equals("EC")) {
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
+  private static KeyPair newKeys(String algorithm) {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+      if (algorithm.equals("EC")) {
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+      }
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has " + algorithm + ".", e);
     }
-    return generator.generateKeyPair();
   }
 
   private static BigInteger newSerial() {

@@ -45,6 +45,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     FolderLock lock = new FolderLock(copies);
     try {
       copies.requireOwn();
+      CompressionLibrary.load(folders.getFirst());
       Recovery recovery = Recovery.survey(copies, List.of()).requireAcknowledged();
       for (Path file : recovery.incomplete()) {
         LOGGER.log(WARNING, file + " is empty, old or damaged. Repairing it from the other copy.");

@@ -2,14 +2,21 @@ package nearjoin.net.pki;
 
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertPath;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import org.junit.jupiter.api.Test;
@@ -39,6 +46,36 @@ class AuthorityTest {
         ErrorCode.BAD_INPUT,
         "not issued by",
         () -> Certificates.checkIssued(https, authority.nodesRoot()));
+  }
+
+  @Test
+  void theHttpsRootVouchesForIssuedHostsAlone() throws Exception {
+    Authority authority = Authority.create(folder);
+    authority.issue("north", List.of("north.example"), YEAR, folder.resolve("north"));
+    authority.issue("south", List.of("192.0.2.7", "2001:db8::7"), YEAR, folder.resolve("south"));
+    Identity root = Identity.read(KeyFiles.in(folder, Authority.HTTPS_ROOT));
+    for (String office : List.of("north", "south")) {
+      validate(
+          root,
+          Certificates.read(KeyFiles.in(folder.resolve(office), KeyFiles.HTTPS).certificate()));
+    }
+    for (String host : List.of("bank.example", "192.0.2.8", "2001:db8::8")) {
+      assertThatThrownBy(
+              () -> validate(root, Issuer.server(root, List.of(host), YEAR).certificate()))
+          .hasMessageContaining("name constraints");
+    }
+  }
+
+  /**
+   * The JDK heeds a root's limits only if it stands in the path. Browsers and OpenSSL always do.
+   */
+  private static void validate(Identity root, X509Certificate server) throws Exception {
+    PKIXParameters trust = new PKIXParameters(Set.of(new TrustAnchor(root.certificate(), null)));
+    trust.setRevocationEnabled(false);
+    CertPath path =
+        CertificateFactory.getInstance("X.509")
+            .generateCertPath(List.of(server, root.certificate()));
+    CertPathValidator.getInstance("PKIX").validate(path, trust);
   }
 
   @Test
