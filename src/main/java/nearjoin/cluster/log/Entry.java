@@ -22,9 +22,15 @@ public sealed interface Entry {
   @JsonTypeName("Barrier")
   record Barrier() implements Entry {}
 
+  /**
+   * Begins the log.
+   *
+   * @param known the roster that outlived an earlier log, if one was lost on every voter
+   */
   @JsonTypeName("Found")
   record Found(
       @JsonProperty("members") List<Member> members,
+      @JsonProperty("known") @Nullable Roster known,
       @JsonProperty("settings") Settings settings,
       @JsonProperty("atMillis") long atMillis)
       implements Entry {}

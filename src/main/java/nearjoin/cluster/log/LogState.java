@@ -2,6 +2,7 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,10 @@ public final class LogState {
   /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
   @JsonProperty("votersEntry")
   private byte @Nullable [] votersEntry;
+
+  /** The term and index of the last entry of each epoch that has ended. */
+  @JsonProperty("epochEnds")
+  private final SortedMap<Long, Long> epochEnds = new TreeMap<>();
 
   public boolean founded() {
     return roster.version() >= 0;
@@ -91,6 +96,22 @@ public final class LogState {
     votersEntry = entry;
   }
 
+  public SortedMap<Long, Long> epochEnds() {
+    return Collections.unmodifiableSortedMap(epochEnds);
+  }
+
+  /**
+   * Entries after this one may have been lost, and offices may know a roster from those.
+   *
+   * @param rosterVersion above any that lost entries can have reached, or 0 to leave it as it is
+   */
+  public void endEpoch(long term, long index, long rosterVersion) {
+    epochEnds.put(term, index);
+    if (founded() && rosterVersion > 0) {
+      roster = roster.renumbered(rosterVersion);
+    }
+  }
+
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
   public void apply(Entry entry) {
     switch (entry) {
@@ -131,7 +152,7 @@ public final class LogState {
 
   private void found(Entry.Found found) {
     if (!founded()) {
-      roster = Roster.founding(found.members());
+      roster = Objects.requireNonNullElse(found.known(), Roster.founding(found.members()));
       changeSettings(found.settings(), found.atMillis());
     }
   }

@@ -73,6 +73,10 @@ public record Roster(
     return new Roster(version, voters, revoked);
   }
 
+  Roster renumbered(long atLeast) {
+    return new Roster(Math.max(version + 1, atLeast), members, revoked);
+  }
+
   Roster with(Member member) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return member.equals(changed.put(member.office(), member))

@@ -45,6 +45,9 @@ public interface RunLog extends AutoCloseable {
   /** False once the log has stopped by itself, as after a disk failure. It must be closed. */
   boolean alive();
 
+  /** False while this copy may be another cluster's, so that nothing should be learnt from it. */
+  boolean isUndisputed();
+
   /** Why the log is not alive, if reopening it would not help: it has met an unreadable entry. */
   Optional<String> whyHalted();
 

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import java.lang.System.Logger.Level;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,14 +12,20 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.log.ratis.LogSetup;
 import nearjoin.cluster.log.ratis.RatisRunLog;
+import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.FolderStamp;
+import nearjoin.common.identity.Stamp;
 import nearjoin.join.Join;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Voter} on this node for as long as the roster gives it a seat. */
 final class VoterLifecycle implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(VoterLifecycle.class.getName());
+
   private final NodeContext parts;
   private final KnownRoster roster;
   private final TrafficMeter meter;
@@ -26,6 +33,7 @@ final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport amongVoters;
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
+  private final UnloggedResults unlogged;
   private final BackgroundTask chore;
   private volatile @Nullable Voter voter;
   private volatile @Nullable String whyHalted;
@@ -35,6 +43,7 @@ final class VoterLifecycle implements AutoCloseable {
     this.roster = roster;
     this.meter = meter;
     this.join = join;
+    unlogged = new UnloggedResults(parts);
     amongVoters = new AuthorizingTransport(parts.transport(), roster::requireVoter);
     forMembers = new AuthorizingTransport(parts.transport(), roster::requireMember);
     forAnyone = new AuthorizingTransport(parts.transport(), _ -> {});
@@ -79,9 +88,12 @@ final class VoterLifecycle implements AutoCloseable {
       }
     } else if (!hasSeat() || !running.log().alive()) {
       whyHalted = running.log().whyHalted().orElse(null);
+      if (hasSeat() && whyHalted == null) {
+        LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());
+      }
       undisturbed(this::stop);
     } else if (running.log().read(LogState::founded)) {
-      roster.adopt(running.log().read(LogState::roster));
+      learnFrom(running.log());
     } else if (running.log().leads()) {
       running.log().append(founding());
     }
@@ -90,6 +102,15 @@ final class VoterLifecycle implements AutoCloseable {
       throw new NearjoinException(ErrorCode.NOT_READY, whyHalted);
     }
     return voter == null && !hasSeat();
+  }
+
+  private void learnFrom(RunLog log) {
+    if (log.isUndisputed()) {
+      roster.adopt(log.read(LogState::roster));
+    }
+    if (log.obstacle().isEmpty()) {
+      unlogged.note(log.read(state -> state.runs().latestComplete()));
+    }
   }
 
   /**
@@ -105,14 +126,17 @@ final class VoterLifecycle implements AutoCloseable {
   }
 
   private void start() {
-    RunLog log =
-        new RatisRunLog(
+    // Any voter's copy of the log will do, so the stamp names no office.
+    new FolderStamp(Disk.REAL, parts.runLogFolder()).claim(new Stamp(parts.cluster(), "a voter"));
+    LogSetup setup =
+        new LogSetup(
             parts.runLogFolder(),
-            amongVoters,
             Roster.founding(parts.founders()).voters(),
-            roster,
+            roster.get().voters().size() > 1,
             parts.timing(),
-            parts.logSizes());
+            parts.logSizes(),
+            parts.clock().millis());
+    RunLog log = new RatisRunLog(setup, amongVoters, roster, unlogged::keepIfForgotten);
     VoterContext seat = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     voter = new Voter(parts, seat, join);
     new VoterRpcHandlers(seat).serve(forMembers, forAnyone);
@@ -136,7 +160,8 @@ final class VoterLifecycle implements AutoCloseable {
             Settings.DEFAULT.nightly(),
             Settings.DEFAULT.keepRuns(),
             Settings.DEFAULT.deadlineSeconds());
-    return new Entry.Found(parts.founders(), settings, parts.clock().millis());
+    Roster known = roster.get().version() > 0 ? roster.get() : null;
+    return new Entry.Found(parts.founders(), known, settings, parts.clock().millis());
   }
 
   private boolean hasSeat() {

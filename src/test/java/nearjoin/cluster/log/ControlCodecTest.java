@@ -42,7 +42,7 @@ class ControlCodecTest {
   void mangledJsonUnderAValidChecksumIsReadOrRefused() throws IOException {
     LogState state = new LogState();
     Entry found =
-        new Entry.Found(List.of(new Member("a", "a:1", "", true, true)), Settings.DEFAULT, 0);
+        new Entry.Found(List.of(new Member("a", "a:1", "", true, true)), null, Settings.DEFAULT, 0);
     state.apply(found);
     state.apply(new Entry.RequestRun("key", 1, 2));
     state.apply(new Entry.Begin(new Attempt(1, "a", 3)));

@@ -20,7 +20,7 @@ class LogStateTest {
   void beginARun() {
     List<Member> members =
         List.of(new Member("a", "", "", true, true), new Member("b", "", "", false, true));
-    apply(new Entry.Found(members, Settings.DEFAULT, 0));
+    apply(new Entry.Found(members, null, Settings.DEFAULT, 0));
     apply(new Entry.RequestRun("one", 0, 10));
     apply(new Entry.Begin(FIRST));
     apply(new Entry.LogCutoffs(FIRST, Map.of("a", at(5))));

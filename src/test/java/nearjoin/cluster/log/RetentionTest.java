@@ -40,7 +40,9 @@ class RetentionTest {
   }
 
   private void found(@Nullable Schedule nightly) {
-    apply(new Entry.Found(List.of(), new Settings(Settings.DEFAULT.match(), nightly, 2, 60), 0));
+    apply(
+        new Entry.Found(
+            List.of(), null, new Settings(Settings.DEFAULT.match(), nightly, 2, 60), 0));
   }
 
   private RunReport runAtHour(int hour) {

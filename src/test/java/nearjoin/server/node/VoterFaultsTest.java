@@ -229,8 +229,8 @@ class VoterFaultsTest {
       damaged[damaged.length / 2] ^= 1;
       Files.write(file, damaged);
       try (Stream<Path> files = Files.walk(cluster.folder("a"))) {
-        Files.writeString(
-            files.filter(one -> one.endsWith("raft-meta")).findAny().orElseThrow(), "?");
+        Path snapshots = files.filter(one -> one.endsWith("sm")).findAny().orElseThrow();
+        Files.writeString(snapshots.resolve("snapshot.1_1"), "?");
       }
       cluster.up();
       assertThat(file).hasBinaryContent(intact);

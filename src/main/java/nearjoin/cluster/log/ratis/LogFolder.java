@@ -1,50 +1,69 @@
 package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 
-/** The folder of a voter's log, and beside it those that could not be opened. */
+/** The folder of a voter's log, and beside it what the voter could not use. None is deleted. */
 record LogFolder(Path path) {
-  private static final long ROOM_TO_OPEN_BYTES = 16 << 20;
+  private static final System.Logger LOG = System.getLogger(LogFolder.class.getName());
+  private static final String DAMAGED = "damaged";
 
   /** Bounds a fault that moving the log does not cure. */
-  private static final int MOST_SET_ASIDE = 8;
+  private static final int MOST_DAMAGED = 8;
 
   /**
-   * Moves the log away, so that the voter starts as on an empty disk. On a full disk the log is
-   * likely to be intact, and stays.
+   * Moves a damaged log away, so that the voter starts as on an empty disk.
    *
    * @return whether it was moved
    */
-  boolean setAside() {
+  boolean setAsideAsDamaged() {
+    if (Files.exists(beside(DAMAGED, MOST_DAMAGED - 1))) {
+      return false;
+    }
+    moveTo(unused(DAMAGED));
+    return true;
+  }
+
+  /** Moves away an intact log that the cluster has not gone on from. */
+  void setAsideAsDiverged(String why) {
+    Path aside = unused("diverged");
+    moveTo(aside);
+    LOG.log(Level.WARNING, "{0} It is kept as {1}, and this voter catches up anew.", why, aside);
+  }
+
+  /** Keeps a file whose end is about to be cut off. */
+  void keepCopyOf(Path file) throws IOException {
+    Path copy = unused("cut");
+    Files.copy(file, copy);
+    LOG.log(Level.WARNING, "The end of {0} cannot be read. It is kept in {1}.", file, copy);
+  }
+
+  boolean wasDamaged() {
+    return Files.exists(beside(DAMAGED, 0));
+  }
+
+  private void moveTo(Path aside) {
     try {
-      if (count() == MOST_SET_ASIDE
-          || Files.notExists(path)
-          || Files.getFileStore(path).getUsableSpace() < ROOM_TO_OPEN_BYTES) {
-        return false;
-      }
-      Files.move(path, aside(count()));
-      return true;
+      Files.move(path, aside);
+      Disk.REAL.syncFolder(aside.resolveSibling("."));
     } catch (IOException e) {
       throw DiskErrors.cannotWrite(path, e);
     }
   }
 
-  boolean wasSetAside() {
-    return count() > 0;
-  }
-
-  private int count() {
-    int count = 0;
-    while (Files.exists(aside(count))) {
-      count++;
+  private Path unused(String kind) {
+    int number = 0;
+    while (Files.exists(beside(kind, number))) {
+      number++;
     }
-    return count;
+    return beside(kind, number);
   }
 
-  private Path aside(int number) {
-    return path.resolveSibling(path.getFileName() + ".damaged-" + number);
+  private Path beside(String kind, int number) {
+    return path.resolveSibling(path.getFileName() + "." + kind + "-" + number);
   }
 }

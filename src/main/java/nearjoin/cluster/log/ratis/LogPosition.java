@@ -20,6 +20,10 @@ record LogPosition(@JsonProperty("term") long term, @JsonProperty("index") long 
         : new LogPosition(place.getTerm(), place.getIndex());
   }
 
+  long epoch() {
+    return Epochs.of(term);
+  }
+
   @Override
   public int compareTo(LogPosition other) {
     return ORDER.compare(this, other);

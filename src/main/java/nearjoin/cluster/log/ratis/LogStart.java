@@ -4,21 +4,17 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.disk.SealedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
@@ -28,21 +24,22 @@ import org.apache.ratis.util.SizeInBytes;
  * installs a snapshot in several steps, and a power cut may fall between any two.
  */
 final class LogStart {
-  private static final SizeInBytes LARGEST_ENTRY =
-      SizeInBytes.valueOf(2L * RatisSettings.MAX_ENTRY_BYTES);
-
   private LogStart() {}
 
-  /** Throws if the snapshot is damaged, or the entries that follow it are missing. */
-  static void prepare(Path folder, CorruptionPolicy policy, Disk disk) throws IOException {
+  /**
+   * Throws {@code DAMAGED} only for bytes that it has read and found wrong, or entries that are
+   * missing from a folder that it has listed.
+   */
+  static void prepare(Path folder, boolean replicated, Disk disk) throws IOException {
     if (Files.notExists(folder)) {
       return;
     }
+    Path current = folder.resolve("current");
+    TermFile.resetIfUnreadable(current);
     try (RaftStorage storage =
         RaftStorage.newBuilder()
             .setDirectory(folder.toFile())
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setLogCorruptionPolicy(policy)
             .setStorageFreeSpaceMin(SizeInBytes.ZERO)
             .build()) {
       storage.initialize();
@@ -51,13 +48,17 @@ final class LogStart {
       settleSwap(snapshotFolder, disk);
       renewDigests(snapshotFolder, disk);
       Folders.sweep(snapshotFolder, name -> name.endsWith(SealedFile.PENDING_SUFFIX));
-      SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
-      snapshots.init(storage);
-      SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
-      if (snapshot != null) {
-        restoreVoters(new SnapshotFile(disk, snapshot.getFile().getPath()), storage);
+      TermIndex snapshot = TermIndex.INITIAL_VALUE;
+      Optional<Path> newest = SnapshotFile.newestIn(snapshotFolder);
+      if (newest.isPresent()) {
+        restoreVoters(new SnapshotFile(disk, newest.get()), storage);
+        snapshot = SnapshotFile.lastEntryOf(newest.get());
       }
-      joinEntriesTo(snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex(), storage);
+      SegmentRepair segments =
+          new SegmentRepair(
+              new LogFolder(Objects.requireNonNull(folder.getParent())), replicated, disk);
+      long lastTerm = segments.repair(current, snapshot.getIndex());
+      TermFile.raiseTo(Math.max(lastTerm, snapshot.getTerm()), storage);
     }
   }
 
@@ -82,16 +83,10 @@ final class LogStart {
   private static void renewDigests(Path snapshots, Disk disk) throws IOException {
     disk.createFolder(snapshots);
     try (Stream<Path> files = Files.list(snapshots)) {
-      for (Path file : files.filter(LogStart::isSnapshot).toList()) {
+      for (Path file : files.filter(SnapshotFile::isSnapshot).toList()) {
         MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
       }
     }
-  }
-
-  private static boolean isSnapshot(Path file) {
-    return SimpleStateMachineStorage.SNAPSHOT_REGEX
-        .matcher(file.getFileName().toString())
-        .matches();
   }
 
   /**
@@ -108,36 +103,5 @@ final class LogStart {
         throw new IOException("Cannot write the list of voters");
       }
     }
-  }
-
-  /**
-   * Ratis could append nothing to a file that ends before the snapshot, so those are deleted. And
-   * it finds a gap between two files, but would wait for ever on one before the first.
-   */
-  private static void joinEntriesTo(long snapshotIndex, RaftStorage storage) throws IOException {
-    for (LogSegmentPath file : LogSegmentPath.getLogSegmentPaths(storage)) {
-      LongSummaryStatistics indexes = readableIndexes(file, storage.getLogCorruptionPolicy());
-      if (indexes.getCount() == 0 || indexes.getMax() < snapshotIndex) {
-        Files.delete(file.getPath());
-      } else if (indexes.getMin() > snapshotIndex + 1) {
-        throw new IOException(
-            "Entries %d to %d are missing".formatted(snapshotIndex + 1, indexes.getMin() - 1));
-      } else {
-        return;
-      }
-    }
-  }
-
-  private static LongSummaryStatistics readableIndexes(LogSegmentPath file, CorruptionPolicy policy)
-      throws IOException {
-    LongSummaryStatistics indexes = new LongSummaryStatistics();
-    LogSegment.readSegmentFile(
-        file.getPath().toFile(),
-        file.getStartEnd(),
-        LARGEST_ENTRY,
-        policy,
-        null,
-        entry -> indexes.accept(entry.getIndex()));
-    return indexes;
   }
 }

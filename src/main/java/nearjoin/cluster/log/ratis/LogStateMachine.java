@@ -45,9 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogStateMachine extends BaseStateMachine {
   private final Disk disk;
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final Object writingSnapshot = new Object();
+  private volatile SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private LogState state = new LogState();
-  private volatile @Nullable RaftStorageDirectory folders;
+  private volatile @Nullable RaftStorage files;
   private volatile boolean logFailed;
   private volatile @Nullable String whyHalted;
 
@@ -166,6 +167,11 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public synchronized void notifyTermIndexUpdated(long term, long index) {
     if (whyStuck == null) {
+      LogPosition before = LogPosition.of(super.getLastAppliedTermIndex());
+      if (!before.equals(LogPosition.NONE) && before.epoch() < Epochs.of(term)) {
+        // Leaving epoch 0 is an upgrade, which forgets nothing.
+        state.endEpoch(before.term(), before.index(), before.epoch() == 0 ? 0 : Epochs.of(term));
+      }
       super.notifyTermIndexUpdated(term, index);
       notifyAll();
     }
@@ -205,7 +211,7 @@ final class LogStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, raftStorage);
     storage.init(raftStorage);
-    folders = raftStorage.getStorageDir();
+    files = raftStorage;
     getLifeCycle().startAndTransition(this::load);
   }
 
@@ -225,15 +231,19 @@ final class LogStateMachine extends BaseStateMachine {
     getLifeCycle().transition(LifeCycle.State.STARTING);
     try {
       load();
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       whyStuck = "It cannot read the leader's snapshot: " + e.getMessage();
       logFailed = true;
     }
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }
 
-  private synchronized void load() {
+  private synchronized void load() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot == null
+        && SnapshotFile.newestIn(folders().getStateMachineDir().toPath()).isPresent()) {
+      throw new IOException("Ratis could not look for the snapshot");
+    }
     if (snapshot != null) {
       state = new SnapshotFile(disk, snapshot.getFile().getPath()).read();
       lastEntryIndex = snapshot.getIndex();
@@ -245,10 +255,36 @@ final class LogStateMachine extends BaseStateMachine {
   /** Ratis calls this on the thread that applies entries. */
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex last = getLastAppliedTermIndex();
+    synchronized (writingSnapshot) {
+      return writeSnapshot();
+    }
+  }
+
+  /** The state in memory is intact, so it can replace a snapshot that has been damaged since. */
+  void renewSnapshotIfLost() throws IOException {
+    synchronized (writingSnapshot) {
+      SingleFileSnapshotInfo old = storage.getLatestSnapshot();
+      if (old != null && new SnapshotFile(disk, old.getFile().getPath()).isLost()) {
+        writeSnapshot();
+        // A new storage, since the old one would keep its digest for a snapshot of the same index.
+        SimpleStateMachineStorage renewed = new SimpleStateMachineStorage();
+        renewed.init(Objects.requireNonNull(files));
+        storage = renewed;
+        LOG.warn("{} was damaged, and has been written anew.", old.getFile().getPath());
+      }
+    }
+  }
+
+  private long writeSnapshot() throws IOException {
+    TermIndex last;
+    byte[] encoded;
+    synchronized (this) {
+      last = getLastAppliedTermIndex();
+      encoded = ControlCodec.encode(state);
+    }
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     try {
-      new SnapshotFile(disk, file.toPath()).write(read(ControlCodec::encode));
+      new SnapshotFile(disk, file.toPath()).write(encoded);
     } catch (NearjoinException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -280,6 +316,6 @@ final class LogStateMachine extends BaseStateMachine {
   }
 
   private RaftStorageDirectory folders() {
-    return Objects.requireNonNull(folders);
+    return Objects.requireNonNull(files).getStorageDir();
   }
 }

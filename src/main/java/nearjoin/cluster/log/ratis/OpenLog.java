@@ -2,7 +2,9 @@ package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -10,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.IOUtils;
@@ -32,6 +36,63 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
   /** After a failed write, a Ratis follower stays up, but stores nothing more. */
   boolean alive() {
     return division.getInfo().isAlive() && !machine.hasLogFailed() && machine.whyHalted().isEmpty();
+  }
+
+  /** True for a moment in each election, and for good if the write of the term has failed. */
+  boolean standsInUnstoredTerm() {
+    try {
+      return division.getInfo().isCandidate()
+          && division.getRaftStorage().getMetadataFile().getMetadata().getTerm()
+              < division.getInfo().getCurrentTerm();
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /**
+   * Ratis has no call for this. A request that names the term would do, but it would also restart
+   * the election timer, and so delay a new cluster by up to two election timeouts.
+   */
+  void raiseTerm(long term) throws IOException {
+    try {
+      Method follow =
+          division
+              .getClass()
+              .getDeclaredMethod(
+                  "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
+      follow.setAccessible(true);
+      synchronized (division) {
+        if (division.getInfo().getCurrentTerm() < term) {
+          follow.invoke(division, term, false, "a new epoch");
+        }
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("Cannot store a new term: " + e.getCause(), e);
+    }
+  }
+
+  /** This log's last entry in each epoch before that of the given one, applied or not. */
+  List<LogPosition> epochEndsBefore(LogPosition last) {
+    List<LogPosition> ends = new ArrayList<>();
+    LogPosition before =
+        machine.read(
+            state -> {
+              state.epochEnds().forEach((term, index) -> ends.add(new LogPosition(term, index)));
+              return LogPosition.of(machine.getLastAppliedTermIndex());
+            });
+    long index = before.equals(LogPosition.NONE) ? 0 : before.index() + 1;
+    for (; before.epoch() < last.epoch() && index <= last.index(); index++) {
+      LogPosition next = LogPosition.of(entries().getTermIndex(index));
+      if (next.equals(LogPosition.NONE)) {
+        // Purged or replaced meanwhile. A gap would make the list wrong.
+        throw new NearjoinException(
+            ErrorCode.NOT_READY, server.getId() + "'s run log is changing.");
+      } else if (!before.equals(LogPosition.NONE) && before.epoch() < next.epoch()) {
+        ends.add(before);
+      }
+      before = next;
+    }
+    return ends;
   }
 
   /** Ratis syncs no folder: neither those that it makes, nor a snapshot's that it renames. */

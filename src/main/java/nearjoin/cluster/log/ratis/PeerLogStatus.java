@@ -2,6 +2,8 @@ package nearjoin.cluster.log.ratis;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a voter's disk holds, as it tells one that is starting.
@@ -11,6 +13,8 @@ import java.util.List;
  * @param lostLog whether its log is empty because it set a damaged one aside
  * @param sidelined whether that configuration lacks it, or is just adding or removing it. Ratis
  *     does not let such a voter stand for election after a start
+ * @param epochEnds its last entry in each of the {@link Epochs} before that of {@code last}
+ * @param nextEpoch the one that it would begin, should the voters need a new one
  */
 record PeerLogStatus(
     @JsonProperty("term") long term,
@@ -18,10 +22,51 @@ record PeerLogStatus(
     @JsonProperty("voters") List<String> voters,
     @JsonProperty("leads") boolean leads,
     @JsonProperty("lostLog") boolean lostLog,
-    @JsonProperty("sidelined") boolean sidelined) {
+    @JsonProperty("sidelined") boolean sidelined,
+    @JsonProperty("epochEnds") List<LogPosition> epochEnds,
+    @JsonProperty("nextEpoch") long nextEpoch) {
 
   /** Whether its disk shows no sign of an earlier log. */
   boolean looksNew() {
-    return last.equals(LogPosition.NONE) && !lostLog;
+    return holdsNothing() && !lostLog;
+  }
+
+  boolean holdsNothing() {
+    return last.equals(LogPosition.NONE);
+  }
+
+  /** Whether two logs have no beginning in common, as those of two clusters. */
+  boolean sharesNothingWith(PeerLogStatus other) {
+    return !holdsNothing()
+        && !other.holdsNothing()
+        && other.endOf(last.epoch()).isEmpty()
+        && endOf(other.last.epoch()).isEmpty()
+        // Any two logs of earlier releases have epoch 0 in common.
+        && epochEnds.stream()
+            .noneMatch(end -> end.epoch() > 0 && other.endOf(end.epoch()).isPresent());
+  }
+
+  /**
+   * Whether Raft can bring this log in line with a leader's. It cannot if the leader's left this
+   * one's epoch earlier: what lies beyond may have been committed and applied.
+   */
+  boolean canFollow(PeerLogStatus leader) {
+    if (holdsNothing() || last.epoch() == leader.last.epoch()) {
+      return true;
+    }
+    boolean isBeginning =
+        leader.endOf(last.epoch()).filter(end -> last.compareTo(end) <= 0).isPresent();
+    // A log in epoch 0 cannot show whose it is, unless it was open when the next epoch began.
+    return isBeginning && (last.epoch() > 0 || nextEpoch <= leader.epochAfterZero());
+  }
+
+  private long epochAfterZero() {
+    return epochEnds.size() > 1 ? epochEnds.get(1).epoch() : last.epoch();
+  }
+
+  private Optional<LogPosition> endOf(long epoch) {
+    return Stream.concat(epochEnds.stream(), Stream.of(last))
+        .filter(end -> end.epoch() == epoch)
+        .findFirst();
   }
 }

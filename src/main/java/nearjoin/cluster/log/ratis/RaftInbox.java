@@ -1,6 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
@@ -11,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
@@ -22,8 +24,11 @@ final class RaftInbox {
   private final RecoveryProtocol admission;
   private final VoteRequestHandler ballots;
   private final Quiescence lull;
+  private final HistoryCheck history;
 
-  RaftInbox(Transport transport, RecoveryProtocol admission, Quiescence lull) {
+  RaftInbox(
+      Transport transport, RecoveryProtocol admission, Quiescence lull, HistoryCheck history) {
+    this.history = history;
     this.transport = transport;
     this.admission = admission;
     this.ballots = new VoteRequestHandler(admission);
@@ -63,6 +68,7 @@ final class RaftInbox {
   private synchronized AppendEntriesReplyProto append(
       Receivers receivers, AppendEntriesRequestProto request) throws IOException {
     long term = floorTerm();
+    checkHistory(request.getServerRequest(), request.getLeaderTerm(), receivers);
     try {
       return request.getLeaderTerm() >= term
           ? receivers.follower().append(request)
@@ -75,6 +81,7 @@ final class RaftInbox {
   private InstallSnapshotReplyProto install(
       Receivers receivers, InstallSnapshotRequestProto request) throws IOException {
     long term = floorTerm();
+    checkHistory(request.getServerRequest(), request.getLeaderTerm(), receivers);
     try {
       return request.getLeaderTerm() >= term
           ? receivers.snapshots().install(request)
@@ -84,6 +91,18 @@ final class RaftInbox {
               .build();
     } finally {
       receivers.seat().standOnlyIfListed();
+    }
+  }
+
+  private void checkHistory(RaftRpcRequestProto header, long leaderTerm, Receivers receivers)
+      throws IOException {
+    try {
+      history.requireFollowable(header.getRequestorId().toStringUtf8(), leaderTerm, receivers);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (NearjoinException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 

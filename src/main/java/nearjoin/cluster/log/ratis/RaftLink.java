@@ -5,6 +5,8 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
@@ -26,6 +28,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends Ratis's four requests to other voters' {@link RaftInbox}es, as far as the {@link
@@ -38,6 +41,9 @@ final class RaftLink implements RaftServerRpc {
   private final Quiescence lull;
   private final Timing timing;
   private final RaftInbox inbox;
+  private final HistoryCheck history;
+  private final Set<String> appending = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable SnapshotRetries snapshotRetries;
   private volatile BooleanSupplier joining = () -> false;
   private volatile BooleanSupplier unsureOfVoters = () -> false;
 
@@ -47,10 +53,16 @@ final class RaftLink implements RaftServerRpc {
     this.ballots = new VoteRequestHandler(admission);
     this.lull = lull;
     this.timing = timing;
-    this.inbox = new RaftInbox(transport, admission, lull);
+    this.history = new HistoryCheck(transport, timing);
+    this.inbox = new RaftInbox(transport, admission, lull, history);
   }
 
-  void deliverTo(Receivers receivers) {
+  HistoryCheck history() {
+    return history;
+  }
+
+  void deliverTo(Receivers receivers, LogStateMachine machine) {
+    snapshotRetries = new SnapshotRetries(machine, timing);
     unsureOfVoters = receivers::isUnsureOfVoters;
     // Of the sidelined, only one that is being added ever asks for votes.
     joining = () -> receivers.own().get().sidelined();
@@ -84,8 +96,12 @@ final class RaftLink implements RaftServerRpc {
       // than was compared with the leader's, and never recover if that entry differs.
       lean.setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndexSent(request)));
     }
+    String follower = request.getServerRequest().getReplyId().toStringUtf8();
+    appending.add(follower);
     AppendEntriesReplyProto reply =
         lull.send(lean.build(), way(RaftRoutes.APPEND), way(RaftRoutes.LULL));
+    appending.remove(follower);
+    Optional.ofNullable(snapshotRetries).ifPresent(retries -> retries.succeeded(follower));
     if (request.getInitializing() && reply.getResult() == AppendResult.NOT_LEADER) {
       heedTermOfNewcomer(reply.getTerm());
     }
@@ -109,6 +125,15 @@ final class RaftLink implements RaftServerRpc {
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
         send(request.getServerRequest(), RaftRoutes.TAKE_OVER, request));
+  }
+
+  /** Ratis calls this after a failed append, which it pauses after, or a failed snapshot. */
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {
+    SnapshotRetries retries = snapshotRetries;
+    if (!appending.remove(peer.toString()) && retries != null) {
+      retries.failed(peer.toString());
+    }
   }
 
   /**
@@ -159,9 +184,6 @@ final class RaftLink implements RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
-
-  @Override
-  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
 
   @Override
   public void close() {}

@@ -1,28 +1,18 @@
 package nearjoin.cluster.log.ratis;
 
-import static nearjoin.cluster.log.Call.Nothing.NOTHING;
-
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Call;
-import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -36,61 +26,48 @@ import nearjoin.net.transport.Transport;
  * quorum when the commit index has not moved, and so trusts a cut-off leader to step down in time.
  */
 public final class RatisRunLog implements RunLog {
-  private static final Call<Nothing, PeerLogStatus> STANDING =
-      new Call<>(5, RaftRoutes.PHASE, Nothing.class, PeerLogStatus.class);
-  private static final Call<Entry, LogPosition> SUBMIT =
-      new Call<>(6, RaftRoutes.PHASE, Entry.class, LogPosition.class);
-
   private final Transport transport;
   private final Timing timing;
-  private final Supplier<Roster> roster;
-  private final RecoveryProtocol admission = new RecoveryProtocol();
+  private final LogFolder folder;
+  private final Consumer<LogState> beforeServing;
+  private final RecoveryProtocol recovery = new RecoveryProtocol();
   private final LogStateMachine machine = new LogStateMachine(Disk.REAL);
-  private final Quiescence lull;
+  private final Quiescence quiescence;
+  private final HistoryCheck history;
   private final RatisServer server;
-  private final BackgroundTask catchUp;
+  private final CatchUp catchUp;
+  private final BackgroundTask catchingUp;
   private volatile boolean caughtUp;
 
   /**
-   * @param founders the voters in this node's configuration
    * @param roster the newest that this node knows
+   * @param beforeServing sees the state once it has caught up. The log waits until that succeeds
    */
   public RatisRunLog(
-      Path folder,
+      LogSetup setup,
       Transport transport,
-      List<String> founders,
       Supplier<Roster> roster,
-      Timing timing,
-      LogSizes sizes) {
+      Consumer<LogState> beforeServing) {
     this.transport = transport;
-    this.timing = timing;
-    this.roster = roster;
-    lull = new Quiescence(timing, () -> machine.read(state -> state.runs().unfinished().isEmpty()));
-    boolean replicated = roster.get().voters().size() > 1;
-    LogFolder disk = new LogFolder(folder);
+    this.beforeServing = beforeServing;
+    timing = setup.timing();
+    folder = new LogFolder(setup.folder());
+    quiescence =
+        new Quiescence(timing, () -> machine.read(state -> state.runs().unfinished().isEmpty()));
+    RaftLink link = new RaftLink(transport, recovery, quiescence, timing);
+    history = link.history();
     try {
       server =
           new RatisServer(
-              transport.self(),
-              founders.contains(transport.self()) ? founders : List.of(),
-              RatisSettings.of(folder, timing, sizes, replicated),
-              new RaftLink(transport, admission, lull, timing),
-              machine,
-              timing.leaderWait());
+              transport.self(), setup, RatisSettings.of(setup), link, machine, timing.leaderWait());
     } catch (IOException | RuntimeException e) {
-      if (e instanceof NearjoinException known && known.code() == ErrorCode.UNSUPPORTED_VERSION) {
-        throw known;
-      }
-      String remedy = replicated && disk.setAside() ? " It is set aside, to catch up anew." : "";
-      throw new NearjoinException(
-          ErrorCode.DAMAGED,
-          "Cannot open the run log in %s: %s.%s".formatted(folder, e, remedy),
-          e);
+      throw cannotOpen(e, setup.replicated());
     }
-    STANDING.serve(transport, (_, _) -> server.standing(disk.wasSetAside()));
-    SUBMIT.serve(transport, this::commitFor);
-    catchUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
-    catchUp.start();
+    catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
+    RaftRoutes.STATUS.serve(transport, (_, _) -> server.standing(folder.wasDamaged()));
+    RaftRoutes.SUBMIT.serve(transport, this::commitFor);
+    catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
+    catchingUp.start();
   }
 
   @Override
@@ -128,7 +105,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public String requireLeader() {
-    lull.end();
+    quiescence.end();
     Optional<String> leader = obstacle().isEmpty() ? server.leader() : Optional.empty();
     return leader.orElseThrow(
         () ->
@@ -139,7 +116,12 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public boolean alive() {
-    return server.alive();
+    return !server.isStuck() && history.whyDiverged().isEmpty();
+  }
+
+  @Override
+  public boolean isUndisputed() {
+    return catchUp.isUndisputed() && history.whyDiverged().isEmpty();
   }
 
   @Override
@@ -149,19 +131,20 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public Optional<String> obstacle() {
-    if (whyHalted().isPresent()) {
-      return whyHalted();
+    Optional<String> stopped = whyHalted().or(history::whyDiverged);
+    if (stopped.isPresent()) {
+      return stopped;
     }
     return caughtUp && read(LogState::founded)
         ? Optional.empty()
-        : Optional.ofNullable(catchUp.trouble()).or(() -> Optional.of("It waits for a leader."));
+        : Optional.ofNullable(catchingUp.trouble()).or(() -> Optional.of("It waits for a leader."));
   }
 
   @Override
   public void trustDisk() {
     if (!caughtUp) {
-      admission.trust();
-      catchUp.wake();
+      recovery.trust();
+      catchingUp.wake();
     }
   }
 
@@ -182,8 +165,9 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void close() {
-    catchUp.close();
+    catchingUp.close();
     server.close();
+    history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
   }
 
   private LogPosition commit(Entry entry) throws InterruptedException {
@@ -210,48 +194,34 @@ public final class RatisRunLog implements RunLog {
   }
 
   private LogPosition submitTo(String leader, Entry entry) throws InterruptedException {
-    return SUBMIT.ask(transport, leader, entry, timing.briefPatience());
+    return RaftRoutes.SUBMIT.ask(transport, leader, entry, timing.briefPatience());
   }
 
   private boolean tryToCatchUp() throws InterruptedException {
-    Optional<String> followed = admission.floor().flatMap(_ -> server.leader());
-    Optional<String> leader = followed.isPresent() ? followed : canvass();
-    if (leader.isPresent()) {
-      LogPosition barrier = submitTo(leader.get(), new Entry.Barrier());
-      admission.committed(barrier);
-      awaitApplied(barrier.index());
-      caughtUp = true;
+    Optional<LogPosition> barrier = catchUp.commitBarrier();
+    if (barrier.isPresent()) {
+      awaitApplied(barrier.get().index());
+      caughtUp =
+          read(
+              state -> {
+                beforeServing.accept(state);
+                return true;
+              });
     }
-    return leader.isPresent();
+    return caughtUp;
   }
 
-  /** Asks every other voter where it stands, and returns one that claims to lead. */
-  private Optional<String> canvass() throws InterruptedException {
-    Set<String> voters = new TreeSet<>(roster.get().voters());
-    voters.addAll(server.voters());
-    voters.add(transport.self());
-    Map<String, PeerLogStatus> standings =
-        Parallel.askEach(
-                voters, voter -> STANDING.ask(transport, voter, NOTHING, timing.briefPatience()))
-            .answers();
-    Optional<String> doubt = admission.heard(standings);
-    if (doubt.isEmpty() && admission.floor().isEmpty()) {
-      // At once, for the leader may need this voter to commit anything.
-      return canvass();
+  /** Only proven damage sets a log aside. A full disk or a lack of descriptors passes. */
+  private NearjoinException cannotOpen(Exception failure, boolean replicated) {
+    if (failure instanceof NearjoinException known) {
+      return known.code() == ErrorCode.DAMAGED && replicated && folder.setAsideAsDamaged()
+          ? new NearjoinException(
+              ErrorCode.DAMAGED, known.getMessage() + " It is set aside, to catch up anew.", known)
+          : known;
     }
-    Optional<String> leader =
-        standings.entrySet().stream()
-            .filter(voter -> voter.getValue().leads())
-            .max(Comparator.comparingLong(voter -> voter.getValue().term()))
-            .map(Map.Entry::getKey);
-    if (leader.isEmpty() && doubt.isPresent()) {
-      String why =
-          standings.values().stream().allMatch(PeerLogStatus::looksNew)
-              ? "It waits for all voters to start: %s.".formatted(doubt.get())
-              : "Its disk may be old, there is no leader, and %s. Bring the other voters back; if they are lost for good, trust this voter."
-                  .formatted(doubt.get());
-      throw new NearjoinException(ErrorCode.NOT_READY, why);
-    }
-    return leader;
+    return new NearjoinException(
+        ErrorCode.DISK_FAILED,
+        "Cannot open the run log in %s: %s. It tries again.".formatted(folder.path(), failure),
+        failure);
   }
 }

@@ -2,7 +2,6 @@ package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.ratis.conf.RaftProperties;
@@ -31,7 +31,6 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -47,24 +46,26 @@ final class RatisServer implements AutoCloseable {
   private final LocalMembership seat;
   private final VoteFile votes;
   private final Duration wait;
+  private final long openedInEpoch;
+  private volatile long termStoredAtNanos = System.nanoTime();
 
   /**
-   * @param founders the first voters if this is one of them, else empty; the log's own list wins
+   * @param wait how long a write or a change of voters may take
    */
   RatisServer(
       String self,
-      List<String> founders,
+      LogSetup setup,
       RaftProperties properties,
       RaftLink link,
       LogStateMachine machine,
       Duration wait)
       throws IOException {
     this.wait = wait;
-    Path root = RaftServerConfigKeys.storageDir(properties).getFirst().toPath();
+    openedInEpoch = Epochs.at(setup.openedAtMillis());
     LogStart.prepare(
-        root.resolve(GROUP.getUuid().toString()),
-        RaftServerConfigKeys.Log.corruptionPolicy(properties),
-        machine.disk());
+        setup.folder().resolve(GROUP.getUuid().toString()), setup.replicated(), machine.disk());
+    // Only a founder begins with a list of voters, and its log's own list wins.
+    List<String> founders = setup.founders().contains(self) ? setup.founders() : List.of();
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(self))
@@ -84,7 +85,8 @@ final class RatisServer implements AutoCloseable {
       Follower follower = new Follower(log);
       SnapshotInstaller snapshots = new SnapshotInstaller(log, follower);
       link.deliverTo(
-          new Receivers(server, follower, snapshots, seat, votes, this::standingWhileAlive));
+          new Receivers(server, follower, snapshots, seat, votes, this::standingWhileAlive),
+          machine);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -94,6 +96,28 @@ final class RatisServer implements AutoCloseable {
   /** False once Ratis has shut itself down, or its disk has failed. */
   boolean alive() {
     return log.alive();
+  }
+
+  /**
+   * Whether it must be reopened. A candidate that fails to store its term stays up, but never
+   * stands again. Call it regularly, from one thread.
+   */
+  boolean isStuck() {
+    if (!log.standsInUnstoredTerm()) {
+      termStoredAtNanos = System.nanoTime();
+    }
+    return !alive() || System.nanoTime() - termStoredAtNanos > wait.toNanos();
+  }
+
+  /** Does nothing unless the term lies in a later epoch than Ratis's own. */
+  void enterEpochOf(long term) {
+    try {
+      if (Epochs.of(term) > Epochs.of(division.getInfo().getCurrentTerm())) {
+        log.raiseTerm(term);
+      }
+    } catch (IOException e) {
+      throw DiskErrors.cannotWrite(log.folder(), e);
+    }
   }
 
   boolean leads() {
@@ -122,7 +146,9 @@ final class RatisServer implements AutoCloseable {
         voters(),
         alive() && division.getInfo().isLeader(),
         afterDamage && last.equals(LogPosition.NONE),
-        seat.isSidelined());
+        seat.isSidelined(),
+        log.epochEndsBefore(last),
+        Math.max(openedInEpoch, last.epoch() + 1));
   }
 
   /** Returns the state machine's answer. */

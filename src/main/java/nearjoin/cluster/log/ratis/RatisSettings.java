@@ -1,6 +1,5 @@
 package nearjoin.cluster.log.ratis;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -38,20 +37,13 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  /**
-   * @param replicated whether other voters can make good what this one's log has lost
-   */
-  static RaftProperties of(Path folder, Timing timing, LogSizes sizes, boolean replicated) {
+  static RaftProperties of(LogSetup setup) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RpcOverTransport());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-    setTimes(properties, timing);
+    RaftServerConfigKeys.setStorageDir(properties, List.of(setup.folder().toFile()));
+    setTimes(properties, setup.timing());
     setBuffers(properties);
-    setSnapshots(properties, sizes);
-    if (replicated) {
-      // A log that ends at a torn or damaged entry is one more old disk for the admission.
-      Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
-    }
+    setSnapshots(properties, setup.sizes());
     return properties;
   }
 

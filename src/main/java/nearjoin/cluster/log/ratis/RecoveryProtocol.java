@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The second round passes over a voter that is being added or removed. It cannot be elected, so
  * a floor that only its log reached would stop every election. Nothing is lost by that: one seat
  * changes at a time, and every majority is large enough to leave an intact disk besides that one.
+ *
+ * <p>If the voters that answer cannot vouch for all that was committed, the floor's term begins a
+ * new epoch; see {@link Epochs}.
  */
 final class RecoveryProtocol {
   private volatile @Nullable Floor floor;
@@ -69,7 +72,7 @@ final class RecoveryProtocol {
     if (doubt.isEmpty()) {
       List<PeerLogStatus> round = List.copyOf(standings.values());
       if (lastRound != null) {
-        settleOn(floorOf(lastRound, round));
+        settleOn(inNewEpochIfNeeded(floorOf(lastRound, round), standings));
       }
       lastRound = round;
     }
@@ -107,6 +110,26 @@ final class RecoveryProtocol {
     }
   }
 
+  private static Floor inNewEpochIfNeeded(Floor floor, Map<String, PeerLogStatus> standings) {
+    List<String> voters = votersAmong(standings);
+    long logs = standings.values().stream().filter(one -> !one.holdsNothing()).count();
+    boolean needed =
+        Epochs.of(floor.term()) == 0
+            || !standings.keySet().containsAll(voters)
+            || 2 * logs < voters.size();
+    // An only voter elects itself without a floor, and has no other log to disagree with.
+    if (!needed || voters.size() == 1) {
+      return floor;
+    }
+    // The highest proposal, so that all who hear the same voters begin the same epoch.
+    long epoch = standings.values().stream().mapToLong(PeerLogStatus::nextEpoch).max().orElse(0);
+    return new Floor(Math.max(floor.term(), Epochs.firstTerm(epoch)), floor.last());
+  }
+
+  private static List<String> votersAmong(Map<String, PeerLogStatus> standings) {
+    return best(standings.values().stream()).map(PeerLogStatus::voters).orElse(List.of());
+  }
+
   private static Floor floorOf(List<PeerLogStatus> first, List<PeerLogStatus> second) {
     long term =
         Stream.concat(first.stream(), second.stream())
@@ -125,8 +148,7 @@ final class RecoveryProtocol {
   }
 
   private Optional<String> doubt(Map<String, PeerLogStatus> standings) {
-    List<String> voters =
-        best(standings.values().stream()).map(PeerLogStatus::voters).orElse(List.of());
+    List<String> voters = votersAmong(standings);
     List<String> unheard = voters.stream().filter(voter -> !standings.containsKey(voter)).toList();
     if (voters.isEmpty()) {
       return Optional.of("it has not heard from any voter");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import nearjoin.cluster.log.LogSizes;
 import nearjoin.server.node.TestCluster;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
@@ -16,14 +15,14 @@ import org.junit.jupiter.api.Test;
 class AbsentNewcomerTest extends ScriptedLeader {
   @Test
   void aNewVoterThatNeverAnswersCostsNoElection() throws Exception {
-    RaftProperties settings =
-        RatisSettings.of(folder.resolve("b"), TestCluster.TIMING, LogSizes.DEFAULT, false);
+    LogSetup setup = setup(folder.resolve("b"), List.of("b"), TestCluster.TIMING);
+    RaftProperties settings = RatisSettings.of(setup);
     // Or a pause of this JVM would end the lead too.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(settings, TimeDuration.ONE_DAY);
     try (RatisServer alone =
         new RatisServer(
             "b",
-            List.of("b"),
+            setup,
             settings,
             link(network.join("b")),
             new LogStateMachine(disk),

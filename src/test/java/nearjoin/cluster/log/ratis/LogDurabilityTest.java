@@ -15,8 +15,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.LogSizes;
-import nearjoin.config.Timing;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -46,12 +44,12 @@ class LogDurabilityTest extends ScriptedLeader {
 
   @Test
   void aLeaderCommitsNothingBeforeItsFolderIsSynced() throws Exception {
-    Timing quick = TestCluster.TIMING;
+    LogSetup quick = setup(folder.resolve("b"), List.of("b"), TestCluster.TIMING);
     try (RatisServer alone =
         new RatisServer(
             "b",
-            List.of("b"),
-            RatisSettings.of(folder.resolve("b"), quick, LogSizes.DEFAULT, false),
+            quick,
+            RatisSettings.of(quick),
             link(network.join("b")),
             new LogStateMachine(disk),
             TIMING.patience())) {

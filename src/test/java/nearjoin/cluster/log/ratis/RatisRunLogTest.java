@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -123,7 +124,11 @@ class RatisRunLogTest extends RealVoters {
     persistently(() -> askLeaderToSet(othersThan(removed)));
     Path meta =
         files(removed).stream().filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
-    Files.writeString(meta, Files.readString(meta).replaceAll("term=[0-9]+", "term=1000"));
+    Files.writeString(
+        meta,
+        Pattern.compile("term=([0-9]+)")
+            .matcher(Files.readString(meta))
+            .replaceAll(term -> "term=" + (Long.parseLong(term.group(1)) + 1000)));
     start(removed, removed);
 
     addAgain(removed);

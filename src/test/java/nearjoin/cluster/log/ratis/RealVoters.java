@@ -38,7 +38,7 @@ abstract class RealVoters {
     voters.forEach(voter -> start(voter, voter));
     persistently(
         () -> {
-          logs.get(awaitLeader()).append(new Entry.Found(members(), Settings.DEFAULT, 0));
+          logs.get(awaitLeader()).append(new Entry.Found(members(), null, Settings.DEFAULT, 0));
           return null;
         });
   }
@@ -60,12 +60,16 @@ abstract class RealVoters {
     logs.put(
         voter,
         new RatisRunLog(
-            folder.resolve(disk),
+            new LogSetup(
+                folder.resolve(disk),
+                founders,
+                founders.size() > 1,
+                TestCluster.TIMING,
+                LogSizes.DEFAULT,
+                System.currentTimeMillis()),
             connect(voter),
-            founders,
             () -> Roster.founding(members()),
-            TestCluster.TIMING,
-            LogSizes.DEFAULT));
+            _ -> {}));
   }
 
   void stop(String voter) {

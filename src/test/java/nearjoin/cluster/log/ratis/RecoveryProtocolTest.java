@@ -22,7 +22,8 @@ class RecoveryProtocolTest {
   @Test
   void theNewestLogSaysWhoTheVotersAre() {
     PeerLogStatus newer =
-        new PeerLogStatus(2, new LogPosition(2, 9), List.of("a", "b", "d"), false, false, false);
+        new PeerLogStatus(
+            2, new LogPosition(2, 9), List.of("a", "b", "d"), false, false, false, List.of(), 0);
     assertThat(hearTwice(Map.of("a", EMPTY, "b", newer, "c", EMPTY)))
         .contains("it has not heard from d");
     assertThat(admission.floor()).isEmpty();
@@ -62,7 +63,8 @@ class RecoveryProtocolTest {
 
   @Test
   void damageToMostLogsWaitsForAnOperatorWhoseTrustStillKeepsTheBestLog() {
-    PeerLogStatus lost = new PeerLogStatus(0, LogPosition.NONE, VOTERS, false, true, false);
+    PeerLogStatus lost =
+        new PeerLogStatus(0, LogPosition.NONE, VOTERS, false, true, false, List.of(), 0);
     PeerLogStatus intact = follower(2, new LogPosition(2, 9));
     Map<String, PeerLogStatus> standings = Map.of("a", lost, "b", lost, "c", intact);
     assertThat(hearTwice(standings)).isPresent();
@@ -116,10 +118,11 @@ class RecoveryProtocolTest {
   }
 
   private static PeerLogStatus follower(long term, LogPosition last) {
-    return new PeerLogStatus(term, last, VOTERS, false, false, false);
+    return new PeerLogStatus(term, last, VOTERS, false, false, false, List.of(), 0);
   }
 
   private static PeerLogStatus newcomer(LogPosition last, boolean leads) {
-    return new PeerLogStatus(last.term(), last, List.of("a", "b", "c", "d"), leads, false, true);
+    return new PeerLogStatus(
+        last.term(), last, List.of("a", "b", "c", "d"), leads, false, true, List.of(), 0);
   }
 }

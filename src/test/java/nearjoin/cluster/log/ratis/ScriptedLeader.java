@@ -141,13 +141,13 @@ abstract class ScriptedLeader {
 
   RatisServer server(String name, List<String> founders, RaftLink link, LogStateMachine machine)
       throws IOException {
+    LogSetup setup = setup(folder.resolve(name), founders, TIMING);
     return new RatisServer(
-        name,
-        founders,
-        RatisSettings.of(folder.resolve(name), TIMING, LogSizes.DEFAULT, true),
-        link,
-        machine,
-        TIMING.leaderWait());
+        name, setup, RatisSettings.of(setup), link, machine, TIMING.leaderWait());
+  }
+
+  static LogSetup setup(Path log, List<String> founders, Timing timing) {
+    return new LogSetup(log, founders, founders.size() != 1, timing, LogSizes.DEFAULT, 0);
   }
 
   static AppendEntriesRequestProto.Builder appendAt(long first) {

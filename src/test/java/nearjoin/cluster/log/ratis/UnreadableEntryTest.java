@@ -14,7 +14,6 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
@@ -134,15 +133,16 @@ class UnreadableEntryTest extends ScriptedLeader {
   }
 
   private static void writeLaterSnapshot(Path file) {
-    new SealedFile(Disk.REAL, file, new FileFormat("run-log-snapshot", 3)).write(TOO_NEW);
+    new SealedFile(Disk.REAL, file, new FileFormat("run-log-snapshot", 99)).write(TOO_NEW);
   }
 
   private void logAsALaterRelease(String office, Path log) throws Exception {
+    LogSetup setup = setup(log, List.of(office), TestCluster.TIMING);
     try (RatisServer server =
         new RatisServer(
             office,
-            List.of(office),
-            RatisSettings.of(log, TestCluster.TIMING, LogSizes.DEFAULT, false),
+            setup,
+            RatisSettings.of(setup),
             link(network.join(office)),
             new LogStateMachine(Disk.REAL),
             TIMING.leaderWait())) {

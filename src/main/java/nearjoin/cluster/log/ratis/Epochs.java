@@ -1,0 +1,30 @@
+package nearjoin.cluster.log.ratis;
+
+/**
+ * Keeps two histories of the run log from sharing a term.
+ *
+ * <p>Raft takes two entries of one term and index for the same entry. That holds only while a
+ * majority remembers the terms that it has used. Where it may not, at a founding or after most
+ * voters lost their logs, the voters begin an <em>epoch</em>: they skip to a term whose high bits
+ * are the time in milliseconds. The logs of release 0.3.0 and earlier lie in epoch 0.
+ */
+final class Epochs {
+  private static final int TERM_BITS = 20;
+
+  /** The year 2109. However wrong a clock is, it must leave room for later epochs. */
+  private static final long LATEST_MILLIS = 1L << 42;
+
+  private Epochs() {}
+
+  static long of(long term) {
+    return term >> TERM_BITS;
+  }
+
+  static long firstTerm(long epoch) {
+    return epoch << TERM_BITS;
+  }
+
+  static long at(long millis) {
+    return Math.clamp(millis, 1, LATEST_MILLIS);
+  }
+}

@@ -1,0 +1,100 @@
+package nearjoin.cluster.log.ratis;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
+import nearjoin.net.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out that this voter's log is not the cluster's: it is another cluster's, or the others went
+ * on without its newest entries. Such a log takes no more part, and is set aside once it is closed.
+ */
+final class HistoryCheck {
+  private final Transport transport;
+  private final Timing timing;
+  private volatile @Nullable String whyDiverged;
+  private volatile long followedTerm = -1;
+
+  HistoryCheck(Transport transport, Timing timing) {
+    this.transport = transport;
+    this.timing = timing;
+  }
+
+  Optional<String> whyDiverged() {
+    return Optional.ofNullable(whyDiverged);
+  }
+
+  /** Comes before anything that a leader sends is stored. It asks a leader of another epoch. */
+  void requireFollowable(String leader, long leaderTerm, Receivers voter)
+      throws InterruptedException {
+    requireUndiverged();
+    long epoch = Epochs.of(leaderTerm);
+    if (leaderTerm == followedTerm) {
+      return;
+    }
+    PeerLogStatus own = voter.own().get();
+    if (leaderTerm < own.term()) {
+      // Raft itself refuses this leader.
+      return;
+    } else if (!own.holdsNothing() && own.last().epoch() != epoch) {
+      PeerLogStatus theirs = RaftRoutes.STATUS.ask(transport, leader, NOTHING, timing.patience());
+      if (theirs.last().epoch() != epoch) {
+        throw new NearjoinException(ErrorCode.NOT_READY, leader + " has lost the lead.");
+      } else if (!own.canFollow(theirs)) {
+        throw diverge("The leader " + leader + " did not go on from this voter's run log.");
+      }
+    }
+    followedTerm = leaderTerm;
+  }
+
+  /**
+   * Throws if two voters hold the logs of different clusters, for then no floor is sound. This
+   * voter's log yields to one that a majority holds.
+   */
+  void requireOneHistory(Map<String, PeerLogStatus> voters, int voterCount) {
+    voters.forEach(
+        (name, log) -> {
+          long holders =
+              voters.values().stream()
+                  .filter(other -> !other.holdsNothing() && !other.sharesNothingWith(log))
+                  .count();
+          if (isForeignTo(log, voters) && 2 * holders > voterCount) {
+            throw diverge("Most voters hold another run log than this one, as " + name + " does.");
+          }
+        });
+    voters.forEach(
+        (one, log) ->
+            voters.forEach(
+                (other, otherLog) -> {
+                  if (log.sharesNothingWith(otherLog)) {
+                    throw new NearjoinException(
+                        ErrorCode.NOT_READY,
+                        "%s and %s hold the run logs of different clusters. Stop the wrong one, and move its run-log folder away."
+                            .formatted(one, other));
+                  }
+                }));
+  }
+
+  /** Whether this voter, if it is among those that answered, has nothing in common with the log. */
+  boolean isForeignTo(PeerLogStatus log, Map<String, PeerLogStatus> voters) {
+    PeerLogStatus own = voters.get(transport.self());
+    return own != null && own.sharesNothingWith(log);
+  }
+
+  NearjoinException diverge(String why) {
+    whyDiverged = why;
+    return new NearjoinException(ErrorCode.NOT_READY, why);
+  }
+
+  private void requireUndiverged() {
+    String why = whyDiverged;
+    if (why != null) {
+      throw new NearjoinException(ErrorCode.NOT_READY, why);
+    }
+  }
+}

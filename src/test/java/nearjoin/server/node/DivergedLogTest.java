@@ -1,0 +1,155 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.common.identity.FolderStamp;
+import nearjoin.common.identity.Stamp;
+import nearjoin.faults.Folders;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A log that the cluster did not go on from is never served, and never deleted. */
+class DivergedLogTest extends VoterCluster {
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theThirdVoterYieldsToTwoThatWereRolledBackAndTrusted(boolean onlyCutOff) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 3).up()) {
+      addPairAndRun(cluster, 1);
+      cluster.close();
+      List<Path> old = List.of(cluster.copy("a"), cluster.copy("b"));
+      cluster.up();
+      addPairAndRun(cluster, 2);
+      latestAt(cluster, "c");
+      if (onlyCutOff) {
+        cluster.isolate("c");
+      } else {
+        cluster.stop("c");
+      }
+      for (String voter : List.of("a", "b")) {
+        cluster.stop(voter);
+        cluster.putBack(voter, old.get(VOTERS.indexOf(voter)));
+      }
+      startAndTrust(cluster, "a", "b");
+      setDeadline(cluster, "a", 77);
+      cluster.network.heal();
+      cluster.up();
+
+      await("c has the new log", () -> deadlineAt(cluster, "c") == 77);
+      assertThat(latestAt(cluster, "c").run()).isEqualTo(1);
+      assertThat(setAside(cluster, "c")).contains("run-log.diverged-0", "results.kept-0");
+      assertThat(setAside(cluster, "a")).isEmpty();
+    }
+  }
+
+  @Test
+  void aVoterThatMissedNothingKeepsItsLogAfterOthersWereTrusted() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      cluster.stop("c");
+      setDeadline(cluster, "a", 76);
+      cluster.close();
+      startAndTrust(cluster, "a", "b");
+      setDeadline(cluster, "a", 77);
+      cluster.up();
+
+      assertThat(deadlineAt(cluster, "c")).isEqualTo(77);
+      assertThat(setAside(cluster, "c")).isEmpty();
+    }
+  }
+
+  @Test
+  void officesForgetARosterThatOnlyLostEntriesHeld() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 3).up()) {
+      cluster.close();
+      List<Path> old = List.of(cluster.copy("a"), cluster.copy("b"));
+      cluster.up();
+      cluster.control("a").putMember(new Member("f", "localhost:1", "", false, false));
+      assertThat(persistently(() -> cluster.control("d").members())).hasSize(6);
+      VOTERS.forEach(cluster::stop);
+      cluster.putBack("a", old.getFirst());
+      cluster.putBack("b", old.getLast());
+      startAndTrust(cluster, "a", "b");
+
+      assertThat(persistently(() -> cluster.control("d").members())).hasSize(5);
+    }
+  }
+
+  @Test
+  void losingEveryLogDeletesNoResultAndDropsNoMember() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 3).up()) {
+      addPairAndRun(cluster, 1);
+      cluster.start("f");
+      cluster.control("a").putMember(new Member("f", "localhost:1", "", false, false));
+      await("f has joined", cluster.node("f")::isReady);
+      latestAt(cluster, "a");
+      VOTERS.forEach(cluster::stop);
+      Path results = cluster.parts("a").resultsFolder();
+      List<String> names = List.of(results.toFile().list());
+      VOTERS.forEach(voter -> Folders.wipe(log(cluster, voter)));
+      cluster.up();
+      cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
+
+      assertThat(results.resolveSibling("results.kept-0").toFile().list()).containsAll(names);
+      assertThat(cluster.completeRun("a").cutoffs()).containsKey("f");
+    }
+  }
+
+  /** The other cluster is the younger, so by Raft's rules its log is the better. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLogOfAnotherClusterUnderTheSameAuthorityIsSetAside(boolean allRestart) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder.resolve("own"), 5, 3).up()) {
+      RunReport own = addPairAndRun(cluster, 1);
+      (allRestart ? VOTERS : List.of("c")).forEach(cluster::stop);
+      try (TestCluster other = new TestCluster(folder.resolve("other"), 5, 3).up()) {
+        addPairAndRun(other, 2);
+        addPairAndRun(other, 3);
+        other.control("a").putMember(new Member("f", "localhost:1", "", false, false));
+        latestAt(other, "c");
+        other.close();
+        Folders.replace(log(cluster, "c"), log(other, "c"));
+      }
+      cluster.up();
+
+      for (String voter : VOTERS) {
+        assertThat(latestAt(cluster, voter)).isEqualTo(own);
+        assertThat(persistently(() -> cluster.control(voter).members())).hasSize(5);
+      }
+      assertThat(setAside(cluster, "c")).containsExactly("run-log.diverged-0");
+    }
+  }
+
+  @Test
+  void theLogOfAClusterUnderAnotherAuthorityIsRefusedUnchanged() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
+      cluster.stop("a");
+      Files.delete(log(cluster, "a").resolve(FolderStamp.FILE_NAME));
+      new FolderStamp(Disk.REAL, log(cluster, "a")).claim(new Stamp(new ClusterId(7), "a voter"));
+      cluster.start("a");
+
+      awaitProblem(cluster, "a", "belongs to a voter of cluster 0000000000000007");
+      assertThat(setAside(cluster, "a")).isEmpty();
+    }
+  }
+
+  private static void startAndTrust(TestCluster cluster, String... voters) throws Exception {
+    List.of(voters).forEach(cluster::start);
+    for (String voter : voters) {
+      awaitProblem(cluster, voter, "trust this voter");
+    }
+    for (String voter : voters) {
+      cluster.control(voter).trustThisVoter();
+    }
+  }
+}
