@@ -29,7 +29,7 @@ public final class Fields {
           .build();
 
   /** Receives a value's text, which is valid only during the call. */
-  interface ValueSink {
+  private interface ValueSink {
     void value(char[] text, int from, int to);
   }
 
@@ -71,7 +71,7 @@ public final class Fields {
   }
 
   /** Visits each value but null, at any depth and as written, under the wanted top-level fields. */
-  static void forEachValue(byte[] fields, Predicate<String> wanted, ValueSink sink) {
+  private static void forEachValue(byte[] fields, Predicate<String> wanted, ValueSink sink) {
     try (JsonParser parser = JSON.createParser(fields)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token == JsonToken.FIELD_NAME) {
@@ -87,9 +87,31 @@ public final class Fields {
         }
       }
     } catch (IOException e) {
-      // The parser's own message quotes the record, and must not reach a log.
-      throw new NearjoinException(ErrorCode.DAMAGED, "A stored record is not valid JSON.");
+      throw damaged();
     }
+  }
+
+  static JsonParser parser(byte[] fields) throws IOException {
+    return JSON.createParser(fields);
+  }
+
+  static JsonParser parser(char[] text, int from, int to) throws IOException {
+    return JSON.createParser(text, from, to - from);
+  }
+
+  /** Whether the text is one JSON value and nothing more. */
+  static boolean isJson(char[] text, int from, int to) {
+    try (JsonParser parser = parser(text, from, to)) {
+      parser.nextToken();
+      return parser.skipChildren().nextToken() == null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Has no cause, since the parser's own message quotes the record and must not reach a log. */
+  static NearjoinException damaged() {
+    return new NearjoinException(ErrorCode.DAMAGED, "A stored record is not valid JSON.");
   }
 
   private static int utf8Size(char[] text, int from, int to) {

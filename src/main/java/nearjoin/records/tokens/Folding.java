@@ -1,77 +1,66 @@
 package nearjoin.records.tokens;
 
-import java.text.Normalizer;
-import java.util.Arrays;
-import java.util.Locale;
-import java.util.regex.Pattern;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
+import com.ibm.icu.lang.UCharacter;
+import org.jspecify.annotations.Nullable;
 
-/** The first rule: apply NFKD, drop U+0300 to U+036F, and upper-case in full. */
+/** Folds text character by character. What is not ASCII afterwards is part of a word. */
 final class Folding {
-  /** NFKD sorts a run of marks in quadratic time: a record full of them takes many seconds. */
-  private static final int MAX_MARKS_IN_A_ROW = 255;
+  /** Bounds the sorting of marks, which is quadratic. Unicode's stream-safe format has the same. */
+  private static final int MAX_MARKS_PASSED = 30;
 
-  /** Marks, and the two half-width letters that decompose to one. */
-  private static final Pattern TOO_MANY_MARKS =
-      Pattern.compile("[\\p{M}\\x{FF9E}\\x{FF9F}]{" + (MAX_MARKS_IN_A_ROW + 1) + "}");
+  /** The basic plane's characters that have been met. Threads may race to store the same string. */
+  private static final @Nullable String[] FOLDED = new String[Character.MAX_VALUE + 1];
 
   private Folding() {}
 
-  /** Folded text, with the range of the original that each of its chars came from. */
-  record Traced(char[] text, int[] sourceStarts, int[] sourceEnds) {}
-
-  static void requireQuickToFold(CharSequence text) {
-    if (TOO_MANY_MARKS.matcher(text).find()) {
-      throw new NearjoinException(
-          ErrorCode.OVER_LIMIT,
-          "The record has over " + MAX_MARKS_IN_A_ROW + " combining marks in a row.");
-    }
-  }
-
-  static String fold(String text) {
-    String decomposed = Normalizer.normalize(text, Normalizer.Form.NFKD);
-    StringBuilder bare = new StringBuilder(decomposed.length());
-    for (int i = 0; i < decomposed.length(); i++) {
-      char c = decomposed.charAt(i);
-      if (c < 0x300 || c > 0x36F) {
-        bare.append(c);
+  static MappedText fold(MappedText text) {
+    MappedText folded = new MappedText(text.length());
+    char[] chars = text.chars();
+    for (int at = 0, next; at < text.length(); at = next) {
+      int c = Character.codePointAt(chars, at, text.length());
+      next = at + Character.charCount(c);
+      if (c < 0x80) {
+        folded.copy(text, at, next);
+        continue;
+      }
+      if (endsInDigit(folded) && CharacterFolding.isOtherNumber(c)) {
+        // Or 53½ would be 531/2.
+        folded.replace(text, at, next, " ");
+      }
+      int before = folded.length();
+      folded.replace(text, at, next, foldedForm(c));
+      for (int added = before; added < folded.length(); added++) {
+        sortMark(folded.chars(), added);
       }
     }
-    return bare.toString().toUpperCase(Locale.ROOT);
+    return folded;
   }
 
-  /**
-   * Gives the same text as {@link #fold}, one character and its marks at a time. That is sound
-   * because NFKD reorders only within a run of marks, and upper-casing ignores context.
-   */
-  static Traced trace(String text) {
-    int length = fold(text).length();
-    Traced traced = new Traced(new char[length], new int[length], new int[length]);
-    int written = 0;
-    int start = 0;
-    while (start < text.length()) {
-      int end = endOfMarks(text, text.offsetByCodePoints(start, 1));
-      String piece = fold(text.substring(start, end));
-      piece.getChars(0, piece.length(), traced.text, written);
-      Arrays.fill(traced.sourceStarts, written, written + piece.length(), start);
-      Arrays.fill(traced.sourceEnds, written, written + piece.length(), end);
-      written += piece.length();
-      start = end;
+  private static String foldedForm(int c) {
+    if (!Character.isBmpCodePoint(c)) {
+      return CharacterFolding.fold(c);
     }
-    return traced;
-  }
-
-  private static int endOfMarks(String text, int from) {
-    int end = from;
-    while (end < text.length() && decomposesToMark(text.codePointAt(end))) {
-      end = text.offsetByCodePoints(end, 1);
+    String known = FOLDED[c];
+    if (known == null) {
+      known = CharacterFolding.fold(c);
+      FOLDED[c] = known;
     }
-    return end;
+    return known;
   }
 
-  private static boolean decomposesToMark(int codePoint) {
-    String decomposed = Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD);
-    return WordScanner.isMark(decomposed.codePointAt(0));
+  private static boolean endsInDigit(MappedText text) {
+    return text.length() > 0 && WordScanner.isDigit(text.chars()[text.length() - 1]);
+  }
+
+  /** Marks that look the same in either order, as a Thai vowel and tone, go in Unicode's order. */
+  private static void sortMark(char[] chars, int last) {
+    char mark = chars[last];
+    int rank = mark < 0x80 ? 0 : UCharacter.getCombiningClass(mark);
+    int first = Math.max(0, last - MAX_MARKS_PASSED);
+    int at = last;
+    for (; rank > 0 && at > first && UCharacter.getCombiningClass(chars[at - 1]) > rank; at--) {
+      chars[at] = chars[at - 1];
+    }
+    chars[at] = mark;
   }
 }

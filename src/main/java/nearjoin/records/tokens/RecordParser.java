@@ -46,10 +46,6 @@ final class RecordParser {
       ByteBuffer utf8 = UTF_8.newEncoder().encode(CharBuffer.wrap(fields.toCharArray()));
       byte[] bytes = new byte[utf8.remaining()];
       utf8.get(bytes);
-      boolean ascii = bytes.length == fields.size();
-      if (!ascii) {
-        Folding.requireQuickToFold(fields.toString());
-      }
       return new ValidRecord(id, bytes);
     } catch (CharacterCodingException e) {
       throw refusal(

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * Gathers the distinct tokens of one record, as ranges of the scanner's buffer. A hash finds a
  * token's place in the table, but only its bytes say whether it was seen before.
  */
-final class TokenCollector implements WordScanner.Sink {
+final class TokenCollector {
   private static final int USUAL_CAPACITY = 256;
   private static final int SLOTS_PER_TOKEN = 4;
 
@@ -42,8 +42,7 @@ final class TokenCollector implements WordScanner.Sink {
     }
   }
 
-  @Override
-  public void word(byte[] utf8, int start, int end, int textStart, int textEnd) {
+  void word(byte[] utf8, int start, int end) {
     if (gramLength == 0) {
       add(utf8, start, end);
     } else {

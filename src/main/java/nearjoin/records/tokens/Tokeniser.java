@@ -2,17 +2,25 @@ package nearjoin.records.tokens;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** Turns records into token sets. It reuses its buffers, so each thread needs its own. */
 public final class Tokeniser {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+  /** How {@code load} and {@code sync} rename a column whose name is taken. */
+  private static final Pattern REPEAT = Pattern.compile(" \\([0-9]+\\)$");
+
   private final Set<String> countedFields = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-  private final WordScanner scanner = new WordScanner();
+  private final Values values;
+  private final WordScanner words;
+  private final ValueScanner scanner;
   private final TokenCollector collector;
 
   public Tokeniser(MatchSettings settings) {
@@ -21,73 +29,76 @@ public final class Tokeniser {
 
   Tokeniser(MatchSettings settings, Hasher64 hasher) {
     countedFields.addAll(settings.fields());
+    values = settings.values();
+    words = new WordScanner(values);
+    scanner = new ValueScanner(words, settings);
     collector = new TokenCollector(hasher, settings.gramLength());
   }
 
   /**
-   * Names all that tokens and their hashes depend on, besides the settings. Java has no call for
-   * its Unicode version, but the specification of each feature release fixes one.
+   * Names all that tokens and their hashes depend on, besides the settings. ICU's version is
+   * written out, since asking would load it; a test holds it to the build's.
    */
   public static String version() {
-    return "rules-1 xxh3-64 unicode-of-java-" + Runtime.version().feature();
+    return "rules-2 xxh3-64 icu-79.1";
   }
 
   /** Tokenises the fields of a {@link ValidRecord}: a UTF-8 JSON object without the id. */
   public TokenSet tokenise(byte[] fields) {
-    scanner.clear();
-    collector.clear();
-    Fields.forEachValue(fields, this::counts, this::scanValue);
-    return collector.toSet(scanner.copyOfBuffer());
+    scanRecord(fields, Integer.MAX_VALUE);
+    return collect(words.copyOfBuffer(), 0, words.count());
   }
 
-  /** Whether the record can match any other. */
+  /** Whether the record can match any other. It reads no further than the first word. */
   public boolean hasTokens(byte[] fields) {
-    return tokenise(fields).size() > 0;
+    scanRecord(fields, 1);
+    return words.count() > 0;
   }
 
-  /** Whether the values under this top-level field give tokens. */
+  /** Whether the values under this top-level field give tokens. A name covers its repeats. */
   public boolean counts(String field) {
-    return countedFields.isEmpty() || countedFields.contains(field);
+    return countedFields.isEmpty()
+        || countedFields.contains(field)
+        || (field.endsWith(")") && countedFields.contains(REPEAT.matcher(field).replaceFirst("")));
   }
 
   /** The words of one value, in order and with repeats, for marking them in the text. */
   public List<Word> words(String text) {
-    Folding.Traced folded = Folding.trace(text);
-    List<Word> words = new ArrayList<>();
-    scanner.clear();
+    List<int[]> places = new ArrayList<>();
+    words.keep(0);
     scanner.scan(
-        folded.text(),
-        0,
-        folded.text().length,
-        (utf8, start, end, textStart, textEnd) -> {
-          collector.clear();
-          collector.word(utf8, start, end, textStart, textEnd);
-          List<String> tokens = collector.toSet(utf8).tokens();
-          words.add(
-              new Word(folded.sourceStarts()[textStart], folded.sourceEnds()[textEnd - 1], tokens));
-        });
-    return words;
+        text.toCharArray(), 0, text.length(), (start, end) -> places.add(new int[] {start, end}));
+    byte[] utf8 = words.copyOfBuffer();
+    List<Word> found = new ArrayList<>();
+    for (int[] place : places) {
+      found.add(
+          new Word(place[0], place[1], collect(utf8, found.size(), found.size() + 1).tokens()));
+    }
+    return found;
   }
 
-  private void scanValue(char[] text, int from, int to) {
-    if (isAscii(text, from, to)) {
-      scanner.scan(text, from, to, collector);
-    } else {
-      char[] folded = Folding.fold(new String(text, from, to - from)).toCharArray();
-      scanner.scan(folded, 0, folded.length, collector);
+  private void scanRecord(byte[] fields, int enoughWords) {
+    words.keep(0);
+    try (JsonParser parser = Fields.parser(fields)) {
+      CountedValues counted = CountedValues.ofRecord(parser, this::counts, values);
+      while (words.count() < enoughWords && counted.next()) {
+        char[] text = parser.getTextCharacters();
+        int from = parser.getTextOffset();
+        scanner.scan(text, from, from + parser.getTextLength(), null);
+      }
+    } catch (IOException e) {
+      throw Fields.damaged();
     }
   }
 
-  /** Four characters a turn, since C1 does not unroll loops. */
-  private static boolean isAscii(char[] text, int from, int to) {
-    int bits = 0;
-    int at = from;
-    for (; at < to - 3; at += 4) {
-      bits |= text[at] | text[at + 1] | text[at + 2] | text[at + 3];
+  private TokenSet collect(byte[] utf8, int firstWord, int endWord) {
+    collector.clear();
+    int start = words.start(firstWord);
+    for (int word = firstWord; word < endWord; word++) {
+      int end = words.end(word);
+      collector.word(utf8, start, end);
+      start = end;
     }
-    for (; at < to; at++) {
-      bits |= text[at];
-    }
-    return bits < 0x80;
+    return collector.toSet(utf8);
   }
 }

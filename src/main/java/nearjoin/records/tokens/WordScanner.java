@@ -1,83 +1,89 @@
 package nearjoin.records.tokens;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 
 /**
- * The second and third rules: finds the words of folded text, and appends them to a UTF-8 buffer.
+ * Finds the words of folded text, and gathers them in one UTF-8 buffer.
  *
- * <p>ASCII needs no folding beforehand, because it passes through a table that was filled by
- * folding it. Plain text therefore costs one pass and no allocation.
+ * <p>ASCII needs no folding beforehand, so most text costs one pass and no allocation. The caller
+ * scans text as it is, and takes the words back if the scanner says that it was not that plain.
  */
 final class WordScanner {
   private static final int ASCII = 128;
 
-  /** For each ASCII character, its folded form if it is part of words, else 0. */
+  /** For each ASCII character, its capital if it is part of words, else 0. */
   private static final byte[] ASCII_IN_WORD = asciiTable();
 
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+  private static final int USUAL_BYTES = 4096;
 
-  /** Receives a word's range in the buffer, and the range of the text that it came from. */
-  interface Sink {
-    void word(byte[] utf8, int start, int end, int textStart, int textEnd);
-  }
-
-  private byte[] utf8 = new byte[1024];
+  private final boolean canonical;
+  private byte[] utf8 = new byte[USUAL_BYTES];
   private int length;
 
-  /** Forgets the words so far. */
-  void clear() {
-    length = 0;
+  /** Three numbers for each word: its end in the buffer, and its start and end in the text. */
+  private int[] words = new int[USUAL_BYTES];
+
+  private int count;
+  private boolean plain;
+
+  WordScanner(Values values) {
+    canonical = values == Values.CANONICAL;
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** Forgets all words but the first few. */
+  void keep(int first) {
+    count = first;
+    length = start(first);
   }
 
   byte[] copyOfBuffer() {
     return Arrays.copyOf(utf8, length);
   }
 
-  void scan(char[] text, int from, int to, Sink sink) {
+  int start(int word) {
+    return word == 0 ? 0 : end(word - 1);
+  }
+
+  int end(int word) {
+    return words[3 * word];
+  }
+
+  int textStart(int word) {
+    return words[3 * word + 1];
+  }
+
+  int textEnd(int word) {
+    return words[3 * word + 2];
+  }
+
+  /** Adds the text's words. Returns whether it was ASCII, with no sign of markup. */
+  boolean scan(char[] text, int from, int to) {
     int needed = length + MAX_UTF8_BYTES_PER_CHAR * (to - from);
     if (needed > utf8.length) {
       utf8 = Arrays.copyOf(utf8, Math.max(needed, 2 * utf8.length));
     }
-    int at = from;
-    while (at < to) {
+    plain = true;
+    int end;
+    for (int at = from; at < to; at = end + 1) {
       int start = length;
-      int end = appendWord(text, at, to);
+      end = appendAscii(text, at, to);
+      if (end < to && text[end] != ' ') {
+        end = finishWord(text, at, end, to, start);
+      }
       if (end > at) {
-        sink.word(utf8, start, length, at, end);
+        addWord(at, end);
       }
-      // What ends a word cannot start one, and neither can half of a surrogate pair.
-      at = end + 1;
     }
+    return plain;
   }
 
-  /** Appends the word that starts at {@code from}, if one does, and returns where it ends. */
-  private int appendWord(char[] text, int from, int to) {
-    int at = appendRun(text, from, to);
-    while (at > from && at + 1 < to && text[at] != ' ' && joins(text, from, at, to)) {
-      if (!isApostrophe(text[at])) {
-        utf8[length++] = (byte) text[at];
-      }
-      at = appendRun(text, at + 1, to);
-    }
-    return at;
-  }
-
-  /** Appends a maximal run of letters, digits and marks, and returns where it ends. */
-  private int appendRun(char[] text, int from, int to) {
-    int at = appendAscii(text, from, to);
-    while (at < to && text[at] >= ASCII) {
-      int codePoint = Character.codePointAt(text, at, to);
-      if (!isInWord(codePoint)) {
-        break;
-      }
-      byte[] encoded = Character.toString(codePoint).getBytes(UTF_8);
-      System.arraycopy(encoded, 0, utf8, length, encoded.length);
-      length += encoded.length;
-      at = appendAscii(text, at + Character.charCount(codePoint), to);
-    }
-    return at;
+  static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
   }
 
   /** The hot loop. It makes no call, so that even C1 keeps its variables in registers. */
@@ -93,36 +99,74 @@ final class WordScanner {
     return at;
   }
 
-  /** Whether the character at {@code at}, which follows a run, joins that run to another. */
-  private static boolean joins(char[] text, int from, int at, int to) {
-    int before = Character.codePointBefore(text, at, from);
-    int after = Character.codePointAt(text, at + 1, to);
-    return switch (text[at]) {
-      case '-', '/' -> isInWord(after) && (Character.isDigit(before) || Character.isDigit(after));
-      case '.', ',', ':' -> Character.isDigit(before) && Character.isDigit(after);
-      default -> isApostrophe(text[at]) && Character.isLetter(before) && Character.isLetter(after);
+  /** Goes on through other scripts and joining characters, and returns where the word ends. */
+  private int finishWord(char[] text, int from, int reached, int to, int start) {
+    boolean joined = false;
+    int at = reached;
+    while (at < to) {
+      char c = text[at];
+      if (c >= ASCII) {
+        plain = false;
+        int codePoint = Character.codePointAt(text, at, to);
+        appendUtf8(codePoint);
+        at += Character.charCount(codePoint);
+      } else if (at > from && at + 1 < to && joins(text[at - 1], c, text[at + 1])) {
+        if (!isApostrophe(c)) {
+          utf8[length++] = (byte) c;
+          joined = true;
+        }
+        at++;
+      } else {
+        plain &= !(canonical && Markup.mayStartAt(c));
+        break;
+      }
+      at = appendAscii(text, at, to);
+    }
+    if (joined && canonical && isDigit(utf8[start])) {
+      length = WordSpelling.respell(utf8, start, length);
+    }
+    return at;
+  }
+
+  private boolean joins(char before, char joiner, char after) {
+    return switch (joiner) {
+      case '-', '/' -> isInWord(after) && (isDigit(before) || isDigit(after));
+      case '.', ',', ':' -> isDigit(before) && isDigit(after);
+      default -> isApostrophe(joiner) && isInWord(after) && !isDigit(before) && !isDigit(after);
     };
   }
 
-  private static boolean isApostrophe(char c) {
-    return c == '\'' || c == '’';
+  private boolean isApostrophe(char c) {
+    return c == '\'' || (c == '`' && canonical);
   }
 
-  private static boolean isInWord(int codePoint) {
-    return Character.isLetterOrDigit(codePoint) || isMark(codePoint);
+  private static boolean isInWord(char c) {
+    return c >= ASCII || ASCII_IN_WORD[c] != 0;
   }
 
-  static boolean isMark(int codePoint) {
-    int type = Character.getType(codePoint);
-    return type == Character.NON_SPACING_MARK
-        || type == Character.COMBINING_SPACING_MARK
-        || type == Character.ENCLOSING_MARK;
+  private void addWord(int textStart, int textEnd) {
+    int slot = 3 * count++;
+    if (slot + 3 > words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
+    words[slot] = length;
+    words[slot + 1] = textStart;
+    words[slot + 2] = textEnd;
+  }
+
+  /** The library's encoders allocate for each call. */
+  private void appendUtf8(int codePoint) {
+    int following = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    utf8[length++] = (byte) ((0xFF80 >> following) | (codePoint >> (6 * following)));
+    while (following-- > 0) {
+      utf8[length++] = (byte) (0x80 | ((codePoint >> (6 * following)) & 0x3F));
+    }
   }
 
   private static byte[] asciiTable() {
     byte[] table = new byte[ASCII];
     for (int c = 0; c < table.length; c++) {
-      table[c] = isInWord(c) ? (byte) Folding.fold(Character.toString(c)).charAt(0) : 0;
+      table[c] = Character.isLetterOrDigit(c) ? (byte) Character.toUpperCase(c) : 0;
     }
     return table;
   }

@@ -25,10 +25,23 @@ public record MarkedField(String name, boolean counted, List<Part> parts) {
             (name, values) -> {
               String text = String.join("\n", values);
               boolean counted = tokeniser.counts(name);
-              List<Word> words = counted ? tokeniser.words(text) : List.of();
+              List<Word> words = counted ? words(values, tokeniser) : List.of();
               marked.add(new MarkedField(name, counted, cut(text, words, shared)));
             });
     return marked;
+  }
+
+  /** Placed in the values' joined text. Some rules apply only to a whole value. */
+  private static List<Word> words(List<String> values, Tokeniser tokeniser) {
+    List<Word> words = new ArrayList<>();
+    int offset = 0;
+    for (String value : values) {
+      for (Word word : tokeniser.words(value)) {
+        words.add(new Word(offset + word.start(), offset + word.end(), word.tokens()));
+      }
+      offset += value.length() + 1;
+    }
+    return words;
   }
 
   private static List<Part> cut(String text, List<Word> words, Predicate<String> shared) {

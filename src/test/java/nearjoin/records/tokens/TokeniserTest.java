@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.ibm.icu.util.VersionInfo;
 import java.lang.reflect.Proxy;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -23,13 +24,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TokeniserTest {
-  private static final String IN_WORD = "[\\p{L}\\p{Nd}\\p{M}]";
+  /** The rules of 0.3.0, for ASCII. */
   private static final Pattern REFERENCE_WORD =
-      Pattern.compile(
-          "W+(?:(?:(?<=D)[-/]|[-/](?=D)|(?<=D)[.,:](?=D))W+)*"
-              .replace("W", IN_WORD)
-              .replace("D", "\\p{Nd}"));
-  private static final int[] ASCII = "abZ019 -/.,:'_\"\\\n$".codePoints().toArray();
+      Pattern.compile("[A-Z0-9]+(?:(?:(?<=\\d)[-/]|[-/](?=\\d)|(?<=\\d)[.,:](?=\\d))[A-Z0-9]+)*");
+
+  private static final int[] ASCII = "abtZ0019 -/.,:'`_\"\\\n$&;<>[]".codePoints().toArray();
   private static final int[] AWKWARD =
       ("a1 -/.,:'’éßŉǰΐﬁ½²٣．－＇ｶﾞ한東𐐨𝟗😀ı" + "\u0301\u0345\u034f\u05b0\u05b1\u0903\u20dd\u00a0")
           .codePoints()
@@ -41,13 +40,14 @@ class TokeniserTest {
   @Test
   void followsTheDocumentedExample() throws Exception {
     assertThat(tokens(words, "Renée O'Brien-Díaz, lot 14-B, 2019/03/14, $1,250.00"))
-        .containsExactly("RENEE", "OBRIEN", "DIAZ", "LOT", "14-B", "2019/03/14", "1,250.00");
+        .containsExactly("RENEE", "OBRIEN", "DIAZ", "LOT", "14-B", "2019-03-14", "1250");
   }
 
   @Test
   void countsNestedValuesAndNumbersAsWrittenButNoNamesOrNulls() {
     byte[] fields = utf8("{\"a\":{\"b\":[1.50,null,true,\"x X\"]},\"c\":1e3,\"d\":-7,\"e\":\"x\"}");
-    assertThat(words.tokenise(fields).tokens()).containsExactly("1.50", "TRUE", "X", "1E3", "7");
+    assertThat(asWritten("words").tokenise(fields).tokens())
+        .containsExactly("1.50", "TRUE", "X", "1E3", "7");
     assertThat(words.tokenise(utf8("{}")).size()).isZero();
   }
 
@@ -58,31 +58,67 @@ class TokeniserTest {
     assertThat(new Tokeniser(settings).tokenise(fields).tokens()).containsExactly("YES");
   }
 
+  @Test
+  void aFieldsNameCoversItsRepeats() {
+    var settings = new MatchSettings(Threshold.DEFAULT, "words", List.of("party"));
+    byte[] fields = utf8("{\"party\":\"a\",\"Party (2)\":\"b\",\"party (old)\":\"c\"}");
+    assertThat(new Tokeniser(settings).tokenise(fields).tokens()).containsExactly("A", "B");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
-  void agreesWithARegularExpressionOnRandomText(int gramLength) throws Exception {
-    String name = gramLength == 0 ? "words" : "qgram:" + gramLength;
-    var tokeniser = new Tokeniser(new MatchSettings(Threshold.DEFAULT, name, List.of()));
+  void asWrittenAsciiGivesTheTokensOfTheFirstRules(int gramLength) throws Exception {
+    Tokeniser tokeniser = asWritten(MatchSettings.tokeniserOf(gramLength));
     Random random = new Random(gramLength);
     for (int round = 0; round < 9_000; round++) {
-      List<String> values = List.of(randomText(random), randomText(random));
-      TokenSet set = tokeniser.tokenise(json.writeValueAsBytes(Map.of("values", values)));
-      List<String> expected =
-          values.stream().flatMap(value -> reference(value, gramLength)).distinct().toList();
+      List<String> values = List.of(randomText(random, 0), randomText(random, 0));
+      assertThat(tokeniser.tokenise(json.writeValueAsBytes(Map.of("values", values))).tokens())
+          .as("tokens of %s", values)
+          .isEqualTo(
+              values.stream().flatMap(value -> reference(value, gramLength)).distinct().toList());
+    }
+  }
 
-      assertThat(set.tokens()).as("tokens of %s", values).isEqualTo(expected);
+  @ParameterizedTest
+  @ValueSource(strings = {"words", "qgram:2"})
+  void wordsHashesAndNormalFormsAgreeOnRandomText(String name) throws Exception {
+    var tokeniser = new Tokeniser(new MatchSettings(Threshold.DEFAULT, name, List.of()));
+    Random random = new Random(1);
+    for (int round = 0; round < 9_000; round++) {
+      String text = randomText(random, random.nextInt(3));
+      byte[] fields = json.writeValueAsBytes(Map.of("text", text));
+      TokenSet set = tokeniser.tokenise(fields);
+
       assertThat(IntStream.range(0, set.size()).mapToObj(set::hash))
           .isEqualTo(
-              expected.stream()
+              set.tokens().stream()
                   .map(token -> Hashing.xxh3_64().hashBytesToLong(token.getBytes(UTF_8)))
                   .toList());
-      assertThat(
-              values.stream()
-                  .flatMap(value -> tokeniser.words(value).stream())
-                  .flatMap(word -> word.tokens().stream())
-                  .distinct())
-          .as("words of %s", values)
-          .isEqualTo(expected);
+      assertThat(tokeniser.hasTokens(fields)).isEqualTo(set.size() > 0);
+      List<Word> found = tokeniser.words(text);
+      assertThat(found.stream().flatMap(word -> word.tokens().stream()).distinct())
+          .as("words of %s", text)
+          .isEqualTo(set.tokens());
+      assertThat(found)
+          .allMatch(w -> 0 <= w.start() && w.start() < w.end() && w.end() <= text.length());
+      assertThat(tokens(tokeniser, Normalizer.normalize(text, Normalizer.Form.NFD)))
+          .as("decomposed %s", text)
+          .isEqualTo(set.tokens());
+    }
+  }
+
+  @Test
+  void theVersionNamesTheIcuOfTheBuild() {
+    VersionInfo icu = VersionInfo.ICU_VERSION;
+    assertThat(Tokeniser.version()).endsWith("icu-" + icu.getMajor() + "." + icu.getMinor());
+  }
+
+  @Test
+  void placesWordsBehindMarkupAndInJson() {
+    for (String text : List.of("<p>Zo&euml;</p> 臺北市 4.50", "[\"Zoë\", \"臺北市\", 4.50]")) {
+      assertThat(words.words(text))
+          .map(word -> text.substring(word.start(), word.end()).replaceAll("\"|&euml;|ë", ""))
+          .containsExactly("Zo", "臺北市", "4.50");
     }
   }
 
@@ -136,11 +172,7 @@ class TokeniserTest {
   }
 
   private static Stream<String> reference(String text, int gramLength) {
-    String folded =
-        Normalizer.normalize(text, Normalizer.Form.NFKD)
-            .replaceAll("[\\x{300}-\\x{36F}]", "")
-            .toUpperCase(Locale.ROOT)
-            .replaceAll("(\\p{L})['’](?=\\p{L})", "$1");
+    String folded = text.toUpperCase(Locale.ROOT).replaceAll("([A-Z])'(?=[A-Z])", "$1");
     Stream<String> found = REFERENCE_WORD.matcher(folded).results().map(MatchResult::group);
     return gramLength == 0 ? found : found.flatMap(word -> grams(word, gramLength).stream());
   }
@@ -154,8 +186,7 @@ class TokeniserTest {
     return grams.isEmpty() ? List.of(word) : grams;
   }
 
-  private static String randomText(Random random) {
-    int kind = random.nextInt(3);
+  private static String randomText(Random random, int kind) {
     int[] alphabet = kind == 0 ? ASCII : AWKWARD;
     StringBuilder text = new StringBuilder();
     for (int left = random.nextInt(30); left > 0; left--) {
@@ -168,6 +199,10 @@ class TokeniserTest {
 
   private List<String> tokens(Tokeniser tokeniser, String text) throws Exception {
     return tokeniser.tokenise(json.writeValueAsBytes(Map.of("text", text))).tokens();
+  }
+
+  private static Tokeniser asWritten(String name) {
+    return new Tokeniser(new MatchSettings(Threshold.DEFAULT, name, List.of(), Values.AS_WRITTEN));
   }
 
   private static byte[] utf8(String text) {

@@ -80,9 +80,6 @@ class ValidRecordTest {
     assertThat(Fields.valueBytes(largest.fields())).isEqualTo(room);
     assertThat(parse(opening + "[".repeat(31) + "]".repeat(31) + "}").id()).isEqualTo("1");
 
-    assertThat(parse(opening + "\"a" + "\u05b0".repeat(255) + "\"}").id()).isEqualTo("1");
-
-    assertOverLimit(opening + "\"a" + "\u05b0".repeat(256) + "\"}");
     assertOverLimit(opening + "9".repeat(room + 1) + "}");
     assertOverLimit(opening + "[".repeat(32) + "]".repeat(32) + "}");
     assertOverLimit("{\"id\":\"" + "é".repeat(129) + "\"}");

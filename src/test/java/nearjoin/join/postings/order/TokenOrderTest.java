@@ -14,6 +14,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
+import nearjoin.records.tokens.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,8 +72,10 @@ class TokenOrderTest {
     return order.precedences(tokens(token))[0];
   }
 
+  /** As written, or the initial T by itself would be a truth value. */
   private static TokenSet tokens(String text) {
-    return new Tokeniser(MatchSettings.DEFAULT)
+    return new Tokeniser(
+            new MatchSettings(Threshold.DEFAULT, "words", List.of(), Values.AS_WRITTEN))
         .tokenise(("{\"text\":\"" + text + "\"}").getBytes(UTF_8));
   }
 

@@ -1,0 +1,71 @@
+package nearjoin.records.tokens;
+
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jsoup.parser.Parser;
+
+/**
+ * Removes what web forms and workbooks leave in text. An HTML parser would take {@code
+ * <unsurveyed>} for a tag and lose the word, so only the usual tags count as such.
+ */
+final class Markup {
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "(?i)&(?:amp;){0,3}(#[0-9]{1,7}|#x[0-9a-f]{1,6}|[a-z][a-z0-9]{1,31});|_x([0-9a-f]{4})_");
+
+  private static final String WITHIN_WORDS = "a|b|big|em|font|i|small|span|strong|sub|sup|u";
+  private static final String BETWEEN_WORDS =
+      "blockquote|body|br|center|div|h[1-6]|hr|html|img|li|ol|p|pre|table|tbody|td|th|thead|tr|ul";
+  private static final Pattern TAG =
+      Pattern.compile(
+          "(?i)</?(?:(%s)|%s)(?:\\s++[a-z-]++=[^<>]*+|\\s*+/?)>"
+              .formatted(WITHIN_WORDS, BETWEEN_WORDS));
+
+  private Markup() {}
+
+  static boolean mayStartAt(char c) {
+    return c == '&' || c == '<' || c == '_';
+  }
+
+  static MappedText remove(MappedText text) {
+    for (int at = 0; at < text.length(); at++) {
+      if (mayStartAt(text.chars()[at])) {
+        return replaceAll(
+            replaceAll(text, ESCAPE, Markup::unescape),
+            TAG,
+            tag -> tag.group(1) == null ? " " : "");
+      }
+    }
+    return text;
+  }
+
+  private static String unescape(MatchResult escape) {
+    if (escape.group(2) != null) {
+      return String.valueOf((char) HexFormat.fromHexDigits(escape.group(2)));
+    }
+    String entity = "&" + escape.group(1) + ";";
+    String decoded = Parser.unescapeEntities(entity, true);
+    // Registries that keep text in capitals do that to its entities too.
+    return decoded.equals(entity)
+        ? Parser.unescapeEntities(entity.toLowerCase(Locale.ROOT), true)
+        : decoded;
+  }
+
+  private static MappedText replaceAll(
+      MappedText text, Pattern pattern, Function<MatchResult, String> replacement) {
+    MappedText result = new MappedText(text.length());
+    Matcher found = pattern.matcher(text.toString());
+    int copied = 0;
+    while (found.find()) {
+      result.copy(text, copied, found.start());
+      result.replace(text, found.start(), found.end(), replacement.apply(found));
+      copied = found.end();
+    }
+    result.copy(text, copied, text.length());
+    return result;
+  }
+}

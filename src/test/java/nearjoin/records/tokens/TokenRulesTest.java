@@ -1,0 +1,140 @@
+package nearjoin.records.tokens;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import nearjoin.common.json.Json;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules of docs/records.md, by example: a value, then its tokens. */
+class TokenRulesTest {
+  private final Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '§',
+      textBlock =
+          """
+          42.00 7.250 0.50 0.0        | 42 7.25 0.5 0
+          $3,400.10 1,250 1,20,000    | 3400.1 1250 120000
+          3.400,10 2.500.000 7,5      | 3400.1 2500000 7.5
+          04110 007.50 4,5,6 1.2.3    | 04110 007.50 4,5,6 1.2.3
+          61.019999999999996          | 61.02
+          1234567890123456789.50      | 1234567890123456789.5
+          2.5e+06                     | 2500000
+          12E3                        | 12E3
+          -.75                        | 0.75
+          48 000                      | 48000
+          2 480,50                    | 2480.5
+          2'480                       | 2480
+          201 202 203                 | 201 202 203
+          TRUE                        | 1
+          f                           | 0
+          a true copy, block F        | A TRUE COPY BLOCK F
+          2021/7/9 2021.07.10         | 2021-07-09 2021-07-10
+          28.2.2021 2/27/2021 5/5/2021| 2021-02-28 2021-02-27 2021-05-05
+          9-Jul-2021 9.7.2021 9/7/21  | 2021-07-09 09/07/2021 9/7/21
+          0340-11-02 2021-13-01       | 0340-11-02 2021-13-01
+          2021-07-09T00:00:00.000     | 2021-07-09
+          2021-07-09 00:00:00+02      | 2021-07-09
+          7/19/2021 12:00:00 AM       | 2021-07-19
+          7/19/2021 4:05 pm           | 2021-07-19 16:05:00
+          2021-07-09T01:30:00.50+02:00| 2021-07-08 23:30:00.5
+          2021-07-09 25:00            | 2021-07-09 25:00
+          9th July 2021               | 2021-07-09
+          Sept. 9, 2021               | 2021-09-09
+          Lot 9 2021                  | LOT 9 2021
+          """)
+  void numbersDatesAndTruthValues(String value, String tokens) {
+    assertThat(tokens(value)).isEqualTo(tokens);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '§',
+      textBlock =
+          """
+          27¼ 271 27 1/4 80m²              | 27 1/4 271 80M2
+          3–5 8‑C 1−2                      | 3-5 8-C 1-2
+          d’Arc O´Hara King`s Oʻahu d‘Or   | DARC OHARA KINGS OAHU DOR
+          Erb\u00adpacht Wi\u200bla 4\u200e/\u200e7 | ERBPACHT WILA 4/7
+          GROẞ groß Białystok Tromsø       | GROSS BIALYSTOK TROMSO
+          Ærø sœur Đà Þór İzmir            | AERO SOEUR DA THOR IZMIR
+          أَمِيــن علی ٣٠٧ ४२                | امين علي 307 42
+          שָׁלוֹם                            | שלום
+          ＡＢ－１２                        | AB-12
+          臺北市中正區中山南路21號 | 台北市 中正 區 中山南路 21 號
+          R&amp;D &amp;#233;t&eacute;&NBSP;x | R D ETE X
+          <p class="a">Ol<i>ga</i></p>x<br/>y | OLGA X Y
+          a_x000A_b                        | A B
+          B&B; <vacant> <a lot> x<y        | B VACANT A LOT X Y
+          {"k": ["Ren\\u00e9", 4.0, null]} | RENE 4
+          [31,32]                          | 31 32
+          {31,32}                          | 31 32
+          [see note 4]                     | SEE NOTE 4
+          [1] and [2]                      | 1 AND 2
+          MULTIPOLYGON(((1 2,3 4,5 1,1 2)))| §§
+          SRID=4326;POINT Z (-1.5 52 3)    | §§
+          {"type":"Point","coordinates":[1,2]} | §§
+          Point (12 acres)                 | POINT 12 ACRES
+          """)
+  void lettersMarkupAndNestedText(String value, String tokens) {
+    assertThat(tokens(value)).isEqualTo(tokens);
+  }
+
+  @Test
+  void spacesBetweenJapaneseWordsChangeNothing() {
+    assertThat(tokens("佐藤花子 大阪府大阪市北区梅田1番3号"))
+        .isEqualTo(tokens("佐藤 花子 大阪府 大阪市 北区 梅田 1番3号"))
+        .contains(" 梅田 ");
+  }
+
+  @Test
+  void marksAreSortedOnlyOverAShortDistance() {
+    String vowel = "\u0e38";
+    String tone = "\u0e48";
+    assertThat(tokens("ก" + tone + vowel)).isEqualTo(tokens("ก" + vowel + tone));
+    assertThat(tokens("ก" + tone.repeat(40) + vowel)).endsWith(tone + vowel + tone.repeat(30));
+  }
+
+  @Test
+  void aNestedGeometryCountsAsNothingButAFieldOfThatNameCounts() {
+    var shape = Map.of("type", "Polygon", "coordinates", List.of(List.of(1, 2)));
+    assertThat(tokeniser.tokenise(Json.bytes(Map.of("shape", shape))).tokens()).isEmpty();
+    assertThat(tokeniser.tokenise(Json.bytes(shape)).tokens()).hasSize(3);
+  }
+
+  @Test
+  void whatTheJdkFormatsIsReadBack() {
+    Random random = new Random(1);
+    for (int round = 0; round < 3_000; round++) {
+      BigDecimal amount = BigDecimal.valueOf(random.nextLong(1L << random.nextInt(1, 45)), 2);
+      for (Locale locale : List.of(Locale.US, Locale.GERMANY, Locale.FRANCE)) {
+        String text =
+            new DecimalFormat("#,##0.00", new DecimalFormatSymbols(locale)).format(amount);
+        assertThat(tokens(text)).as(text).isEqualTo(amount.stripTrailingZeros().toPlainString());
+      }
+      LocalDate day = LocalDate.ofEpochDay(random.nextInt(-50_000, 50_000));
+      for (String form : List.of("y/M/d", "d-MMM-y", "MMMM d, y", "y-MM-dd'T00:00Z'")) {
+        String text = DateTimeFormatter.ofPattern(form, Locale.US).format(day);
+        assertThat(tokens(text)).as(text).isEqualTo(day.toString());
+      }
+    }
+  }
+
+  private String tokens(String value) {
+    return String.join(" ", tokeniser.tokenise(Json.bytes(Map.of("value", value))).tokens());
+  }
+}
