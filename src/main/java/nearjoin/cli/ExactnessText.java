@@ -1,6 +1,7 @@
 package nearjoin.cli;
 
 import nearjoin.lab.oracle.Exactness;
+import nearjoin.lab.oracle.PlantedPairs;
 
 /** A check against the oracle, for people. */
 final class ExactnessText {
@@ -14,6 +15,17 @@ final class ExactnessText {
                 .formatted(describe(exactness.found()), describe(exactness.expected())));
     exactness.missingPairs().forEach(pair -> terminal.line("  missing: " + pair));
     exactness.falsePairs().forEach(pair -> terminal.line("  false:   " + pair));
+  }
+
+  static void print(Terminal terminal, PlantedPairs.Report report) {
+    terminal.line(
+        "%s: %s planted pairs found, %s missing, and %s rightly left out as below the threshold."
+            .formatted(
+                report.missing() == 0 ? "Complete" : "WRONG",
+                Units.count(report.found()),
+                Units.count(report.missing()),
+                Units.count(report.apart())));
+    report.missingPairs().forEach(pair -> terminal.line("  missing: " + pair));
   }
 
   private static String describe(Exactness.Total total) {

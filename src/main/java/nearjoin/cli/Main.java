@@ -38,6 +38,7 @@ public final class Main {
           ClustersCommand.class,
           PartnersCommand.class,
           StatusCommand.class,
+          AuditCommand.class,
           SettingsCommand.class,
           OfficeCommand.class,
           VoterCommand.class,
@@ -49,6 +50,7 @@ public final class Main {
           TrailCommand.class,
           ConfigCommand.class,
           GenerateCommand.class,
+          FeedCommand.class,
           VerifyCommand.class,
           BenchCommand.class);
 

@@ -15,12 +15,14 @@ import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.oracle.LoadedFolders;
 import nearjoin.lab.oracle.Oracle;
+import nearjoin.lab.oracle.PlantedPairs;
 import nearjoin.lab.oracle.PublishedPairs;
 import nearjoin.lab.workload.Workload;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Compares a published run with the oracle. */
@@ -34,6 +36,11 @@ final class VerifyCommand extends ClusterCall {
 
   @Mixin RunOption which;
 
+  @Option(
+      names = "--planted",
+      description = "Check only that every planted pair is found, which needs little memory.")
+  boolean planted;
+
   @Mixin FileOptionsMixin files;
 
   @ArgGroup(exclusive = false, heading = "Instead of folders, the options of generate:%n")
@@ -41,6 +48,29 @@ final class VerifyCommand extends ClusterCall {
 
   @Override
   void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
+    if (planted) {
+      checkPlanted(terminal, client);
+    } else {
+      checkAll(terminal, client);
+    }
+  }
+
+  private void checkPlanted(Terminal terminal, ClusterClient client)
+      throws IOException, InterruptedException {
+    if (generated == null || !folders.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "--planted needs --records and --offices, and no folder.");
+    }
+    JsonNode run = completeRun(client);
+    PlantedPairs.Report report =
+        new PlantedPairs(generated.workload(), RunsClient.settingsOf(run))
+            .check(PublishedPairs.of(client, run.path("run").asLong(), terminal::progress));
+    json.print(terminal, report, () -> ExactnessText.print(terminal, report));
+    exitWith(report.missing() == 0 ? ExitCode.OK : ExitCode.CHECK_FAILED);
+  }
+
+  private void checkAll(Terminal terminal, ClusterClient client)
+      throws IOException, InterruptedException {
     List<Batch> input = input();
     JsonNode run = completeRun(client);
     terminal.progress("Reading the records.");

@@ -62,6 +62,6 @@ public final class RunsClient {
         Threshold.parse(run.path("threshold").asText()),
         run.path("tokeniser").asText(),
         run.path("fields").valueStream().map(JsonNode::asText).toList(),
-        Values.parse(run.path("values").asText()));
+        Values.parse(run.path("values").asText("as-written")));
   }
 }

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
   /** The top level, from the bottom up. Each may use only those before it. */
   private static final List<String> PACKAGES =
-      List.of("common records net config results join cluster server client lab cli".split(" "));
+      List.of(
+          "common records net config results audit join cluster server client lab cli".split(" "));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()

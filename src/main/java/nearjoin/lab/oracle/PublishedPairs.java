@@ -78,6 +78,11 @@ public final class PublishedPairs implements PairSource {
     return List.copyOf(pairs);
   }
 
+  /** The consumer is called on many threads. */
+  void forEach(Consumer<Pair> consumer) throws IOException, InterruptedException {
+    read(() -> consumer);
+  }
+
   /** The cores take turns to read a chunk, and parse side by side. */
   private void read(Supplier<Consumer<Pair>> consumers) throws IOException, InterruptedException {
     try (var in = new BufferedInputStream(opener.open())) {

@@ -1,7 +1,8 @@
 package nearjoin.net.transport;
 
 /**
- * A kind of request. Ids 1 to 63 belong to the control plane, and 64 to 127 to the join.
+ * A kind of request. Ids 1 to 63 belong to the control plane, 64 to 119 to the join, and 120 to 127
+ * to audits.
  *
  * @param phase the name under which its requests and answers are counted
  * @param anyProcess whether the answer is as good from a clone of the office. Only then may a call

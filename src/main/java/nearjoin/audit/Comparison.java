@@ -1,0 +1,125 @@
+package nearjoin.audit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import nearjoin.audit.Partners.Partner;
+import nearjoin.audit.Sample.Drawn;
+
+/** Sets what the offices found against what was published. */
+final class Comparison {
+  private final PublishedRun run;
+  private final List<String> disagreements = new ArrayList<>();
+  private int withPartners;
+  private long pairsFound;
+
+  Comparison(PublishedRun run, Sample sample, Map<String, ScanAnswer> scans) {
+    this.run = run;
+    run.cutoffs()
+        .forEach(
+            (office, cutoff) -> {
+              ScanAnswer scan = scans.get(office);
+              if (scan == null || scan.recordsScanned() != cutoff.records()) {
+                disagreements.add(
+                    "count: " + office + " did not scan as many records as the run had");
+              }
+            });
+    for (int probe = 0; probe < sample.records().size(); probe++) {
+      compare(sample.records().get(probe), partnersOf(probe, scans));
+    }
+    sample.pairs().forEach(pair -> rescore(pair, sample));
+  }
+
+  List<String> disagreements() {
+    return disagreements;
+  }
+
+  int withPartners() {
+    return withPartners;
+  }
+
+  long pairsFound() {
+    return pairsFound;
+  }
+
+  private static Map<String, Partners> partnersOf(int probe, Map<String, ScanAnswer> scans) {
+    Map<String, Partners> byOffice = new TreeMap<>();
+    scans.forEach(
+        (office, scan) -> byOffice.compute(office, (_, _) -> scan.partnersByProbe().get(probe)));
+    return byOffice;
+  }
+
+  private void compare(Drawn drawn, Map<String, Partners> found) {
+    withPartners += found.isEmpty() ? 0 : 1;
+    pairsFound += found.values().stream().mapToLong(Partners::count).sum();
+    Map<String, Partners> published = new TreeMap<>();
+    for (AuditedPair pair : run.pairs().of(drawn.office(), drawn.record().id())) {
+      published
+          .computeIfAbsent(pair.otherOffice(), _ -> new Partners())
+          .add(new Partner(pair.otherId(), pair.overlap(), pair.union()));
+    }
+    Set<String> offices = new TreeSet<>(found.keySet());
+    offices.addAll(published.keySet());
+    var none = new Partners();
+    for (String office : offices) {
+      compare(
+          drawn, office, found.getOrDefault(office, none), published.getOrDefault(office, none));
+    }
+  }
+
+  private void compare(Drawn drawn, String office, Partners found, Partners published) {
+    if (found.agreeWith(published)) {
+      return;
+    }
+    if (found.areAllNamed() && published.areAllNamed()) {
+      nameExtra("missing: ", drawn, office, found, published);
+      nameExtra("false: ", drawn, office, published, found);
+    } else {
+      disagreements.add(
+          "different: %s %s has %d partners in %s, and the run's %d are not the same"
+              .formatted(
+                  drawn.office(), drawn.record().id(), found.count(), office, published.count()));
+    }
+  }
+
+  /** A partner that is listed twice is extra too. */
+  private void nameExtra(String label, Drawn drawn, String office, Partners these, Partners those) {
+    List<Partner> extra = new ArrayList<>(these.named());
+    those.named().forEach(extra::remove);
+    for (Partner one : extra) {
+      disagreements.add(
+          label
+              + new AuditedPair(
+                  drawn.office(),
+                  drawn.record().id(),
+                  office,
+                  one.id(),
+                  one.overlap(),
+                  one.union()));
+    }
+  }
+
+  private void rescore(AuditedPair pair, Sample sample) {
+    Optional<long[]> first = sample.tokensOf(pair.office(), pair.id());
+    Optional<long[]> second = sample.tokensOf(pair.otherOffice(), pair.otherId());
+    if (first.isEmpty() || second.isEmpty()) {
+      disagreements.add("false: " + pair + "; one of them did not exist at the cutoff");
+      return;
+    }
+    Set<Long> held = Arrays.stream(first.get()).boxed().collect(Collectors.toSet());
+    int overlap = (int) Arrays.stream(second.get()).filter(held::contains).count();
+    int union = first.get().length + second.get().length - overlap;
+    boolean matches =
+        run.settings().threshold().isMetBy(overlap, union)
+            && !pair.office().equals(pair.otherOffice());
+    if (!matches || overlap != pair.overlap() || union != pair.union()) {
+      disagreements.add("false: " + pair + "; they share " + overlap + " of " + union);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package nearjoin.audit;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.random.RandomGenerator;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+
+/** A complete run, as far as an audit reads it. */
+public record PublishedRun(
+    long run, MatchSettings settings, SortedMap<String, Position> cutoffs, Pairs pairs) {
+
+  /** The run's result. */
+  public interface Pairs {
+    /** All pairs of a record, with that record first. */
+    List<AuditedPair> of(String office, String id);
+
+    /** One pair each of up to so many random records that are in a pair. */
+    List<AuditedPair> draw(int count, RandomGenerator random);
+  }
+}
