@@ -254,7 +254,7 @@ final class Connection {
   }
 
   private Exchange open(long call, String phase, Duration patience) {
-    Exchange exchange = new Exchange(this, station.shaper(), call, phase, patience);
+    Exchange exchange = new Exchange(this, station, call, phase, patience);
     exchanges.put(call, exchange);
     NearjoinException reason = closing.get();
     if (reason != null) {

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Frame.Kind;
+import nearjoin.net.transport.MemoryBudget.Lease;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class Exchange {
 
   private final Connection connection;
   private final Shaper shaper;
+  private final SenderLimit senders;
   private final long call;
   private final String phase;
   private final Duration patience;
@@ -30,9 +32,11 @@ final class Exchange {
   private int grantedByPeer;
   private @Nullable NearjoinException ending;
 
-  Exchange(Connection connection, Shaper shaper, long call, String phase, Duration patience) {
+  Exchange(
+      Connection connection, TransportContext context, long call, String phase, Duration patience) {
     this.connection = connection;
-    this.shaper = shaper;
+    this.shaper = context.shaper();
+    this.senders = context.senders();
     this.call = call;
     this.phase = phase;
     this.patience = patience;
@@ -78,7 +82,13 @@ final class Exchange {
     if (first.chunk().length == first.size()) {
       return first.chunk();
     }
-    byte[] message = new byte[first.size()];
+    try (Lease _ = shaper.inbound().isLimited() ? () -> {} : senders.admit()) {
+      return pull(first.size());
+    }
+  }
+
+  private byte[] pull(int size) throws InterruptedException {
+    byte[] message = new byte[size];
     synchronized (this) {
       incoming = message;
     }
@@ -102,6 +112,7 @@ final class Exchange {
         }
         System.arraycopy(frame.chunk(), 0, incoming, received, length);
         received += length;
+        senders.noteReceived(length);
       }
       default -> {
         if (head != null || length != (frame.size() <= Frame.CHUNK_BYTES ? frame.size() : 0)) {

@@ -11,6 +11,7 @@ record TransportContext(
     Shaper shaper,
     Traffic traffic,
     CongestionDetector crowding,
+    SenderLimit senders,
     MemoryBudget requestRoom,
     MemoryBudget answerRoom) {
 
@@ -20,6 +21,7 @@ record TransportContext(
         shaper,
         traffic,
         new CongestionDetector(System.nanoTime()),
+        new SenderLimit(),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes));
   }

@@ -69,6 +69,9 @@ public final class LinkBenchmark {
 
   private void measure(String name, List<String> peers, int out, int back, boolean probing)
       throws Exception {
+    if (probing && !name.matches(System.getProperty("cases", ".*"))) {
+      return;
+    }
     long[] before = loopbackCounters();
     long startNanos = System.nanoTime();
     long slowestProbeNanos = 0;
