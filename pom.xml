@@ -184,7 +184,8 @@
           <systemPropertyVariables>
             <jdk.tls.client.useCompatibilityMode>false</jdk.tls.client.useCompatibilityMode>
             <jdk.tls.client.enableStatusRequestExtension>false</jdk.tls.client.enableStatusRequestExtension>
-            <jdk.tls.server.newSessionTicketCount>0</jdk.tls.server.newSessionTicketCount>
+            <jdk.tls.server.enableSessionTicketExtension>false</jdk.tls.server.enableSessionTicketExtension>
+            <jdk.tls.server.newSessionTicketCount>1</jdk.tls.server.newSessionTicketCount>
           </systemPropertyVariables>
         </configuration>
       </plugin>

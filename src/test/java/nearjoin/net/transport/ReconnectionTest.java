@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.net.pki.Certificates;
 import nearjoin.net.transport.TlsNodes.Node;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +73,22 @@ class ReconnectionTest {
       assertThat(ask(north, "south", WHO, PATIENT)).isEqualTo("real");
       assertThat(handshake().sent()).isEqualTo(bothHandshakes);
     }
+  }
+
+  @Test
+  void aSecondHandshakeCostsHalfAndStillHeedsARevocation() throws InterruptedException {
+    ask(north, "south", WHO, PATIENT);
+    long full = handshakeBytes();
+    north.transport().connections().forEach(connection -> connection.close("the night is over"));
+    ask(north, "south", WHO, PATIENT);
+    assertThat(handshakeBytes() - full).isLessThan(full / 2);
+
+    nodes.peers.revoke(List.of(Certificates.serial(north.identity().certificate())));
+    assertFails(ErrorCode.UNREACHABLE, "south", () -> ask(north, "south", WHO, PATIENT));
+  }
+
+  private long handshakeBytes() {
+    return handshake().sent() + handshake().received();
   }
 
   private Traffic.Bytes handshake() {

@@ -94,6 +94,15 @@ class HttpsTest {
   }
 
   @Test
+  void aTls12ClientThatAsksForATicketConnects() throws IOException {
+    try (SSLSocket socket =
+        (SSLSocket) trust.getSocketFactory().createSocket(LOOPBACK, server.port())) {
+      socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+      assertThat(askIfReady(socket)).contains("yes");
+    }
+  }
+
+  @Test
   void bodiesPassWholeAndABrokenAnswerShows() throws Exception {
     byte[] body = new byte[BODY_BYTES];
     new Random(1).nextBytes(body);
