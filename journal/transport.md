@@ -46,8 +46,45 @@ would add two packets to most calls of a run, to save a few repeated calls.
 A 10-byte call on a quiet connection took four packets, because Linux acks at once after a pause. Clearing `TCP_QUICKACK` after
 each frame lets a prompt answer carry the ack: 3.0 packets and 263 bytes, against 3.7 to 4.0 and about 310.
 
-A new connection with its first call takes 13 packets and 2,080 bytes: one cipher suite, group and signature scheme, no tickets,
+A full handshake is kept short by one cipher suite, group and signature scheme,
 certificates without extensions, a root named `nj`, and one write for each flight. Browsers take no Ed25519, so HTTPS has a root of its own.
+
+## Cold connections
+
+A night starts with no connection open, and an office's whole budget is about 25 KB. Each figure is a connection with one call of
+10 bytes each way, by loopback's counters, as the mean of 20 or more peers.
+
+| Step | Packets | Bytes |
+|---|---|---|
+| Before | 12.9 | 2,077 |
+| Acks ride on the next flight, and each side's last flight on its first frame. Includes 88 bytes for a ticket | 9.1 | 1,959 |
+| A resumed session | 8.0 | 1,160 |
+
+- The JDK's default ticket holds the whole session, certificates included. A ticket that only names a session in the server's memory
+  is what saves bytes. A restart of either node costs one full handshake.
+- The JDK keeps sessions by soft reference, which a day's collections would clear. Holding the last session of each peer keeps its
+  tickets too; that was checked with `-XX:SoftRefLRUPolicyMSPerMB=0` and a full collection.
+- Not done: a warm call stays at 3 packets and 263 bytes. 198 of them are TCP, IP and Ethernet headers, and the JDK pads each
+  TLS 1.3 record by 16 bytes, with no setting. Bulk costs 6% over its payload, nearly all of it headers and acks.
+
+## Many senders and no rate cap
+
+A hub fetches from many offices through the kernel's `tbf`, which has a 200 ms queue. Each row is one run on a busy machine.
+
+| Senders | Link | Limit on senders | Seconds | Packets dropped | Slowest small call |
+|---|---|---|---|---|---|
+| 1,000 of 100 KB | 100 Mbit/s | None | 9.8 | about 35,000 | 7.4 s |
+| 1,000 of 100 KB | 100 Mbit/s | Adaptive | 8.7 | 0 | 11 ms |
+| 50 of 4 MB | 100 Mbit/s | Adaptive, first rule | 16.9 | 0 | 34 ms |
+| 200 of 100 KB | 10 Mbit/s | Adaptive | 17.0 | 0 | 131 ms |
+| 1,000 of 20 KB | 10 Mbit/s | Adaptive | 17.1 | 0 | 32 ms |
+
+The first row's drops are of the inbound queue over all the benchmark's cases. The adaptive rows carry 95% of the link as payload.
+
+A fixed limit starves a fast link with slow or far senders. A window of bytes from the measured rate needs a round-trip time, which
+satellites and busy processes spoil. Hill climbing on the number of senders needs neither. Its first rule sank by an eighth and rose
+by a quarter only on a sag; on paper that drifts down wherever many senders are needed, so a rise now goes on while it pays.
+This kernel has no `netem`, so far senders were tried only against a model (`SenderLimitTest`): 96% or more of the link, with 1 to 500 needed.
 
 ## Delay
 
