@@ -25,7 +25,10 @@ public final class BatchCode {
   /** Fewer carry less than another layer costs to start. */
   private static final int LEAST_RUNS_TO_CARRY = 48;
 
-  private static final int TRIAL_RUNS = 256;
+  private static final int TRIAL_RUNS = 2048;
+
+  /** Too many runs in a layer cost little, as their own order carries bits. Too few waste bits. */
+  private static final double SURPLUS = 1.1;
 
   /**
    * A coded batch.
@@ -99,10 +102,7 @@ public final class BatchCode {
     int[] trial = Arrays.copyOfRange(heads, heads.length - tried, heads.length);
     double bitsPerRun = (double) Byte.SIZE * Layer.encode(plan, list, runs, trial).length / tried;
     double freeBitsPerRun = PermutationCode.capacityInBits(heads.length) / heads.length;
-    // Too many cost little, as their own order carries bits too. Too few waste free bits.
-    double share = OVER * freeBitsPerRun / (bitsPerRun + freeBitsPerRun);
+    double share = SURPLUS * freeBitsPerRun / bitsPerRun;
     return Math.clamp((long) (share * heads.length), 1, heads.length / 2);
   }
-
-  private static final double OVER = 1.2;
 }

@@ -6,6 +6,11 @@ import nearjoin.join.signatures.signature.SignatureList;
 final class Likeness {
   private static final double LOG_2 = Math.log(2);
 
+  /** What the {@link SignatureModel} spends on each rank of the two, beyond the usual. */
+  private static final double BITS_IF_SHARED = 0.7;
+
+  private static final double BITS_IF_NOT = 1;
+
   private final SignatureList list;
   private final float[] bitsByRank;
 
@@ -42,13 +47,10 @@ final class Likeness {
     while (a < endA && b < endB) {
       int x = ranks[a];
       int y = ranks[b];
-      saved += x == y ? bitsByRank[x] - KEPT : -MISSED;
+      saved += x == y ? bitsByRank[x] - BITS_IF_SHARED : -BITS_IF_NOT;
       a += x <= y ? 1 : 0;
       b += y <= x ? 1 : 0;
     }
     return saved;
   }
-
-  private static final double KEPT = 0.7;
-  private static final double MISSED = 1.0;
 }

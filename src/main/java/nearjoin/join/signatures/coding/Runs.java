@@ -13,7 +13,7 @@ final class Runs {
 
   private static final int MOST_TABLE_BITS = 19;
   private static final int MOST_TRIES = 4;
-  private static final double JOIN = 6;
+  private static final double LEAST_BITS_SAVED = 4;
 
   private final SignatureList list;
   private final Likeness likeness;
@@ -66,7 +66,7 @@ final class Runs {
   private void chain(int index) {
     best = END;
     // A follower's place carries no bits, so it must save more than a place would.
-    bestSaving = JOIN + Integer.bitCount(indexMask);
+    bestSaving = LEAST_BITS_SAVED + Integer.bitCount(indexMask);
     if (index > 0) {
       consider(index - 1, index);
     }

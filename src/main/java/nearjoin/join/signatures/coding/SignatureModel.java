@@ -44,7 +44,7 @@ final class SignatureModel {
     if (!follows) {
       recent.clear();
     }
-    symbols.startSignature();
+    symbols.startSignature(known.size());
     long needed = lengths.needed(known.size(), step);
     long weight = 0;
     for (int at = 0; at < known.length(); at++) {

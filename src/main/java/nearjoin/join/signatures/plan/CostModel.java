@@ -26,8 +26,7 @@ record CostModel(long records, double ranks, int resolution) {
   private static final double JOIN_GROWTH = 0.3;
 
   static CostModel of(RankOrder order, LengthRule lengths, long records) {
-    int size = lengths.typicalSize();
-    return new CostModel(records, Math.min(size, lengths.usualLength(size)), order.resolution());
+    return new CostModel(records, lengths.typicalLength(), order.resolution());
   }
 
   double bytes(CellLoad load) {

@@ -6,66 +6,62 @@ import nearjoin.records.tokens.Threshold;
  * Says where a signature ends, from its size and its ranks so far, so that no length is sent. Any
  * length is exact: a short signature only leaves more pairs in doubt.
  *
- * <p>Each rank has a <em>weight</em>: how surely a stranger lacks such a token. A signature ends
- * once its weights make up the prefix and a margin. So it is longer where its tokens are common.
+ * <p>Each token has a <em>weight</em>, and a signature ends once these make up the record's prefix
+ * and a margin. Each later step adds to the margin, and the last takes every token.
  */
 public final class LengthRule {
-  static final int STEPS = 3;
+  static final int STEPS = 4;
   static final int MOST_MARGIN = 64;
 
-  /** The weight of a rank of the hashed area. */
-  private static final int UNIT = 16;
+  private static final int WEIGHT = 16;
 
-  private static final int LOCAL = 16;
-  private static final double COMMON = 1;
-  private static final int LEAST = 4;
-  private static final int LONGER = 10;
+  /**
+   * A record filed away from home shares its local tokens with all that stayed, so they weigh less.
+   */
+  private static final int LOCAL_WEIGHT = 13;
+
+  /** A prefix below this length tells so little that the margin is one token more. */
+  private static final int SHORT_PREFIX = 8;
 
   private final Threshold threshold;
   private final int margin;
   private final int localRanks;
-  private final int typicalSize;
   private final int resolution;
-  private final byte[] weights;
+  private final int typicalSize;
 
   LengthRule(Threshold threshold, RankOrder order, int margin) {
     this.threshold = threshold;
     this.margin = margin;
     localRanks = order.localRanks();
     resolution = order.resolution();
-    weights = new byte[order.ranks() - localRanks];
-    double size = 0;
-    for (int i = 0; i < weights.length; i++) {
-      double rate = order.rate(localRanks + i);
-      double surplus = Math.max(0, rate - 1.0 / resolution);
-      weights[i] = (byte) Math.max(LEAST, Math.round(UNIT * (1 - COMMON * Math.sqrt(surplus))));
-      size += rate;
+    double size = 1;
+    for (int rank = localRanks; rank < order.ranks(); rank++) {
+      size += order.rate(rank);
     }
-    typicalSize = (int) size + 1;
+    typicalSize = (int) size;
   }
 
-  int typicalSize() {
-    return typicalSize;
+  /** The number of ranks in a typical record's signature. */
+  int typicalLength() {
+    return (int) Math.min(typicalSize, needed(typicalSize, 0) / WEIGHT);
   }
 
-  /** The length of the prefix, and the margin, in tokens. */
-  int usualLength(int size) {
-    return (int) ((long) size * (threshold.q() - threshold.p()) / threshold.q()) + 1 + margin;
-  }
-
-  /** The weight at which a record's signature ends. The last step's is whole. */
+  /** The weight at which the signature of a record of this size ends. */
   public long needed(int size, int step) {
-    if (step == STEPS - 1) {
-      return Long.MAX_VALUE;
-    }
-    long tokens = usualLength(size);
+    long prefix = (long) size * (threshold.q() - threshold.p()) / threshold.q() + 1;
+    long tokens = prefix + margin + (prefix < SHORT_PREFIX ? 1 : 0);
     // A record far longer than most fills its ranks, and strangers share more of them by chance.
     tokens += tokens * Math.max(0, size - typicalSize) / ((long) typicalSize * resolution);
-    return UNIT * (step == 0 ? tokens : tokens + LONGER + size / 8);
+    return switch (step) {
+      case 0 -> WEIGHT * tokens;
+      case 1 -> WEIGHT * (tokens + 3 + size / 24); // Parts strangers that met by chance.
+      case 2 -> WEIGHT * (tokens + 14 + size / 5); // Parts records that share a passage.
+      default -> Long.MAX_VALUE;
+    };
   }
 
   public int weight(int rank) {
-    return rank < localRanks ? LOCAL : weights[rank - localRanks];
+    return rank < localRanks ? LOCAL_WEIGHT : WEIGHT;
   }
 
   /**

@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 
 /**
  * Weighs bytes against time, as a logarithm: 0.01 more is as bad as 1% more bytes. Bytes come
- * first, so halving the time is worth about a tenth more bytes, unless a deadline is at stake.
+ * first, so halving the time is worth about a seventh more bytes, unless a deadline is at stake.
  */
 record PlacementCost(CostModel model, int offices, Duration deadline) {
-  private static final double WEIGHT_OF_TIME = 0.15;
+  private static final double WEIGHT_OF_TIME = 0.2;
   private static final double WEIGHT_OF_LATENESS = 2;
 
   /** Estimates are rough, so a run should fit this many times into its deadline. */
@@ -30,8 +30,8 @@ record PlacementCost(CostModel model, int offices, Duration deadline) {
     double halvings =
         loads.stream().mapToDouble(it -> -it.share() * Math.log(it.share()) / Math.log(2)).sum();
     bytes *= 1 + LOSS_IN_HALF_A_BATCH * halvings;
-    // The leader connects to every office as well.
-    double connections = (loads.size() + 2) * CONNECTION_BYTES * offices;
+    // Cutoffs and verification take about three more for each office.
+    double connections = (loads.size() + 3) * CONNECTION_BYTES * offices;
     double firstRun = cost(bytes + connections, most(loads, model::firstRunSeconds));
     double night =
         cost(bytes * CostModel.NEW_IN_A_NIGHT + connections, most(loads, model::nightSeconds));

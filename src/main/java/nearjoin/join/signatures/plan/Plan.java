@@ -15,7 +15,11 @@ import nearjoin.records.tokens.Tokeniser;
  * {@link RankOrder}, the margin of the {@link LengthRule} and the {@link Cells}.
  */
 public final class Plan {
-  private static final int CROWD_LIMIT = 3;
+  /**
+   * A few more ranks from both ends cost a sixth of a verification, so at first any candidate makes
+   * a crowd. Later steps cost more, and their candidates are mostly matches.
+   */
+  private static final int[] CROWD_LIMITS = {1, 2, 3, 3};
 
   /** Change this with anything that moves a token's rank, a record's cells or a batch's bits. */
   private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("signatures-1");
@@ -85,14 +89,16 @@ public final class Plan {
     return cells.owners().get(cell);
   }
 
-  /** Step 0 is the signature. For crowds, step 1 is longer, and the last is whole and finer. */
+  /**
+   * Step 0 is the signature. For crowds, later ones are longer, and the last is whole and finer.
+   */
   public int steps() {
     return LengthRule.STEPS;
   }
 
   /** The number of candidates that makes a signature of this step crowded. */
   public int crowdLimit(int step) {
-    return CROWD_LIMIT;
+    return CROWD_LIMITS[step];
   }
 
   public Signer signer() {

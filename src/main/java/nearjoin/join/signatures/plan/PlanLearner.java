@@ -22,7 +22,7 @@ public final class PlanLearner {
 
   private static final int RESOLUTION = 24;
 
-  private static final int MARGIN = 4;
+  private static final int MARGIN = 2;
 
   /** Below this, a sample costs more than it saves. */
   private static final int LEAST_RECORDS = 200;

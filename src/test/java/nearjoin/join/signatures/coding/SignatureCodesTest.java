@@ -83,7 +83,7 @@ class SignatureCodesTest {
     Fuzz fuzz = Fuzz.DEFAULT.withTrials(600);
     byte[] batch = BatchCode.encode(plan, 0, OFFICE, sign(plan, records, 0)).bytes();
     fuzz.check(batch, bytes -> BatchCode.decode(plan, 0, OFFICE, bytes));
-    for (int step : new int[] {1, 2}) {
+    for (int step : new int[] {1, plan.steps() - 1}) {
       SignatureList known = sign(plan, records, step - 1);
       fuzz.check(
           RefinementCode.encode(plan, 0, step, OFFICE, known, sign(plan, records, step)),

@@ -3,6 +3,7 @@ package nearjoin.join.signatures.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.Workload;
 import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.store.Position;
@@ -34,15 +34,29 @@ public final class Registry implements SampleSource {
     this.offices = offices;
   }
 
+  /** What the offices write on a day. Records are made as they are read, so there may be many. */
   public static Registry generate(MatchSettings settings, WorkloadSpec spec, int day) {
     Workload workload = new Workload(spec);
     SortedMap<String, List<byte[]>> offices = new TreeMap<>();
     for (int office = 0; office < spec.offices(); office++) {
-      offices.put(
-          workload.offices().get(office),
-          workload.writes(office, day).parallel().map(SyntheticRecord::fieldsJson).toList());
+      offices.put(workload.offices().get(office), written(workload, office, day));
     }
     return new Registry(settings, offices);
+  }
+
+  private static List<byte[]> written(Workload workload, int office, int day) {
+    int[] indexes = workload.writtenIndexes(office, day).toArray();
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int index) {
+        return workload.record(office, indexes[index], day).fieldsJson();
+      }
+
+      @Override
+      public int size() {
+        return indexes.length;
+      }
+    };
   }
 
   /** Records of one field each, dealt to the offices in turn. */
@@ -108,7 +122,7 @@ public final class Registry implements SampleSource {
 
   private Position position(String office) {
     List<byte[]> records = offices.get(office);
-    long bytes = records.stream().mapToLong(fields -> fields.length).sum();
+    long bytes = records.isEmpty() ? 0 : (long) records.getFirst().length * records.size();
     return new Position(0, records.size(), 0, records.size(), bytes);
   }
 
