@@ -1,6 +1,9 @@
 package nearjoin.config;
 
 import java.time.Duration;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.Backoff;
+import nearjoin.common.retry.Outlook;
 import nearjoin.common.retry.RetryPolicy;
 
 /**
@@ -44,6 +47,22 @@ public record Timing(int patienceMs, int electionMs) {
   /** For a peer that may stay away for long. */
   public RetryPolicy retries() {
     return new RetryPolicy(pause(), election().dividedBy(5));
+  }
+
+  /**
+   * The rest before an absent office is asked again: a twentieth of its absence. So a short one
+   * delays a run by seconds, and a week's costs few packets.
+   */
+  public Duration pauseForAbsent(NearjoinException failure, int earlierFailures, Duration absence) {
+    Duration tick = election().dividedBy(10);
+    boolean lasts =
+        Outlook.of(failure.code()) == Outlook.LASTING && earlierFailures >= Backoff.LASTING_TRIES;
+    Duration least =
+        lasts
+            ? election().multipliedBy(3)
+            : new RetryPolicy(tick.dividedBy(8), tick).pause(earlierFailures);
+    Duration share = shorter(absence.dividedBy(20), election().multipliedBy(30));
+    return share.compareTo(least) > 0 ? share : least;
   }
 
   /** How long a request waits for a leader: enough for a few elections. */

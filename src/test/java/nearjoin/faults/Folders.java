@@ -47,7 +47,7 @@ public final class Folders {
   }
 
   /** Flips a bit in one file, cuts it short or removes it, and says which. */
-  static String damage(Path folder, Random random) {
+  public static String damage(Path folder, Random random) {
     try {
       List<Path> files =
           walk(folder).stream()

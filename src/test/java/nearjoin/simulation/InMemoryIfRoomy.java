@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
  * A real file system takes a fifth of the simulation's time and adds no fault: {@link
  * nearjoin.common.disk.FaultyDisk} decides what a power cut loses.
  */
-final class InMemoryIfRoomy implements TempDirFactory {
+public final class InMemoryIfRoomy implements TempDirFactory {
   private static final Path MEMORY = Path.of("/dev/shm");
   private static final long ROOM_BYTES = 2L << 30;
   private static final String PREFIX = "nearjoin-simulation-";

@@ -44,15 +44,18 @@ public final class Differences implements RecordQuery<List<String>, Member> {
 
   @Override
   public void answer(List<String> pivot, Version version, Context context, ByteWriter out) {
-    Set<String> extra =
-        new LinkedHashSet<>(context.tokeniser().tokenise(version.fields()).tokens());
+    List<String> tokens = context.tokeniser().tokenise(version.fields()).tokens();
+    Member member = between(pivot, new RecordRef("", version.sequence(), version.id(), ""), tokens);
     ids.answer(true, version, context, out);
-    out.ascending(
-        IntStream.range(0, pivot.size())
-            .filter(index -> !extra.remove(pivot.get(index)))
-            .asLongStream()
-            .toArray());
-    out.list(extra, out::text);
+    out.ascending(Arrays.stream(member.missing()).asLongStream().toArray());
+    out.list(member.extra(), out::text);
+  }
+
+  public static Member between(List<String> pivot, RecordRef record, List<String> tokens) {
+    Set<String> extra = new LinkedHashSet<>(tokens);
+    int[] missing =
+        IntStream.range(0, pivot.size()).filter(i -> !extra.remove(pivot.get(i))).toArray();
+    return new Member(record, missing, List.copyOf(extra));
   }
 
   @Override

@@ -17,9 +17,11 @@ public final class Ids implements PlainRecordQuery<RecordRef> {
 
   @Override
   public void answer(Boolean question, Version version, Context context, ByteWriter out) {
-    String kind =
-        Fields.text(version.fields(), "kind").filter(k -> k.length() <= LONGEST_KIND).orElse("");
-    out.text(kind).text(version.id());
+    out.text(kindOf(version)).text(version.id());
+  }
+
+  public static String kindOf(Version version) {
+    return Fields.text(version.fields(), "kind").filter(k -> k.length() <= LONGEST_KIND).orElse("");
   }
 
   @Override

@@ -35,7 +35,12 @@ public final class TokenisingScan<T> {
   }
 
   public void over(Snapshot snapshot, long afterSequence, LongPredicate wanted) {
-    snapshot.scanAfter(afterSequence, wanted, this::add);
+    over(versions -> snapshot.scanAfter(afterSequence, wanted, versions));
+  }
+
+  /** The source passes each of its versions to the consumer that it is given. */
+  public void over(Consumer<Consumer<Version>> source) {
+    source.accept(this::add);
     startBatch();
     deliverAllBut(0);
   }

@@ -1,0 +1,39 @@
+package nearjoin.config;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Arrays;
+import java.util.Locale;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** How a cluster finds its pairs. Both ways give the same result. */
+public enum Protocol {
+  /** One short signature a record, to one owner. Runs overlap, and give interim results. */
+  @JsonProperty("signatures")
+  SIGNATURES,
+
+  /**
+   * Each prefix token to an owner of its own. It spreads links and CPU evenly over the owners, and
+   * moves fewer bytes where offices share almost no words. It is off because it moves two to four
+   * times as much on other data, and needs every office at every step. Turn it on if no office can
+   * own the largest cell; see journal/signature-protocol.md.
+   */
+  @JsonProperty("postings")
+  POSTINGS;
+
+  public static Protocol parse(String name) {
+    return Arrays.stream(values())
+        .filter(protocol -> protocol.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new NearjoinException(
+                    ErrorCode.BAD_INPUT,
+                    "A protocol is 'signatures' or 'postings'; found '" + name + "'."));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

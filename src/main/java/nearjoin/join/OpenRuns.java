@@ -1,0 +1,83 @@
+package nearjoin.join;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.Result;
+
+/** What the run log does for an {@link OverlappingJoin}. Writes may throw {@code NOT_LEADER}. */
+public interface OpenRuns {
+  /** The latest published run, unless nothing can carry over from it. */
+  Optional<Base> base();
+
+  /** The runs as they are logged now. It is cheap to ask often. */
+  Window window();
+
+  /** The value last kept under this key, by any leader in any run. */
+  Optional<byte[]> kept(String key);
+
+  /** Logs a value that outlasts the run, even if that fails. Returns once a majority has it. */
+  void keep(String key, byte[] value) throws InterruptedException;
+
+  /** Offers auditors what is verified so far, in place of the last such offer. */
+  void publishInterim(Interim interim) throws InterruptedException;
+
+  /** Tells the status view where the work stands. It is not logged, and costs nothing. */
+  void report(Standing standing);
+
+  /** A published run, with what its {@link Join.Outcome} left. */
+  record Base(long run, Result result, byte[] carry) {}
+
+  /**
+   * The open runs. They share their settings and offices.
+   *
+   * @param newestBegun the number of the last run that began, which may have failed since
+   * @param offices sorted
+   * @param owners the offices fit to own a cell, the preferred ones first; never empty
+   * @param runs oldest first; never empty
+   */
+  record Window(
+      long newestBegun,
+      MatchSettings settings,
+      List<String> offices,
+      List<String> owners,
+      Duration deadline,
+      List<Run> runs) {}
+
+  /**
+   * An open run.
+   *
+   * @param scheduled nobody waits for this very run, so a newer one may take its place
+   * @param cutoffs those logged so far. An office that has cut for a run has cut for all before it
+   */
+  record Run(long number, boolean scheduled, SortedMap<String, Position> cutoffs) {}
+
+  /**
+   * An incomplete result.
+   *
+   * @param run the newest open run
+   * @param behind the offices that it does not have as of the newest run, each with the run as of
+   *     which it does: an open one, the base, or 0 for none
+   * @param lackingOffices those and any others whose pairs may be missing
+   * @param lackingCells the owner of each cell whose pairs may be missing
+   */
+  record Interim(
+      long run,
+      ResultDelta delta,
+      SortedMap<String, Long> behind,
+      List<String> lackingOffices,
+      SortedMap<Integer, String> lackingCells) {}
+
+  /**
+   * Where the work stands.
+   *
+   * @param detail a sentence or two on who is working, how far they are, and how long it may take
+   * @param awaited the offices that do not answer, each with the reason
+   */
+  record Standing(String phase, String detail, List<String> owners, Map<String, String> awaited) {}
+}

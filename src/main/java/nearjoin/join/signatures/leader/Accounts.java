@@ -1,0 +1,103 @@
+package nearjoin.join.signatures.leader;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.records.store.Position;
+
+/**
+ * All that this leader has been told. It outlasts an attempt, so a new night asks only for news.
+ */
+final class Accounts {
+  /** In the order of the members' names, by which findings number them. */
+  final List<OfficeAccount> offices;
+
+  final List<CellAccount> cells;
+  private final List<String> names;
+  private final long planDigest;
+
+  /** The base that the accounts rest on, and the run that this leader last found complete. */
+  private long baseRun;
+
+  private long completedRun;
+  private Map<String, Position> completedCutoffs = Map.of();
+
+  Accounts(Layout layout, OpenRuns.Window window, long baseRun) {
+    planDigest = layout.plan().digest();
+    names = window.offices();
+    offices = window.offices().stream().map(OfficeAccount::new).toList();
+    cells = Stream.generate(CellAccount::new).limit(layout.plan().cells()).toList();
+    cells.forEach(cell -> cell.hasState = baseRun != 0);
+    this.baseRun = baseRun;
+  }
+
+  /** Goes on to the base, unless another leader has published it. Returns whether it could. */
+  boolean carryOver(Layout layout, OpenRuns.Window window, long newBaseRun) {
+    if (planDigest != layout.plan().digest() || !names.equals(window.offices())) {
+      return false;
+    } else if (newBaseRun != baseRun && newBaseRun == completedRun && newBaseRun != 0) {
+      baseRun = newBaseRun;
+      keepOnlyNamesAfter();
+      offices.forEach(office -> office.rebase(baseRun));
+      cells.forEach(CellAccount::forgetFindings);
+    }
+    return newBaseRun == baseRun;
+  }
+
+  /** Once no run is left open, nothing that was found is needed again. */
+  void noteCompleted(long run, OpenRuns.Window window) {
+    completedRun = run;
+    completedCutoffs =
+        window.runs().stream().filter(it -> it.number() == run).findFirst().orElseThrow().cutoffs();
+    if (run == window.runs().getLast().number()) {
+      offices.forEach(office -> office.named.clear());
+      cells.forEach(CellAccount::forgetFindings);
+    }
+  }
+
+  OfficeAccount homeOf(long version) {
+    return offices.get(VersionId.office(version));
+  }
+
+  int numberOf(String office) {
+    return Collections.binarySearch(names, office);
+  }
+
+  Stream<FindingsPage> pages() {
+    return cells.stream().flatMap(cell -> cell.pages.stream());
+  }
+
+  /** An office may be away by the time that a later run needs what it has said already. */
+  private void keepOnlyNamesAfter() {
+    long[] cutoffs =
+        names.stream()
+            .mapToLong(it -> Objects.requireNonNull(completedCutoffs.get(it)).sequence())
+            .toArray();
+    LongPredicate later =
+        version -> VersionId.sequence(version) > cutoffs[VersionId.office(version)];
+    LongHashSet needed = new LongHashSet();
+    for (FindingsPage page : pages().toList()) {
+      page.groups().stream().flatMapToLong(Arrays::stream).filter(later).forEach(needed::add);
+      FindingsPage.Pairs pairs = page.pairs();
+      IntStream.range(0, pairs.size())
+          .filter(i -> later.test(pairs.first()[i]) || later.test(pairs.second()[i]))
+          .forEach(i -> needed.addAll(pairs.first()[i], pairs.second()[i]));
+    }
+    IntStream.range(0, offices.size())
+        .forEach(
+            office ->
+                offices
+                    .get(office)
+                    .named
+                    .retain(name -> needed.contains(VersionId.of(office, name))));
+  }
+}

@@ -1,0 +1,105 @@
+package nearjoin.join.signatures.leader;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.CellStatus;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.runtime.Nonce;
+import org.jspecify.annotations.Nullable;
+
+/** What one cell's owner has told this leader. */
+final class CellAccount {
+  final List<FindingsPage> pages = new ArrayList<>();
+  CellProgress progress = CellProgress.STARTING;
+  private long mark;
+  private long stamp;
+  private long lastToken = Nonce.next() >>> 16;
+
+  /** Findings under an earlier assignment may name other offices, or other lineages. */
+  private long firstValidToken = lastToken + 1;
+
+  private long reportedToken;
+  private long firstUndecided;
+
+  /** Since when the owner has not worked, across attempts; null while it does. */
+  private @Nullable Long awaySinceNanos;
+
+  /** Whether the owner may hold work that another would have to do again. */
+  boolean hasState;
+
+  long mark() {
+    return mark;
+  }
+
+  long nextToken() {
+    return ++lastToken;
+  }
+
+  /** False once the findings were forgotten: only an assignment makes the owner report anew. */
+  boolean awaitsNoAssignment() {
+    return lastToken >= firstValidToken;
+  }
+
+  /** For how long the owner has not worked, given whether it is failing now. */
+  Duration absence(boolean failing) {
+    if (failing && awaySinceNanos == null) {
+      awaySinceNanos = System.nanoTime();
+    }
+    return Duration.ofNanos(
+        !failing || awaySinceNanos == null ? 0 : System.nanoTime() - awaySinceNanos);
+  }
+
+  void noteAnswer() {
+    awaySinceNanos = null;
+  }
+
+  /** For another owner. */
+  void beginAgain() {
+    forgetFindings();
+    progress = CellProgress.STARTING;
+    hasState = false;
+  }
+
+  Poll poll(int cell, Duration hold) {
+    return new Poll(cell, stamp, mark, hold.toMillis());
+  }
+
+  /** Returns whether the findings have changed. */
+  boolean accept(Poll asked, CellStatus status, List<FindingsPage> decoded) {
+    progress = status.progress();
+    if (progress.failure().isEmpty() && status.firstUndecided() > 0) {
+      noteAnswer();
+    }
+    if (asked.findings() != mark) {
+      return false;
+    }
+    stamp = status.stamp();
+    if (status.token() < firstValidToken || status.token() > lastToken) {
+      return false;
+    }
+    boolean changed = !decoded.isEmpty() || (status.findings().restart() && !pages.isEmpty());
+    if (status.findings().restart()) {
+      pages.clear();
+    }
+    pages.addAll(decoded);
+    mark = status.findings().head();
+    reportedToken = status.token();
+    firstUndecided = status.firstUndecided();
+    return changed;
+  }
+
+  /** As the owner reported it for the latest assignment, or 0 if it is still at work. */
+  long firstUndecided() {
+    return reportedToken == lastToken ? firstUndecided : 0;
+  }
+
+  void forgetFindings() {
+    pages.clear();
+    mark = 0;
+    reportedToken = 0;
+    firstValidToken = lastToken + 1;
+  }
+}

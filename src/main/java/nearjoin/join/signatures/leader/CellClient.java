@@ -1,0 +1,133 @@
+package nearjoin.join.signatures.leader;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.CellStatus;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.PeerCalls;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one cell's owner told of what the offices owe, and collects what it finds. */
+final class CellClient implements AutoCloseable {
+  private static final int PROGRESS_TICKS = 2;
+  private static final int LONGEST_HOLD_TICKS = 600;
+
+  private record Polled(CellStatus status, List<FindingsPage> pages) {}
+
+  private final SignatureContext node;
+  private final Accounts accounts;
+  private final int cell;
+  private final CellAccount account;
+  private final String owner;
+  private final PeerCalls assignments;
+  private final PeerCalls polls;
+  private final Runnable onChange;
+
+  /** What the owner is known to have, in full. */
+  private @Nullable Assignment acknowledged;
+
+  private boolean current;
+  private long sentNanos;
+
+  CellClient(
+      SignatureContext node,
+      Mailbox mailbox,
+      Accounts accounts,
+      int cell,
+      String owner,
+      Runnable onChange) {
+    this.node = node;
+    this.accounts = accounts;
+    this.cell = cell;
+    this.owner = owner;
+    this.onChange = onChange;
+    account = accounts.cells.get(cell);
+    assignments = new PeerCalls(node, mailbox);
+    polls = new PeerCalls(node, mailbox);
+  }
+
+  /** The assignment names every office, and has no token yet. */
+  void follow(Assignment wanted) {
+    Assignment known = acknowledged;
+    current =
+        known != null
+            && known.offices().equals(wanted.offices())
+            && known.firstOpenRun() == wanted.firstOpenRun()
+            && known.more() == wanted.more()
+            && account.awaitsNoAssignment();
+    boolean tooSoon =
+        known != null && wanted.more() && System.nanoTime() - sentNanos < node.ticks(1).toNanos();
+    if (!current && !tooSoon && assignments.isFree(owner)) {
+      assign(wanted, known);
+    }
+    if (known != null && firstUndecided() <= wanted.newestRun() && polls.isFree(owner)) {
+      poll();
+    }
+  }
+
+  /** Every pair of the cell that is alive in an open run before this one is in the account. */
+  long firstUndecided() {
+    return current ? account.firstUndecided() : 0;
+  }
+
+  /** Why the owner is not working, if it is not. */
+  Optional<String> failure() {
+    return Stream.of(assignments, polls)
+        .flatMap(calls -> calls.awaited(calls::isAway).values().stream())
+        .findFirst()
+        .or(() -> Optional.of(account.progress.failure()).filter(it -> !it.isEmpty()));
+  }
+
+  @Override
+  public void close() {
+    assignments.close();
+    polls.close();
+  }
+
+  private void assign(Assignment wanted, @Nullable Assignment known) {
+    Assignment message = wanted.amending(known, account.nextToken());
+    sentNanos = System.nanoTime();
+    assignments.start(
+        owner,
+        () -> new ByteReader(node.call(owner, SignatureRoutes.ASSIGN, message.encode())).flag(),
+        taken -> {
+          acknowledged = !taken ? null : known == null ? message : known.amendedBy(message);
+          account.hasState = true;
+          if (polls.isAway(owner)) {
+            polls.forget(owner);
+          }
+        },
+        _ -> acknowledged = null);
+  }
+
+  private void poll() {
+    boolean waits = account.progress.stage() == CellProgress.Stage.WAITING && current;
+    Poll poll =
+        account.poll(
+            cell, node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS));
+    polls.start(
+        owner,
+        () -> {
+          CellStatus status =
+              CellStatus.decode(node.call(owner, SignatureRoutes.POLL, poll.encode()));
+          return new Polled(
+              status, status.findings().pages().stream().map(FindingsPage::decode).toList());
+        },
+        polled -> {
+          List<String> lost = polled.status().lost();
+          accounts.offices.forEach(it -> it.outdated |= lost.contains(it.office));
+          if (account.accept(poll, polled.status(), polled.pages())) {
+            onChange.run();
+          }
+        },
+        _ -> acknowledged = null);
+  }
+}

@@ -1,0 +1,188 @@
+package nearjoin.join.signatures.leader;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.PeerCalls;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/** The cells' owners as one, and the decision to move a cell. */
+final class Cells implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Cells.class.getName());
+
+  /** An owner that has done nothing yet is replaced after this. */
+  private static final int GRACE_TICKS = 10;
+
+  /**
+   * Moving a cell costs the bytes of eighty nights, so any other is waited for at least so long,
+   */
+  private static final int LEAST_WAIT_TICKS = 900;
+
+  /** and for this many times what sending its signatures again would take. */
+  private static final int WAITS_PER_RESEND = 10;
+
+  /** A cell that one owner after another cannot hold must not bring down every office in turn. */
+  private static final int MOST_MOVES = 2;
+
+  private final SignatureContext node;
+  private final OpenRuns runs;
+  private final Mailbox mailbox;
+  private final Accounts accounts;
+  private final Runnable onChange;
+  private final List<CellClient> clients = new ArrayList<>();
+  private final int[] moves;
+  private Layout layout;
+
+  Cells(
+      SignatureContext node,
+      OpenRuns runs,
+      Mailbox mailbox,
+      Accounts accounts,
+      Layout layout,
+      Runnable onChange) {
+    this.node = node;
+    this.runs = runs;
+    this.mailbox = mailbox;
+    this.accounts = accounts;
+    this.layout = layout;
+    this.onChange = onChange;
+    moves = new int[layout.plan().cells()];
+    IntStream.range(0, moves.length).forEach(cell -> clients.add(clientOf(cell)));
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  /**
+   * @param covered for each office, the cuts that its statement covers
+   */
+  void follow(OpenRuns.Window window, Baseline base, List<List<Cut>> covered, boolean more)
+      throws InterruptedException {
+    for (int cell = 0; cell < clients.size(); cell++) {
+      moveIfDue(cell, window, covered);
+      SortedMap<String, Assignment.Owed> owed = new TreeMap<>();
+      for (int office = 0; office < covered.size(); office++) {
+        OfficeAccount account = accounts.offices.get(office);
+        owed.put(account.office, account.owed(cell, covered.get(office)));
+      }
+      long firstOpen = window.runs().getFirst().number();
+      clients
+          .get(cell)
+          .follow(
+              new Assignment(
+                  window.newestBegun(),
+                  layout.plan().digest(),
+                  cell,
+                  0,
+                  0,
+                  base.run(),
+                  base.findingsOf(cell),
+                  firstOpen,
+                  more,
+                  owed));
+    }
+  }
+
+  long firstUndecided() {
+    return clients.stream().mapToLong(CellClient::firstUndecided).min().orElseThrow();
+  }
+
+  /** Whether each owner has done all that it can, or cannot work. */
+  boolean areAtRest() {
+    return clients.stream()
+        .allMatch(client -> client.firstUndecided() > 0 || client.failure().isPresent());
+  }
+
+  /** The owners that do not work, and the offices that do not answer those that do. */
+  Map<String, String> awaited() {
+    Map<String, String> awaited = new TreeMap<>();
+    for (int cell = 0; cell < clients.size(); cell++) {
+      Optional<String> failure = clients.get(cell).failure();
+      awaited.putAll(
+          failure.isPresent()
+              ? Map.of(layout.owner(cell), failure.get())
+              : accounts.cells.get(cell).progress.awaited());
+    }
+    return awaited;
+  }
+
+  /** The cells that may lack pairs of the run beyond those of the offices that are awaited. */
+  SortedMap<Integer, String> lacking(long run) {
+    SortedMap<Integer, String> lacking = new TreeMap<>();
+    for (int cell = 0; cell < clients.size(); cell++) {
+      long undecided = clients.get(cell).firstUndecided();
+      int named = accounts.cells.get(cell).progress.awaited().size();
+      if (undecided == 0 || (undecided <= run && (named == 0 || named >= PeerCalls.MOST_NAMED))) {
+        lacking.put(cell, layout.owner(cell));
+      }
+    }
+    return lacking;
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(CellClient::close);
+  }
+
+  private CellClient clientOf(int cell) {
+    return new CellClient(node, mailbox, accounts, cell, layout.owner(cell), onChange);
+  }
+
+  private void moveIfDue(int cell, OpenRuns.Window window, List<List<Cut>> covered)
+      throws InterruptedException {
+    CellAccount account = accounts.cells.get(cell);
+    String owner = layout.owner(cell);
+    boolean retired = !window.offices().contains(owner);
+    Duration away = account.absence(clients.get(cell).failure().isPresent());
+    if (!retired
+        && (away.isZero()
+            || moves[cell] == MOST_MOVES
+            || away.compareTo(waitFor(account, window)) < 0)) {
+      return;
+    }
+    List<String> present =
+        window.owners().stream()
+            .filter(
+                it ->
+                    !it.equals(owner)
+                        && covered.get(window.offices().indexOf(it)).size() == window.runs().size())
+            .toList();
+    List<OwnerCapacity> best = new Planner(node, runs).bestOf(present);
+    account.noteAnswer();
+    if (!best.isEmpty()) {
+      OwnerCapacity next =
+          best.stream()
+              .filter(it -> layout.cellsOf(it.office()) == 0)
+              .findFirst()
+              .orElse(best.getFirst());
+      LOG.log(Level.WARNING, "Cell {0} moves from {1} to {2}.", cell, owner, next.office());
+      layout = layout.moved(cell, next, runs);
+      moves[cell]++;
+      account.beginAgain();
+      clients.set(cell, clientOf(cell)).close();
+      onChange.run();
+    }
+  }
+
+  private Duration waitFor(CellAccount account, OpenRuns.Window window) {
+    Duration resend =
+        layout.estimate(Planner.records(window)).firstRun().multipliedBy(WAITS_PER_RESEND);
+    Duration inTicks = node.ticks((int) Math.min(resend.toSeconds(), Integer.MAX_VALUE));
+    return account.hasState
+        ? Collections.max(List.of(node.ticks(LEAST_WAIT_TICKS), inTicks))
+        : node.ticks(GRACE_TICKS);
+  }
+}

@@ -1,0 +1,219 @@
+package nearjoin.join.signatures.leader;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.results.Blocks;
+import nearjoin.results.ListedPairs;
+import nearjoin.results.OfficeRecords;
+import nearjoin.results.RecordRef;
+import nearjoin.results.RecordTable;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the accounts into what changes the base result.
+ *
+ * <p>Each office is taken as of the last of the cuts that it is given with, or as of the base if
+ * there is none. In a complete run that is the same run for all. In an interim result it is not,
+ * and a pair is listed if it is alive in the newest run that both of its offices have reached. So
+ * no pair goes missing merely because one of them is away.
+ */
+final class DeltaBuilder {
+  private final Accounts accounts;
+  private final Baseline base;
+  private final List<List<Cut>> cuts;
+  private final LongArrayList ends = new LongArrayList();
+  private final IntArrayList scores = new IntArrayList();
+  private final LongObjectHashMap<RecordRef> fromBase = new LongObjectHashMap<>();
+
+  /** Each office's cuts begin with that of the first open run. */
+  DeltaBuilder(Accounts accounts, Baseline base, List<List<Cut>> cuts) {
+    this.accounts = accounts;
+    this.base = base;
+    this.cuts = cuts;
+  }
+
+  ResultDelta build() {
+    Set<String> dropped = new TreeSet<>(base.state().cuts().keySet());
+    Map<String, long[]> dead = new TreeMap<>();
+    for (int office = 0; office < cuts.size(); office++) {
+      OfficeAccount account = accounts.offices.get(office);
+      if (!account.isAfresh(base)) {
+        dropped.remove(account.office);
+        dead.put(account.office, account.deadBy(runAt(cuts.get(office).size())));
+      }
+    }
+    accounts.pages().map(FindingsPage::pairs).forEach(this::addFound);
+    int fewestCuts = cuts.stream().mapToInt(List::size).min().orElseThrow();
+    for (int office = 0; office < cuts.size(); office++) {
+      if (cuts.get(office).size() > fewestCuts) {
+        for (long name : dead.getOrDefault(accounts.offices.get(office).office, new long[0])) {
+          keepPairsWithOfficesBehind(VersionId.of(office, name), dropped);
+        }
+      }
+    }
+    return new ResultDelta(base.run() == 0, dropped, dead, listed(), blocks());
+  }
+
+  private void addFound(FindingsPage.Pairs pairs) {
+    for (int i = 0; i < pairs.size(); i++) {
+      long a = pairs.first()[i];
+      long b = pairs.second()[i];
+      int reached = reachedByBoth(a, b);
+      if (isAlive(a, reached) && isAlive(b, reached)) {
+        ends.add(a, b);
+        scores.add(pairs.overlap()[i], pairs.union()[i]);
+      }
+    }
+  }
+
+  /**
+   * A block's members need no such care: a corrected one is paired with the others by its tokens.
+   */
+  private void keepPairsWithOfficesBehind(long version, Set<String> dropped) {
+    RecordTable records = base.result().records();
+    String office = accounts.homeOf(version).office;
+    long name = VersionId.sequence(version);
+    int record = records.find(office, name);
+    if (record == RecordTable.ABSENT
+        || base.result().blocks().blockOf(office, name) != Blocks.NONE) {
+      return;
+    }
+    for (Result.Partner partner : base.result().partners(record)) {
+      RecordRef other = records.ref(partner.record());
+      if (!dropped.contains(other.office())) {
+        long otherVersion = VersionId.of(accounts.numberOf(other.office()), other.sequence());
+        long run = runAt(reachedByBoth(version, otherVersion));
+        if (!accounts.homeOf(version).isDeadBy(name, run)
+            && !accounts.homeOf(otherVersion).isDeadBy(other.sequence(), run)) {
+          fromBase.put(version, records.ref(record));
+          fromBase.put(otherVersion, other);
+          ends.add(version, otherVersion);
+          scores.add(partner.score().overlap(), partner.score().union());
+        }
+      }
+    }
+  }
+
+  /** Leaves out a pair whose id an absent office has yet to give. */
+  private ListedPairs listed() {
+    LongPredicate known =
+        version ->
+            fromBase.containsKey(version)
+                || accounts.homeOf(version).named.hasId(VersionId.sequence(version));
+    int[] pairs =
+        IntStream.range(0, ends.size() / 2)
+            .parallel()
+            .filter(i -> known.test(ends.get(2 * i)) && known.test(ends.get(2 * i + 1)))
+            .toArray();
+    long[] versions =
+        Arrays.stream(pairs)
+            .mapToObj(i -> LongStream.of(ends.get(2 * i), ends.get(2 * i + 1)))
+            .flatMapToLong(it -> it)
+            .toArray();
+    Arrays.parallelSort(versions);
+    RecordTable records =
+        RecordTable.of(
+            IntStream.range(0, cuts.size())
+                .parallel()
+                .mapToObj(office -> recordsOf(office, versions))
+                .toList());
+    ListedPairs.Builder listed = new ListedPairs.Builder(records);
+    for (int i : pairs) {
+      listed.add(
+          find(records, ends.get(2 * i)),
+          find(records, ends.get(2 * i + 1)),
+          scores.get(2 * i),
+          scores.get(2 * i + 1));
+    }
+    return listed.build();
+  }
+
+  /** No version has the name 0, so each search ends between two versions. */
+  private OfficeRecords recordsOf(int office, long[] versions) {
+    OfficeAccount account = accounts.offices.get(office);
+    int from = ~Arrays.binarySearch(versions, VersionId.of(office, 0));
+    int to = ~Arrays.binarySearch(versions, VersionId.of(office + 1, 0));
+    long[] names = Arrays.stream(versions, from, to).map(VersionId::sequence).distinct().toArray();
+    LongObjectHashMap<RecordRef> asked = new LongObjectHashMap<>(names.length);
+    account.named.refs(account.office, names).forEach(ref -> asked.put(ref.sequence(), ref));
+    OfficeRecords.Builder records = new OfficeRecords.Builder(account.office);
+    for (long name : names) {
+      records.add(asked.getOrDefault(name, fromBase.get(VersionId.of(office, name))));
+    }
+    return records.build();
+  }
+
+  private int find(RecordTable records, long version) {
+    return records.find(accounts.homeOf(version).office, VersionId.sequence(version));
+  }
+
+  private List<ResultDelta.BlockChange> blocks() {
+    List<ResultDelta.BlockChange> changes = new ArrayList<>();
+    for (BlockGroup group : BlockGroup.allOf(accounts, base)) {
+      long[] members =
+          Arrays.stream(group.newcomers())
+              .filter(
+                  version ->
+                      isAlive(version, cuts.get(VersionId.office(version)).size())
+                          && tokensOf(version) != null)
+              .toArray();
+      if (group.baseBlocks().size() > 1
+          || members.length > (group.baseBlocks().isEmpty() ? 1 : 0)) {
+        List<String> pivot =
+            Needs.pivotOf(group, members, accounts, base, _ -> false).orElseThrow();
+        List<ResultDelta.Member> added =
+            Arrays.stream(members)
+                .mapToObj(version -> Objects.requireNonNull(tokensOf(version)).around(pivot))
+                .toList();
+        changes.add(new ResultDelta.BlockChange(group.baseBlocks(), pivot, added));
+      }
+    }
+    return changes;
+  }
+
+  private NamedVersions.@Nullable Tokens tokensOf(long version) {
+    return accounts.homeOf(version).named.tokensOf(VersionId.sequence(version));
+  }
+
+  /** How many of the open runs both offices have reached. */
+  private int reachedByBoth(long a, long b) {
+    return Math.min(cuts.get(VersionId.office(a)).size(), cuts.get(VersionId.office(b)).size());
+  }
+
+  /** No finding is needed as of the base, which has all its pairs already. */
+  private boolean isAlive(long version, int reached) {
+    return reached > 0
+        && accounts
+            .homeOf(version)
+            .isAliveAt(
+                VersionId.sequence(version), cuts.get(VersionId.office(version)).get(reached - 1));
+  }
+
+  private long runAt(int reached) {
+    return reached == 0
+        ? base.run()
+        : cuts.stream()
+            .filter(some -> some.size() >= reached)
+            .findFirst()
+            .orElseThrow()
+            .get(reached - 1)
+            .run();
+  }
+}

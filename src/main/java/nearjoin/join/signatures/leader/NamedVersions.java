@@ -1,0 +1,79 @@
+package nearjoin.join.signatures.leader;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.Ids;
+import nearjoin.join.shared.PlainRecordQuery;
+import nearjoin.join.signatures.messages.NameAnswers;
+import nearjoin.join.signatures.messages.NameRequest;
+import nearjoin.results.RecordRef;
+import nearjoin.results.ResultDelta;
+import org.jspecify.annotations.Nullable;
+
+/** The ids and block members' tokens that one office has given this leader. */
+final class NamedVersions {
+  /** Kept as they came, since a first run may have tens of millions. */
+  private record IdPage(long[] names, NameAnswers answers) {}
+
+  /** A version's tokens, as their difference from a pivot. */
+  record Tokens(List<String> pivot, ResultDelta.Member member) {
+    List<String> all() {
+      List<String> tokens = new ArrayList<>(member.extra());
+      IntStream.range(0, pivot.size())
+          .filter(i -> Arrays.binarySearch(member.missing(), i) < 0)
+          .mapToObj(pivot::get)
+          .forEach(tokens::add);
+      return tokens;
+    }
+
+    ResultDelta.Member around(List<String> other) {
+      return pivot.equals(other) ? member : Differences.between(other, member.record(), all());
+    }
+  }
+
+  private final List<IdPage> ids = new ArrayList<>();
+  private final LongObjectHashMap<Tokens> members = new LongObjectHashMap<>();
+
+  void addIds(long[] names, NameAnswers answers) {
+    ids.add(new IdPage(names, answers));
+  }
+
+  void add(Tokens tokens) {
+    members.put(tokens.member().record().sequence(), tokens);
+  }
+
+  boolean hasId(long name) {
+    return ids.stream().anyMatch(page -> Arrays.binarySearch(page.names(), name) >= 0);
+  }
+
+  @Nullable Tokens tokensOf(long name) {
+    return members.get(name);
+  }
+
+  /** Those of the ascending names whose ids are here. */
+  Stream<RecordRef> refs(String office, long[] names) {
+    return ids.stream()
+        .flatMap(
+            page -> page.answers().read(new Ids(), office, idRequest(0, page.names())).stream())
+        .filter(ref -> Arrays.binarySearch(names, ref.sequence()) >= 0);
+  }
+
+  void retain(LongPredicate needed) {
+    ids.removeIf(page -> Arrays.stream(page.names()).noneMatch(needed));
+    Arrays.stream(members.keys().toArray()).filter(needed.negate()).forEach(members::remove);
+  }
+
+  void clear() {
+    retain(_ -> false);
+  }
+
+  static NameRequest<Boolean> idRequest(long cutHash, long[] names) {
+    return new NameRequest<>(cutHash, names, PlainRecordQuery.questions(names.length));
+  }
+}

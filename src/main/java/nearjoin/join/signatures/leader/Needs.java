@@ -1,0 +1,120 @@
+package nearjoin.join.signatures.leader;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import nearjoin.join.shared.Pivots;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.messages.FindingsPage;
+
+/** What the offices must still say, before the findings can go into a result. */
+final class Needs {
+  /** A member without a pivot yet is asked for all its tokens, or waits for those of others. */
+  record Member(long name, List<String> pivot, boolean waitsForPivot) {}
+
+  /** One office's, by ascending name. */
+  record OfOffice(long[] ids, List<Member> members) {
+    LongStream names() {
+      return LongStream.concat(Arrays.stream(ids), members.stream().mapToLong(Member::name));
+    }
+  }
+
+  final List<OfOffice> byOffice = new ArrayList<>();
+  private final Accounts accounts;
+  private final Baseline base;
+
+  /**
+   * @param isAway of an office's number
+   */
+  Needs(Accounts accounts, Baseline base, long firstOpenRun, IntPredicate isAway) {
+    this.accounts = accounts;
+    this.base = base;
+    LongPredicate alive =
+        version -> !accounts.homeOf(version).isDeadBy(VersionId.sequence(version), firstOpenRun);
+    List<LongArrayList> ids =
+        Stream.generate(LongArrayList::new).limit(accounts.offices.size()).toList();
+    accounts
+        .pages()
+        .map(FindingsPage::pairs)
+        .forEach(
+            pairs -> {
+              for (int i = 0; i < pairs.size(); i++) {
+                long a = pairs.first()[i];
+                long b = pairs.second()[i];
+                if (alive.test(a) && alive.test(b)) {
+                  ids.get(VersionId.office(a)).add(VersionId.sequence(a));
+                  ids.get(VersionId.office(b)).add(VersionId.sequence(b));
+                }
+              }
+            });
+    for (int office = 0; office < ids.size(); office++) {
+      NamedVersions named = accounts.offices.get(office).named;
+      long[] unknown =
+          Arrays.stream(ids.get(office).toArray())
+              .sorted()
+              .distinct()
+              .filter(name -> !named.hasId(name))
+              .toArray();
+      byOffice.add(new OfOffice(unknown, new ArrayList<>()));
+    }
+    BlockGroup.allOf(accounts, base)
+        .forEach(
+            group -> add(group, Arrays.stream(group.newcomers()).filter(alive).toArray(), isAway));
+    byOffice.forEach(needs -> needs.members().sort(Comparator.comparingLong(Member::name)));
+  }
+
+  /** Empty while the sample is not in. One that an absent office would be in does without it. */
+  static Optional<List<String>> pivotOf(
+      BlockGroup group, long[] members, Accounts accounts, Baseline base, LongPredicate awaited) {
+    if (!group.baseBlocks().isEmpty()) {
+      return Optional.of(base.result().blocks().pivot(group.baseBlocks().getFirst()));
+    }
+    List<NamedVersions.Tokens> known =
+        Arrays.stream(members)
+            .mapToObj(
+                version -> accounts.homeOf(version).named.tokensOf(VersionId.sequence(version)))
+            .filter(Objects::nonNull)
+            .toList();
+    return known.stream()
+        .map(NamedVersions.Tokens::pivot)
+        .filter(pivot -> !pivot.isEmpty())
+        .findFirst()
+        .or(
+            () ->
+                known.isEmpty() || Arrays.stream(Pivots.sample(members)).anyMatch(awaited)
+                    ? Optional.empty()
+                    : Optional.of(
+                        Pivots.majority(known.stream().map(NamedVersions.Tokens::all).toList())));
+  }
+
+  private void add(BlockGroup group, long[] members, IntPredicate isAway) {
+    long[] unknown = Arrays.stream(members).filter(this::isUnknown).toArray();
+    if (unknown.length == 0) {
+      return;
+    }
+    LongPredicate askable =
+        version -> isUnknown(version) && !isAway.test(VersionId.office(version));
+    Optional<List<String>> pivot = pivotOf(group, members, accounts, base, askable);
+    long[] sample = Arrays.stream(Pivots.sample(members)).filter(askable).toArray();
+    for (long version : unknown) {
+      boolean waits =
+          pivot.isEmpty() && sample.length > 0 && Arrays.binarySearch(sample, version) < 0;
+      byOffice
+          .get(VersionId.office(version))
+          .members()
+          .add(new Member(VersionId.sequence(version), pivot.orElse(List.of()), waits));
+    }
+  }
+
+  private boolean isUnknown(long version) {
+    return accounts.homeOf(version).named.tokensOf(VersionId.sequence(version)) == null;
+  }
+}

@@ -1,0 +1,129 @@
+package nearjoin.join.signatures.leader;
+
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.CutStatement;
+import nearjoin.join.signatures.messages.OfficeStatement;
+
+/** What one office has told this leader: what it owes, and which of its names have died. */
+final class OfficeAccount {
+  final String office;
+  final NamedVersions named = new NamedVersions();
+  private final List<CutStatement> cuts = new ArrayList<>();
+  private final LongLongHashMap deaths = new LongLongHashMap();
+  private List<Cut> stated = List.of();
+  private long lineage;
+
+  /** The statement no longer holds, since the office has lost something. */
+  boolean outdated;
+
+  OfficeAccount(String office) {
+    this.office = office;
+  }
+
+  /** Returns whether the office has begun another lineage than the one stated before. */
+  boolean accept(List<Cut> asked, OfficeStatement statement) {
+    boolean another = lineage != 0 && lineage != statement.lineage();
+    if (!statement.appends()) {
+      cuts.clear();
+      deaths.clear();
+    }
+    if (another) {
+      named.clear();
+    }
+    for (CutStatement cut : statement.cuts()) {
+      cuts.add(cut);
+      Arrays.stream(cut.deaths()).forEach(name -> deaths.put(name, cut.run()));
+    }
+    lineage = statement.lineage();
+    stated = asked;
+    outdated = false;
+    return another;
+  }
+
+  /** Forgets the deaths that a published run holds. */
+  void rebase(long baseRun) {
+    inForceAt(baseRun).ifPresent(base -> cuts.removeIf(cut -> cut.run() < base.run()));
+    Arrays.stream(deaths.keys().toArray())
+        .filter(name -> deaths.get(name) <= baseRun)
+        .forEach(deaths::remove);
+  }
+
+  /** The cuts that the office has logged for the open runs. */
+  List<Cut> cutsIn(OpenRuns.Window window) {
+    List<Cut> logged = new ArrayList<>();
+    for (OpenRuns.Run run : window.runs()) {
+      Optional.ofNullable(run.cutoffs().get(office))
+          .ifPresent(it -> logged.add(new Cut(run.number(), it)));
+    }
+    return logged;
+  }
+
+  /** Those of them that its statement covers. A cut with no write since the last needs no other. */
+  List<Cut> coveredIn(OpenRuns.Window window) {
+    return stated.isEmpty()
+        ? List.of()
+        : cutsIn(window).stream()
+            .takeWhile(
+                cut ->
+                    cut.run() > stated.getLast().run()
+                        ? cut.position().equals(stated.getLast().position())
+                        : stated.contains(cut))
+            .toList();
+  }
+
+  Assignment.Owed owed(int cell, List<Cut> covered) {
+    List<Assignment.Head> heads = new ArrayList<>();
+    for (Cut cut : covered) {
+      long hash = inForceAt(cut.run()).orElseThrow().heads()[cell];
+      if (!heads.isEmpty() && heads.getLast().hash() == hash) {
+        heads.removeLast();
+      }
+      heads.add(new Assignment.Head(cut.run(), hash));
+    }
+    return heads.isEmpty() ? Assignment.Owed.UNKNOWN : new Assignment.Owed(lineage, heads);
+  }
+
+  Optional<CutStatement> inForceAt(long run) {
+    return cuts.reversed().stream().filter(cut -> cut.run() <= run).findFirst();
+  }
+
+  boolean hasCut(long hash) {
+    return cuts.stream().anyMatch(cut -> cut.hash() == hash);
+  }
+
+  Optional<CutStatement> last() {
+    return inForceAt(Long.MAX_VALUE);
+  }
+
+  /**
+   * Whether the office's records in the base result are void, since it names them otherwise now.
+   */
+  boolean isAfresh(Baseline base) {
+    return !cuts.isEmpty()
+        && inForceAt(base.run()).filter(it -> it.hash() == base.cutOf(office)).isEmpty();
+  }
+
+  boolean isDeadBy(long name, long run) {
+    return deaths.getOrDefault(name, Long.MAX_VALUE) <= run;
+  }
+
+  /** Ascending. */
+  long[] deadBy(long run) {
+    return Arrays.stream(deaths.keys().toArray())
+        .filter(name -> isDeadBy(name, run))
+        .sorted()
+        .toArray();
+  }
+
+  /** A name is the sequence number of a version, which no earlier cut had. */
+  boolean isAliveAt(long name, Cut cut) {
+    return name <= cut.position().sequence() && !isDeadBy(name, cut.run());
+  }
+}

@@ -1,0 +1,120 @@
+package nearjoin.join.signatures.leader;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.CapacityReport;
+import nearjoin.join.signatures.messages.SampleRequest;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.plan.PlanLearner;
+import nearjoin.join.signatures.plan.SampleSource;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.net.transport.Route;
+import nearjoin.records.store.Position;
+
+/** Learns a plan from the offices that are there, and chooses owners. */
+record Planner(SignatureContext node, OpenRuns runs) {
+  /**
+   * Any plan is exact, but one learnt from far fewer records ranks too coarsely. A new one makes
+   * every office send all its signatures again, which at this growth adds a third to what they
+   * cost.
+   */
+  private static final int OUTGROWN = 4;
+
+  /** A plan is learnt without the last offices once this share has cut, or patience has run out. */
+  private static final double ENOUGH_OFFICES = 0.9;
+
+  static long records(OpenRuns.Window window) {
+    return window.runs().getFirst().cutoffs().values().stream().mapToLong(Position::records).sum();
+  }
+
+  static boolean fits(Layout layout, OpenRuns.Window window) {
+    return layout.plan().settings().equals(window.settings())
+        && records(window) <= OUTGROWN * layout.plan().records();
+  }
+
+  /** Logs the new layout. */
+  Layout learn() throws InterruptedException {
+    long start = System.nanoTime();
+    while (true) {
+      OpenRuns.Window window = runs.window();
+      SortedMap<String, Position> cutoffs = window.runs().getFirst().cutoffs();
+      boolean patient = System.nanoTime() - start < node.timing().patience().toNanos();
+      if (cutoffs.size() >= (patient ? ENOUGH_OFFICES * window.offices().size() : 1)) {
+        runs.report(new OpenRuns.Standing("plan", "", List.of(), Map.of()));
+        List<OwnerCapacity> candidates =
+            bestOf(window.owners().stream().filter(cutoffs::containsKey).toList());
+        if (!candidates.isEmpty()) {
+          return learn(window, cutoffs, candidates);
+        }
+        Thread.sleep(node.ticks(2));
+      }
+      Thread.sleep(node.ticks(1).dividedBy(20));
+    }
+  }
+
+  /** Those that answer, the best first. */
+  List<OwnerCapacity> bestOf(List<String> offices) throws InterruptedException {
+    Map<String, byte[]> reports = askEach(offices, SignatureRoutes.CAPACITY, _ -> new byte[0]);
+    return offices.stream()
+        .filter(reports::containsKey)
+        .map(office -> CapacityReport.decode(reports.get(office)).capacity())
+        .sorted(
+            Comparator.comparingLong(OwnerCapacity::linkBitsPerSecond)
+                .thenComparingLong(OwnerCapacity::memoryBytes)
+                .thenComparingInt(OwnerCapacity::cores)
+                .reversed())
+        .toList();
+  }
+
+  private Layout learn(
+      OpenRuns.Window window, SortedMap<String, Position> cutoffs, List<OwnerCapacity> candidates)
+      throws InterruptedException {
+    SampleSource samples =
+        questions ->
+            askEach(
+                questions.keySet(),
+                SignatureRoutes.SAMPLE,
+                office ->
+                    new SampleRequest(
+                            window.settings(),
+                            Objects.requireNonNull(cutoffs.get(office)),
+                            Objects.requireNonNull(questions.get(office)))
+                        .encode());
+    Plan plan =
+        PlanLearner.learn(
+            window.settings(), cutoffs, candidates, window.deadline(), samples, node.leastCells());
+    List<OwnerCapacity> owners =
+        IntStream.range(0, plan.cells())
+            .mapToObj(
+                cell ->
+                    candidates.stream()
+                        .filter(it -> it.office().equals(plan.owner(cell)))
+                        .findFirst()
+                        .orElseThrow())
+            .toList();
+    Layout layout = new Layout(plan, owners);
+    layout.log(runs);
+    return layout;
+  }
+
+  private Map<String, byte[]> askEach(
+      Collection<String> offices, Route route, Function<String, byte[]> request)
+      throws InterruptedException {
+    return Parallel.askEach(
+            offices,
+            office ->
+                node.transport()
+                    .call(office, route, request.apply(office), node.timing().briefPatience()))
+        .answers();
+  }
+}

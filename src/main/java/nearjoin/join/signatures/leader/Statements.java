@@ -1,0 +1,93 @@
+package nearjoin.join.signatures.leader;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.CutStatement;
+import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.PeerCalls;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/** Has each office prepare for the cuts that it has logged. */
+final class Statements implements AutoCloseable {
+  private final SignatureContext node;
+  private final Accounts accounts;
+  private final Baseline base;
+  private final PeerCalls calls;
+  private final Runnable onChange;
+  private final Map<String, Duration> times = new HashMap<>();
+
+  Statements(
+      SignatureContext node, Mailbox mailbox, Accounts accounts, Baseline base, Runnable onChange) {
+    this.node = node;
+    this.accounts = accounts;
+    this.base = base;
+    this.onChange = onChange;
+    calls = new PeerCalls(node, mailbox);
+  }
+
+  void ask(Layout layout, OpenRuns.Window window) {
+    for (OfficeAccount account : accounts.offices) {
+      if (calls.isFree(account.office) && isOwed(account, window)) {
+        ask(account, layout, window);
+      }
+    }
+  }
+
+  boolean isQuiet() {
+    return calls.isQuiet();
+  }
+
+  /** An office that takes long is at work, or else its call would have failed. */
+  Map<String, String> awaited() {
+    return calls.awaited(calls::isAway);
+  }
+
+  boolean isWorking() {
+    return calls.isAnyPresentPeerBusy();
+  }
+
+  /** How long each office took. */
+  Map<String, Duration> times() {
+    return times;
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+  }
+
+  private static boolean isOwed(OfficeAccount account, OpenRuns.Window window) {
+    int logged = account.cutsIn(window).size();
+    return logged > 0 && (account.outdated || account.coveredIn(window).size() < logged);
+  }
+
+  private void ask(OfficeAccount account, Layout layout, OpenRuns.Window window) {
+    String office = account.office;
+    PrepareRequest request =
+        new PrepareRequest(
+            window.newestBegun(),
+            layout.plan().digest(),
+            layout.planSource(),
+            layout.cellsOf(office),
+            base.run(),
+            base.cutOf(office),
+            account.last().map(CutStatement::mark).orElse(0L),
+            account.cutsIn(window));
+    long start = System.nanoTime();
+    calls.start(
+        office,
+        () -> OfficeStatement.decode(node.call(office, SignatureRoutes.PREPARE, request.encode())),
+        statement -> {
+          if (account.accept(request.cuts(), statement)) {
+            accounts.cells.forEach(CellAccount::forgetFindings);
+          }
+          times.merge(office, Duration.ofNanos(System.nanoTime() - start), Duration::plus);
+          onChange.run();
+        });
+  }
+}

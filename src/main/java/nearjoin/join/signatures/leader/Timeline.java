@@ -1,0 +1,114 @@
+package nearjoin.join.signatures.leader;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.plan.Estimate;
+
+/** What people are told of a run: its phase, who is at work, and afterwards what took the time. */
+final class Timeline {
+  private static final int SLOWEST_NAMED = 3;
+
+  /** Phases overlap, so a run is said to be in the earliest that is not over. */
+  enum Phase {
+    CUTOFF,
+    PLAN,
+    SIGNATURES,
+    JOIN,
+    VERIFY,
+    IDS,
+    RESULT;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private final Map<Phase, Duration> times = new EnumMap<>(Phase.class);
+  private Phase phase = Phase.CUTOFF;
+  private long sinceNanos = System.nanoTime();
+
+  /** A late office takes the owners through the phases again, which is not shown. */
+  Phase reach(Phase next) {
+    long now = System.nanoTime();
+    times.merge(phase, Duration.ofNanos(now - sinceNanos), Duration::plus);
+    sinceNanos = now;
+    phase = next.compareTo(phase) > 0 ? next : phase;
+    return phase;
+  }
+
+  static Phase phaseOf(CellProgress.Stage stage) {
+    return switch (stage) {
+      case SIGNATURES -> Phase.SIGNATURES;
+      case JOIN -> Phase.JOIN;
+      case VERIFY -> Phase.VERIFY;
+      case WAITING -> Phase.IDS;
+    };
+  }
+
+  static String detail(Layout layout, Accounts accounts, OpenRuns.Window window, boolean first) {
+    String working =
+        IntStream.range(0, accounts.cells.size())
+            .mapToObj(cell -> describe(cell, layout.owner(cell), accounts.cells.get(cell).progress))
+            .collect(Collectors.joining());
+    Estimate estimate = layout.estimate(Planner.records(window));
+    boolean late = first && estimate.firstRun().compareTo(window.deadline()) > 0;
+    return working
+        + describe(estimate)
+        + (late
+            ? " That is past the deadline, but the work carries over to the next run. "
+                + estimate.bottleneck()
+            : "");
+  }
+
+  static String describe(Estimate estimate) {
+    return "A first run should take %s, and a night %s."
+        .formatted(spell(estimate.firstRun()), spell(estimate.night()));
+  }
+
+  String phaseTimes() {
+    return list(times.entrySet().stream());
+  }
+
+  static String slowest(Map<String, Duration> offices) {
+    return list(
+        offices.entrySet().stream()
+            .sorted(Map.Entry.<String, Duration>comparingByValue().reversed())
+            .limit(SLOWEST_NAMED));
+  }
+
+  private static String describe(int cell, String owner, CellProgress progress) {
+    String doing =
+        switch (progress.stage()) {
+          case SIGNATURES -> "is receiving";
+          case JOIN -> "is joining";
+          case VERIFY -> "is verifying";
+          case WAITING -> "";
+        };
+    return doing.isEmpty()
+        ? ""
+        : "%s %s cell %d: %d%%. ".formatted(owner, doing, cell, progress.percent());
+  }
+
+  private static String list(Stream<? extends Map.Entry<?, Duration>> times) {
+    return times
+        .map(it -> it.getKey() + " " + spell(it.getValue()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String spell(Duration time) {
+    double seconds = time.toMillis() / 1000.0;
+    return seconds < 600
+        ? String.format(Locale.ROOT, "%.1f s", seconds)
+        : seconds < 3 * 3600
+            ? time.toMinutes() + " minutes"
+            : String.format(Locale.ROOT, "%.1f hours", seconds / 3600);
+  }
+}

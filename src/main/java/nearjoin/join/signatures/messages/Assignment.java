@@ -1,0 +1,129 @@
+package nearjoin.join.signatures.messages;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.shared.Packing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a cell's owner how far to follow each office's chain. The owner answers with one flag:
+ * whether it had the assignment that this one amends.
+ *
+ * @param newestRun the newest run that has begun, by which a former leader is told from the present
+ * @param amends the {@code token} of the assignment before, or 0 if this one names every office
+ * @param token the owner's status quotes it, once the status accounts for this assignment
+ * @param baseRun the latest published run, or 0 if nothing carries over from it
+ * @param publishedFindings the hash up to which that run holds this cell's findings
+ * @param firstOpenRun a record that died by then is alive in no open run
+ * @param more other offices are still preparing, so a join now would soon be followed by another
+ */
+public record Assignment(
+    long newestRun,
+    long planDigest,
+    int cell,
+    long amends,
+    long token,
+    long baseRun,
+    long publishedFindings,
+    long firstOpenRun,
+    boolean more,
+    SortedMap<String, Owed> offices) {
+
+  /**
+   * What one office owes the cell.
+   *
+   * @param lineage 0 if the leader has no statement from it
+   * @param heads the chain's hash in the open runs, oldest first
+   */
+  public record Owed(long lineage, List<Head> heads) {
+    public static final Owed UNKNOWN = new Owed(0, List.of());
+
+    /** The last open run for which a chain with this hash holds all that is owed, or 0. */
+    public long lastRunHeldBy(long hash) {
+      return heads.stream()
+          .filter(it -> it.hash() == hash)
+          .mapToLong(Head::lastRun)
+          .max()
+          .orElse(0);
+    }
+  }
+
+  /** A chain's hash, and the last open run in which it has that hash. */
+  public record Head(long lastRun, long hash) {}
+
+  /** This one under a token, with only the offices that differ from an earlier one's. */
+  public Assignment amending(@Nullable Assignment earlier, long newToken) {
+    SortedMap<String, Owed> changed = new TreeMap<>(offices);
+    if (earlier != null) {
+      changed.entrySet().removeAll(earlier.offices.entrySet());
+    }
+    return new Assignment(
+        newestRun,
+        planDigest,
+        cell,
+        earlier == null ? 0 : earlier.token,
+        newToken,
+        baseRun,
+        publishedFindings,
+        firstOpenRun,
+        more,
+        changed);
+  }
+
+  /** The two as one assignment that names every office. */
+  public Assignment amendedBy(Assignment next) {
+    SortedMap<String, Owed> all = new TreeMap<>(offices);
+    all.putAll(next.offices);
+    return new Assignment(
+        next.newestRun,
+        planDigest,
+        cell,
+        0,
+        next.token,
+        baseRun,
+        publishedFindings,
+        next.firstOpenRun,
+        next.more,
+        all);
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().number(newestRun).fixed(planDigest, Long.BYTES).number(cell);
+    out.number(amends).number(token).number(baseRun).number(publishedFindings);
+    out.number(firstOpenRun).flag(more).list(offices.keySet(), out::text);
+    for (Owed owed : offices.values()) {
+      out.number(owed.lineage());
+      out.list(owed.heads(), head -> out.number(head.lastRun()).fixed(head.hash(), Long.BYTES));
+    }
+    return Versioned.writer(1).raw(Packing.pack(true, out)).toBytes();
+  }
+
+  public static Assignment decode(byte[] message) {
+    ByteReader packed = Versioned.reader(message, 1, Assignment.class);
+    ByteReader in = Packing.unpack(true, packed.raw(packed.remaining()));
+    return new Assignment(
+        in.number(),
+        in.fixed(Long.BYTES),
+        in.below(Long.SIZE),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.flag(),
+        readOffices(in));
+  }
+
+  private static SortedMap<String, Owed> readOffices(ByteReader in) {
+    SortedMap<String, Owed> offices = new TreeMap<>();
+    for (String office : in.list(in::text)) {
+      offices.put(
+          office,
+          new Owed(in.number(), in.list(() -> new Head(in.number(), in.fixed(Long.BYTES)))));
+    }
+    return offices;
+  }
+}

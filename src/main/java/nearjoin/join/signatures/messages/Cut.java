@@ -1,0 +1,10 @@
+package nearjoin.join.signatures.messages;
+
+import nearjoin.records.store.Position;
+
+/**
+ * An office's logged cutoff.
+ *
+ * @param run the first run for which it holds; it holds until the office's next cut
+ */
+public record Cut(long run, Position position) {}

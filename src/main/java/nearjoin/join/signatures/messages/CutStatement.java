@@ -1,0 +1,35 @@
+package nearjoin.join.signatures.messages;
+
+import java.util.Arrays;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+
+/**
+ * What an office owes at one cut.
+ *
+ * @param run the first run for which the cut holds
+ * @param hash covers the office's lineage, and the store's running hash at each cut up to this one
+ * @param heads for each cell, the hash of its chain once this cut's batches are in it
+ * @param deaths the names that were alive at the cut before and are not at this one, ascending
+ */
+public record CutStatement(long run, long hash, long[] heads, long[] deaths) {
+  /** Equal marks mean equal statements, for this cut and all before it. */
+  public long mark() {
+    return Arrays.stream(heads).reduce(hash, (sum, head) -> Hashes.mix(sum) + head);
+  }
+
+  void write(ByteWriter out) {
+    out.number(run).fixed(hash, Long.BYTES).number(heads.length);
+    Arrays.stream(heads).forEach(head -> out.fixed(head, Long.BYTES));
+    Gaps.write(out, deaths);
+  }
+
+  static CutStatement read(ByteReader in) {
+    long run = in.number();
+    long hash = in.fixed(Long.BYTES);
+    long[] heads = new long[in.count()];
+    Arrays.setAll(heads, _ -> in.fixed(Long.BYTES));
+    return new CutStatement(run, hash, heads, Gaps.read(in));
+  }
+}

@@ -1,0 +1,53 @@
+package nearjoin.join.signatures.messages;
+
+import java.util.List;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.store.Position;
+
+/**
+ * Asks an office to make its batches for the open runs, and to say what it owes.
+ *
+ * @param newestRun the newest run that has begun, by which a former leader is told from the present
+ * @param planSource the node to fetch the plan from, so that the leader's link need not carry it
+ * @param ownedCells a bit for each cell that this office owns; it drops the state of any other
+ * @param baseRun the latest published run, or 0 if nothing carries over from it
+ * @param baseHash the {@link CutStatement#hash} under which that run has this office's records
+ * @param known the {@link CutStatement#mark} of the last cut that the leader has, or 0
+ * @param cuts one for each open run that the office has cut for, oldest first
+ */
+public record PrepareRequest(
+    long newestRun,
+    long planDigest,
+    String planSource,
+    long ownedCells,
+    long baseRun,
+    long baseHash,
+    long known,
+    List<Cut> cuts) {
+
+  public byte[] encode() {
+    ByteWriter out =
+        Versioned.writer(1).number(newestRun).fixed(planDigest, Long.BYTES).text(planSource);
+    out.number(ownedCells).number(baseRun).fixed(baseHash, Long.BYTES).fixed(known, Long.BYTES);
+    return out.list(cuts, cut -> cut.position().write(out.number(cut.run()))).toBytes();
+  }
+
+  public static PrepareRequest decode(byte[] message) {
+    ByteReader in = Versioned.reader(message, 1, PrepareRequest.class);
+    PrepareRequest request =
+        new PrepareRequest(
+            in.number(),
+            in.fixed(Long.BYTES),
+            in.text(),
+            in.number(),
+            in.number(),
+            in.fixed(Long.BYTES),
+            in.fixed(Long.BYTES),
+            in.list(() -> new Cut(in.number(), Position.read(in))));
+    if (request.cuts.isEmpty()) {
+      throw ByteReader.malformed("a request to prepare for no run");
+    }
+    return request;
+  }
+}

@@ -1,0 +1,23 @@
+package nearjoin.join.signatures.messages;
+
+import nearjoin.net.transport.Route;
+
+/** The signature protocol's requests. */
+public final class SignatureRoutes {
+  public static final Route CAPACITY = new Route(96, "plan");
+  public static final Route SAMPLE = new Route(97, "sample");
+  public static final Route PLAN = new Route(98, "plan");
+  public static final Route PREPARE = new Route(99, "statements");
+  public static final Route ASSIGN = new Route(100, "tasks");
+  public static final Route POLL = new Route(101, "findings");
+  public static final Route BATCHES = new Route(102, "signatures");
+  public static final Route QUESTIONS = new Route(103, "verify");
+
+  /** The same messages, where they mostly ask for longer signatures. Only the count differs. */
+  public static final Route CROWDS = new Route(104, "crowds");
+
+  public static final Route IDS = new Route(105, "ids");
+  public static final Route MEMBERS = new Route(106, "tokens");
+
+  private SignatureRoutes() {}
+}

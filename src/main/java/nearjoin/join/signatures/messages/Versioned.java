@@ -1,0 +1,27 @@
+package nearjoin.join.signatures.messages;
+
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** The first byte of every message. */
+final class Versioned {
+  private Versioned() {}
+
+  static ByteWriter writer(int version) {
+    return new ByteWriter().oneByte(version);
+  }
+
+  static ByteReader reader(byte[] message, int version, Class<?> type) {
+    ByteReader in = new ByteReader(message);
+    int found = in.oneByte();
+    if (found != version) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "This release reads version %d of the message %s; found %d."
+              .formatted(version, type.getSimpleName(), found));
+    }
+    return in;
+  }
+}

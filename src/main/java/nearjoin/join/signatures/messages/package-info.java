@@ -1,0 +1,13 @@
+/**
+ * The signature protocol's messages. Each class owns its encoding, and begins with its version.
+ *
+ * <pre>
+ * leader to office   PrepareRequest   OfficeStatement   what the office owes at each cut
+ * leader to owner    Assignment       a flag            how far to follow each office's chain
+ * owner to office    BatchRequest     BatchPage         signatures born, and places that died
+ * owner to office    Questions        Answers           longer signatures, and verification
+ * leader to owner    Poll             CellStatus        progress, and FindingsPages
+ * leader to office   NameRequest      its answers       ids, and block members' differences
+ * </pre>
+ */
+package nearjoin.join.signatures.messages;

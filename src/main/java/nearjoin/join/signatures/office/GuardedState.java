@@ -1,0 +1,134 @@
+package nearjoin.join.signatures.office;
+
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.runtime.PlanCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards an office's state: many may read it, or one may change it. A reader that meets damage
+ * gives up the part that it needed, so that the next preparation makes it again.
+ */
+final class GuardedState {
+  private final ManifestFolder files;
+  private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
+  private @Nullable OfficeState state;
+  private @Nullable Plan plan;
+  private Aliases aliases = Aliases.NONE;
+
+  /** The state as a preparation left it. */
+  record Prepared(OfficeState state, Plan plan, Aliases aliases) {}
+
+  interface Reading<T> {
+    T from(Prepared prepared) throws InterruptedException;
+  }
+
+  GuardedState(ManifestFolder files) {
+    this.files = files;
+  }
+
+  OfficeStatement prepare(Preparation work, ComputePool cores) throws InterruptedException {
+    lock.writeLock().lockInterruptibly();
+    try {
+      OfficeState old = stored();
+      return cores.compute(
+          () -> {
+            try {
+              return advance(work, old);
+            } catch (NearjoinException e) {
+              if (e.code() != ErrorCode.DAMAGED || old == null) {
+                throw e;
+              }
+              return advance(work, null);
+            }
+          });
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  /**
+   * Throws {@code STATE_LOST} if the office must prepare first.
+   *
+   * @param cell whose chain to give up if the reading throws {@code DAMAGED}
+   */
+  <T> T read(int cell, PlanCache plans, Reading<T> reading) throws InterruptedException {
+    load(plans);
+    lock.readLock().lockInterruptibly();
+    NearjoinException damage;
+    try {
+      if (state == null || plan == null) {
+        throw notPrepared();
+      }
+      return reading.from(new Prepared(state, plan, aliases));
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.DAMAGED) {
+        throw e;
+      }
+      damage = e;
+    } finally {
+      lock.readLock().unlock();
+    }
+    dropChain(cell);
+    throw new NearjoinException(
+        ErrorCode.STATE_LOST, damage.getMessage() + " Its signatures are made again.", damage);
+  }
+
+  static NearjoinException notPrepared() {
+    return new NearjoinException(ErrorCode.STATE_LOST, "It must make its signatures again.");
+  }
+
+  private OfficeStatement advance(Preparation work, @Nullable OfficeState old) {
+    OfficeState next = work.from(old);
+    OfficeStatement statement = next.statement(work.request().known(), files);
+    Aliases loaded = next.lineage().aliases(files);
+    if (!next.equals(old)) {
+      next.commit(files);
+    }
+    state = next;
+    plan = work.plan();
+    aliases = loaded;
+    return statement;
+  }
+
+  /** After a restart the office answers from its files, without waiting for a leader. */
+  private void load(PlanCache plans) throws InterruptedException {
+    lock.readLock().lockInterruptibly();
+    boolean loaded = plan != null;
+    lock.readLock().unlock();
+    if (loaded) {
+      return;
+    }
+    lock.writeLock().lockInterruptibly();
+    try {
+      OfficeState found = stored();
+      if (found != null && plan == null) {
+        aliases = found.lineage().aliases(files);
+        state = found;
+        plan = plans.held(found.planDigest()).orElse(null);
+      }
+    } catch (NearjoinException e) {
+      throw e.code() == ErrorCode.DAMAGED ? notPrepared() : e;
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private void dropChain(int cell) throws InterruptedException {
+    lock.writeLock().lockInterruptibly();
+    try {
+      state = state == null ? null : state.withoutChain(cell);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private @Nullable OfficeState stored() {
+    return state != null ? state : files.read().map(OfficeState::read).orElse(null);
+  }
+}

@@ -1,0 +1,124 @@
+package nearjoin.join.signatures.office;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.Gaps;
+import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.runtime.Blob;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.runtime.Nonce;
+import nearjoin.records.store.Position;
+
+/**
+ * An office's cuts since the latest published run, and the names that died at each.
+ *
+ * @param id new whenever the office has to begin again, and its versions get other names
+ * @param settings a digest of those under which tokens are compared
+ * @param baseRun the latest published run that the office has heard of
+ * @param entries oldest first; the first is the base run's cut, or the lineage's very first
+ * @param aliases encoded {@link Aliases}
+ */
+record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries, Blob aliases) {
+
+  /** One cut. Its {@code deaths} are ascending names, as {@link Gaps}. */
+  record Entry(Cut cut, long hash, Blob deaths) {
+    long run() {
+      return cut.run();
+    }
+  }
+
+  static Lineage begin(long settings, long baseRun, Cut first, ManifestFolder files) {
+    long id = Nonce.next();
+    Entry entry = new Entry(first, hash(id, first), putDeaths(new long[0], files));
+    return new Lineage(id, settings, baseRun, List.of(entry), files.put(Aliases.NONE.encode()));
+  }
+
+  /** The cut that holds for a run, unless the lineage began after it. */
+  Optional<Entry> inForceAt(long run) {
+    return entries.reversed().stream().filter(entry -> entry.run() <= run).findFirst();
+  }
+
+  /** Whether the published result has this lineage's names, and the logged cuts go on from it. */
+  boolean leadsTo(PrepareRequest request) {
+    Entry last = entries.getLast();
+    return baseRun <= request.baseRun()
+        && inForceAt(request.baseRun()).map(it -> it.hash() == request.baseHash()).orElse(true)
+        && request.cuts().stream()
+            .allMatch(
+                cut ->
+                    cut.run() > last.run()
+                        ? follows(cut.position(), last.cut().position())
+                        : inForceAt(cut.run())
+                            .filter(it -> it.cut().position().equals(cut.position()))
+                            .isPresent());
+  }
+
+  /** Forgets what only runs up to a newly published one needed. */
+  Lineage rebased(long run, ManifestFolder files) {
+    List<Entry> kept = new ArrayList<>();
+    inForceAt(run)
+        .ifPresent(it -> kept.add(new Entry(it.cut(), it.hash(), putDeaths(new long[0], files))));
+    entries.stream().filter(entry -> entry.run() > run).forEach(kept::add);
+    return new Lineage(
+        id, settings, run, kept, files.put(aliases(files).withoutDeadBy(run).encode()));
+  }
+
+  Lineage with(Cut cut, long[] deadNames, Aliases now, ManifestFolder files) {
+    List<Entry> all = new ArrayList<>(entries);
+    all.add(new Entry(cut, hash(entries.getLast().hash(), cut), putDeaths(deadNames, files)));
+    return new Lineage(id, settings, baseRun, all, files.put(now.encode()));
+  }
+
+  Aliases aliases(ManifestFolder files) {
+    return Aliases.decode(files.get(aliases));
+  }
+
+  static long[] deaths(Entry entry, ManifestFolder files) {
+    return Gaps.read(new ByteReader(files.get(entry.deaths())));
+  }
+
+  Stream<Blob> blobs() {
+    return Stream.concat(Stream.of(aliases), entries.stream().map(Entry::deaths));
+  }
+
+  void write(ByteWriter out) {
+    out.number(id).number(settings).number(baseRun);
+    out.list(
+        entries,
+        entry ->
+            entry
+                .deaths()
+                .write(entry.cut().position().write(out.number(entry.run())).number(entry.hash())));
+    aliases.write(out);
+  }
+
+  static Lineage read(ByteReader in) {
+    return new Lineage(
+        in.number(),
+        in.number(),
+        in.number(),
+        in.list(
+            () -> new Entry(new Cut(in.number(), Position.read(in)), in.number(), Blob.read(in))),
+        Blob.read(in));
+  }
+
+  private static boolean follows(Position later, Position earlier) {
+    return later.equals(earlier)
+        || (later.incarnation() == earlier.incarnation() && later.sequence() > earlier.sequence());
+  }
+
+  private static long hash(long before, Cut cut) {
+    return Hashes.digest(
+        cut.position().write(new ByteWriter().number(before).number(cut.run())).toBytes());
+  }
+
+  private static Blob putDeaths(long[] names, ManifestFolder files) {
+    return files.put(Gaps.write(new ByteWriter(), names).toBytes());
+  }
+}

@@ -1,0 +1,189 @@
+package nearjoin.join.signatures.office;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.Ids;
+import nearjoin.join.shared.RecordQuery;
+import nearjoin.join.signatures.messages.BatchPage;
+import nearjoin.join.signatures.messages.BatchRequest;
+import nearjoin.join.signatures.messages.CapacityReport;
+import nearjoin.join.signatures.messages.NameAnswers;
+import nearjoin.join.signatures.messages.NameRequest;
+import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.messages.Questions;
+import nearjoin.join.signatures.messages.SampleRequest;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.plan.Sampler;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.runtime.PlanCache;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Snapshot;
+import nearjoin.records.store.Version;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Tokeniser;
+
+/** An office's answers to the leader and the owners. */
+public final class OfficeService {
+  private static final int NO_CELL = -1;
+  private static final int NAMES_AT_ONCE = 1024;
+  private static final int ENOUGH_ANSWER_BYTES = 1 << 20;
+
+  private final SignatureContext node;
+  private final PlanCache plans;
+  private final ComputePool cores;
+  private final ManifestFolder files;
+  private final GuardedState state;
+  private final Consumer<PrepareRequest> onPrepare;
+
+  /**
+   * @param onPrepare hears of each request, which says what cells this node owns
+   */
+  public OfficeService(
+      SignatureContext node,
+      PlanCache plans,
+      ComputePool cores,
+      Consumer<PrepareRequest> onPrepare) {
+    this.node = node;
+    this.plans = plans;
+    this.cores = cores;
+    files = new ManifestFolder(node, node.folder().resolve("office"));
+    state = new GuardedState(files);
+    this.onPrepare = onPrepare;
+  }
+
+  public void serve() {
+    Transport peers = node.transport();
+    peers.serve(SignatureRoutes.CAPACITY, (_, _) -> capacity().encode());
+    peers.serve(SignatureRoutes.SAMPLE, (_, message) -> sample(SampleRequest.decode(message)));
+    peers.serve(
+        SignatureRoutes.PREPARE,
+        (leader, message) -> {
+          PrepareRequest request = PrepareRequest.decode(message);
+          onPrepare.accept(request);
+          return prepare(request, leader).encode();
+        });
+    peers.serve(
+        SignatureRoutes.BATCHES, (_, message) -> batches(BatchRequest.decode(message)).encode());
+    for (Route route : List.of(SignatureRoutes.QUESTIONS, SignatureRoutes.CROWDS)) {
+      peers.serve(route, (_, message) -> answer(Questions.decode(message)));
+    }
+    peers.serve(SignatureRoutes.IDS, (_, message) -> name(new Ids(), message).encode());
+    peers.serve(SignatureRoutes.MEMBERS, (_, message) -> name(new Differences(), message).encode());
+  }
+
+  private CapacityReport capacity() throws IOException {
+    node.disk().createFolder(node.folder());
+    Runtime jvm = Runtime.getRuntime();
+    return new CapacityReport(
+        new OwnerCapacity(
+            node.transport().self(),
+            node.linkBitsPerSecond(),
+            jvm.availableProcessors(),
+            jvm.maxMemory(),
+            node.disk().freeBytes(node.folder())));
+  }
+
+  private byte[] sample(SampleRequest request) throws InterruptedException {
+    Snapshot records = node.snapshots().at(request.cutoff());
+    return cores.compute(
+        () -> Sampler.answer(records, request.cutoff(), request.settings(), request.question()));
+  }
+
+  private OfficeStatement prepare(PrepareRequest request, String leader)
+      throws InterruptedException {
+    Plan plan = plans.get(request.planDigest(), request.planSource(), leader);
+    return state.prepare(new Preparation(node, files, plan, request), cores);
+  }
+
+  private BatchPage batches(BatchRequest request) throws InterruptedException {
+    return state.read(
+        request.cell(),
+        plans,
+        now -> {
+          Chain chain = chainWith(request.to(), request.cell(), now);
+          return chain
+              .page(request.from(), chain.indexOf(request.to()), files)
+              .orElseThrow(
+                  () ->
+                      new NearjoinException(
+                          ErrorCode.DAMAGED, "The owner has lost earlier batches."));
+        });
+  }
+
+  private byte[] answer(Questions asked) throws InterruptedException {
+    return state.read(
+        asked.cell(),
+        plans,
+        now -> {
+          Places places = chainWith(asked.head(), asked.cell(), now).places();
+          return cores.compute(
+              () ->
+                  new Answering(
+                          now.plan(),
+                          node.transport().self(),
+                          asked,
+                          at -> places.namesAt(at, files),
+                          versions(now))
+                      .answers()
+                      .encode());
+        });
+  }
+
+  private <Q> NameAnswers name(RecordQuery<Q, ?> query, byte[] message)
+      throws InterruptedException {
+    NameRequest<Q> request = NameRequest.decode(message, query);
+    return state.read(
+        NO_CELL,
+        plans,
+        now -> {
+          if (now.state().lineage().entries().stream()
+              .noneMatch(it -> it.hash() == request.cutHash())) {
+            throw GuardedState.notPrepared();
+          }
+          return cores.compute(() -> name(query, request, now));
+        });
+  }
+
+  private <Q> NameAnswers name(
+      RecordQuery<Q, ?> query, NameRequest<Q> request, GuardedState.Prepared now) {
+    MatchSettings settings = now.plan().settings();
+    RecordQuery.Context context =
+        new RecordQuery.Context(settings.threshold(), new Tokeniser(settings));
+    long[] names = request.names();
+    ByteWriter out = new ByteWriter();
+    int done = 0;
+    while (done < names.length && out.size() < ENOUGH_ANSWER_BYTES) {
+      long[] some = Arrays.copyOfRange(names, done, Math.min(names.length, done + NAMES_AT_ONCE));
+      for (Version version : versions(now).read(some)) {
+        if (out.size() < ENOUGH_ANSWER_BYTES) {
+          query.answer(request.questions().get(done++), version, context, out);
+        }
+      }
+    }
+    return NameAnswers.of(done, out);
+  }
+
+  private VersionReader versions(GuardedState.Prepared now) {
+    return new VersionReader(node.snapshots(), now.state().lineage(), now.aliases());
+  }
+
+  private static Chain chainWith(long hash, int cell, GuardedState.Prepared now) {
+    Chain chain = now.state().chains().get(cell);
+    if (chain == null || chain.indexOf(hash) < 0) {
+      throw GuardedState.notPrepared();
+    }
+    return chain;
+  }
+}

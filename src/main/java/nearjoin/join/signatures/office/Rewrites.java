@@ -1,0 +1,103 @@
+package nearjoin.join.signatures.office;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.shared.Ids;
+import nearjoin.join.shared.TokenisingScan;
+import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Snapshot;
+import nearjoin.records.store.Snapshots;
+import nearjoin.records.store.Version;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.TokenSet;
+import nearjoin.records.tokens.Tokeniser;
+
+/**
+ * Takes a lineage to its next cut. A write that kept a record's tokens is no death and no birth.
+ */
+record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
+  private record Content(long sequence, long idHash, long hash) {}
+
+  Lineage advance(Lineage lineage, Cut cut) {
+    Position before = lineage.entries().getLast().cut().position();
+    Snapshot now = store.at(cut.position());
+    long[] died = now.diedAfter(before.sequence());
+    Aliases aliases = lineage.aliases(files);
+
+    LongIntHashMap diedById = new LongIntHashMap(died.length);
+    LongArrayList contents = new LongArrayList(died.length);
+    new TokenisingScan<>(
+            settings,
+            Rewrites::contentOf,
+            content -> {
+              diedById.put(content.idHash(), contents.size());
+              contents.add(content.hash());
+            })
+        .over(versions -> store.at(before).read(died, versions));
+    if (contents.size() != died.length) {
+      throw new NearjoinException(ErrorCode.STATE_LOST, "The store has dropped a cut's versions.");
+    }
+
+    BitSet rewritten = new BitSet();
+    LongArrayList sequences = new LongArrayList();
+    LongArrayList names = new LongArrayList();
+    new TokenisingScan<>(
+            settings,
+            Rewrites::contentOf,
+            content -> {
+              int earlier = diedById.get(content.idHash());
+              if (contents.get(earlier) == content.hash()) {
+                rewritten.set(earlier);
+                sequences.add(content.sequence());
+                names.add(aliases.nameOf(died[earlier]));
+              }
+            })
+        .over(
+            versions ->
+                now.scanAfter(
+                    before.sequence(),
+                    _ -> died.length > 0,
+                    version -> {
+                      if (diedById.containsKey(hashOf(version.id()))) {
+                        versions.accept(version);
+                      }
+                    }));
+
+    long[] deadNames =
+        IntStream.range(0, died.length)
+            .filter(i -> !rewritten.get(i))
+            .mapToLong(i -> aliases.nameOf(died[i]))
+            .sorted()
+            .toArray();
+    return lineage.with(
+        cut,
+        deadNames,
+        aliases.after(cut.run(), died, sequences.toArray(), names.toArray()),
+        files);
+  }
+
+  /** Covers all that a result knows of a version: its id, its kind and its tokens. */
+  private static Content contentOf(Version version, Tokeniser tokeniser) {
+    TokenSet tokens = tokeniser.tokenise(version.fields());
+    long[] hashes = IntStream.range(0, tokens.size()).mapToLong(tokens::hash).sorted().toArray();
+    long hash =
+        Hashing.xxh3_64()
+            .hashStream()
+            .putString(version.id())
+            .putString(Ids.kindOf(version))
+            .putLongArray(hashes)
+            .getAsLong();
+    return new Content(version.sequence(), hashOf(version.id()), hash);
+  }
+
+  private static long hashOf(String id) {
+    return Hashing.xxh3_64().hashCharsToLong(id);
+  }
+}

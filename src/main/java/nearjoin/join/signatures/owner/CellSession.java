@@ -1,0 +1,267 @@
+package nearjoin.join.signatures.owner;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.cell.SignatureTable;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.runtime.PeerCalls;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/**
+ * Drives a cell from the opening of its state until that fails. It works in waves, since a message
+ * to every office costs bytes and a join reads every signature: fetch, join, ask, and again. A wave
+ * waits for no office that is away or silent.
+ */
+final class CellSession implements AutoCloseable {
+  /** So many new signatures are joined while others are still on the link. */
+  private static final long MANY_NEW = 2_000_000;
+
+  /** Saving the state may take one part in so many of the time. */
+  private static final int TIME_PER_COMMIT = 5;
+
+  private final SignatureContext node;
+  private final Plan plan;
+  private final ComputePool cores;
+  private final Mailbox mailbox;
+  private final StatusBoard board;
+  private final CellState state;
+  private final PeerCalls calls;
+  private final BatchIntake intake;
+  private final Set<Source> withMoreQuestions = new HashSet<>();
+  private final Map<Long, StatusBoard.Page> encodedPages = new HashMap<>();
+  private Assignment assignment;
+  private boolean dirty;
+  private boolean idle;
+  private long nextCommitNanos = System.nanoTime();
+
+  CellSession(
+      SignatureContext node,
+      Plan plan,
+      ManifestFolder files,
+      ComputePool cores,
+      Mailbox mailbox,
+      StatusBoard board,
+      Assignment first) {
+    this.node = node;
+    this.plan = plan;
+    this.cores = cores;
+    this.mailbox = mailbox;
+    this.board = board;
+    state = new CellState(plan, files, first.baseRun());
+    calls = new PeerCalls(node, mailbox);
+    intake = new BatchIntake(node, plan, first.cell());
+    assignment = first;
+  }
+
+  boolean canFollow(Assignment next) {
+    return next.baseRun() >= state.baseRun();
+  }
+
+  /** Whether there is nothing to do until the next assignment. */
+  boolean isDone() {
+    return idle && !dirty && firstUndecidedRun() == Long.MAX_VALUE;
+  }
+
+  void follow(Assignment next) {
+    // An office that the leader has just heard from is worth asking at once.
+    next.offices()
+        .forEach(
+            (office, owed) -> {
+              if (calls.isAway(office) && !owed.equals(assignment.offices().get(office))) {
+                calls.forget(office);
+              }
+            });
+    if (!next.offices().keySet().equals(assignment.offices().keySet())) {
+      encodedPages.clear();
+    }
+    assignment = next;
+    long before = state.findings.start();
+    state.follow(next);
+    dirty |= before != state.findings.start();
+    idle = false;
+  }
+
+  void step() throws InterruptedException {
+    dirty |= intake.addTo(state, assignment, cores);
+    assignment.offices().forEach(this::fetchIfBehind);
+    boolean quiet = calls.isQuiet();
+    if (dirty && System.nanoTime() - nextCommitNanos >= 0 && !quiet) {
+      commit();
+    }
+    SignatureTable all = state.steps.getFirst().table;
+    if ((state.hasNew() && quiet && !assignment.more())
+        || all.newCount() >= Math.max(MANY_NEW, all.count() / 3)) {
+      join();
+    }
+    dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates();
+    List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
+    boolean wasIdle = idle;
+    idle = calls.isQuiet() && !state.hasNew();
+    if (idle) {
+      // The leader may publish on this report, and offices then drop their batches.
+      dirty |= state.findings.endPage(state.clusters.takeNews());
+      if (dirty) {
+        commit();
+      }
+      report(Math.min(firstUndecidedRun(), assignment.newestRun() + 1));
+    } else if (wasIdle || state.findings.pages().size() != encodedPages.size()) {
+      report(0);
+    }
+    showProgress();
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+    state.close();
+  }
+
+  private void fetchIfBehind(String office, Assignment.Owed owed) {
+    long head = headOf(office);
+    if (isBehind(office) && calls.isFree(office)) {
+      long owedHead = owed.heads().getLast().hash();
+      Runnable onPage = () -> mailbox.post(() -> calls.noteNews(office));
+      calls.start(
+          office,
+          () -> intake.fetch(office, owed.lineage(), head, owedHead, onPage),
+          _ -> {},
+          e -> noteFailure(office, e));
+    }
+  }
+
+  private void askIfOwing(Source source) {
+    if (!calls.isFree(source.office)) {
+      return;
+    }
+    withMoreQuestions.remove(source);
+    if (!isCurrent(source)) {
+      return;
+    }
+    QuestionRound round =
+        new QuestionRound(
+            plan,
+            assignment.cell(),
+            state,
+            source,
+            office -> calls.isAway(state.sources.numbered(office).office));
+    if (!round.isEmpty()) {
+      calls.start(
+          source.office,
+          () -> round.ask(node, cores),
+          outcome -> {
+            round.accept(outcome, state);
+            dirty = true;
+            if (round.leftSome()) {
+              withMoreQuestions.add(source);
+            }
+          },
+          failure -> noteFailure(source.office, failure));
+    }
+  }
+
+  private void noteFailure(String office, NearjoinException failure) {
+    if (failure.code() == ErrorCode.STATE_LOST) {
+      board.postLost(office);
+    }
+  }
+
+  private void join() throws InterruptedException {
+    if (dirty && state.steps.getFirst().hasNew()) {
+      commit();
+    }
+    show(CellProgress.Stage.JOIN, 0);
+    CellProgress.Counts counts = state.counts();
+    state.join(
+        done ->
+            board.post(
+                new CellProgress(
+                    CellProgress.Stage.JOIN,
+                    Math.clamp((long) (100 * done), 0, 100),
+                    "",
+                    Map.of(),
+                    counts)));
+    dirty = true;
+  }
+
+  private void commit() {
+    long start = System.nanoTime();
+    state.commit();
+    long end = System.nanoTime();
+    nextCommitNanos = end + Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * (end - start));
+    dirty = false;
+  }
+
+  private long firstUndecidedRun() {
+    long first = state.firstUndecidedRun();
+    for (Map.Entry<String, Assignment.Owed> office : assignment.offices().entrySet()) {
+      if (isBehind(office.getKey())) {
+        first = Math.min(first, office.getValue().lastRunHeldBy(headOf(office.getKey())) + 1);
+      }
+    }
+    return first;
+  }
+
+  private void report(long firstUndecided) {
+    FindingsWriter writer = new FindingsWriter(state, List.copyOf(assignment.offices().keySet()));
+    List<StatusBoard.Page> pages =
+        state.findings.pages().stream()
+            .map(
+                page ->
+                    encodedPages.computeIfAbsent(
+                        page.mark(), mark -> new StatusBoard.Page(mark, writer.encode(page))))
+            .toList();
+    encodedPages.values().retainAll(new HashSet<>(pages));
+    board.post(
+        new StatusBoard.Report(assignment.token(), firstUndecided, state.findings.start(), pages));
+  }
+
+  private void showProgress() {
+    long behind =
+        assignment.offices().keySet().stream()
+            .filter(it -> isBehind(it) || headOf(it) == 0)
+            .count();
+    if (idle) {
+      show(CellProgress.Stage.WAITING, 0);
+    } else if (assignment.more() || state.steps.getFirst().hasNew()) {
+      show(CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
+    } else {
+      long candidates = Math.max(1, state.counts().candidates());
+      show(
+          CellProgress.Stage.VERIFY,
+          Math.clamp(100 - 100 * state.undecided() / candidates, 0, 100));
+    }
+  }
+
+  private void show(CellProgress.Stage stage, int percent) {
+    Map<String, String> awaited =
+        calls.awaited(
+            office ->
+                isBehind(office)
+                    || state.sources.of(office).filter(state::hasQuestionsFor).isPresent());
+    board.post(new CellProgress(stage, percent, "", awaited, state.counts()));
+  }
+
+  private boolean isBehind(String office) {
+    List<Assignment.Head> heads =
+        assignment.offices().getOrDefault(office, Assignment.Owed.UNKNOWN).heads();
+    return !heads.isEmpty() && heads.getLast().hash() != headOf(office);
+  }
+
+  private boolean isCurrent(Source source) {
+    return state.sources.of(source.office).filter(source::equals).isPresent();
+  }
+
+  private long headOf(String office) {
+    return state.sources.of(office).map(source -> source.head).orElse(0L);
+  }
+}

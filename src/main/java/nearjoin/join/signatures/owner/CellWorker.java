@@ -1,0 +1,150 @@
+package nearjoin.join.signatures.owner;
+
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.CellProgress;
+import nearjoin.join.signatures.messages.CellStatus;
+import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.join.signatures.runtime.ManifestFolder;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/** A cell's thread. After a failure it goes on from the manifest, or from nothing after damage. */
+final class CellWorker implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(CellWorker.class.getName());
+
+  /** With no word from a leader for so long, the owner stops asking offices that are away. */
+  private static final int LEASE_TICKS = 1500;
+
+  private static final int LONGEST_PAUSE_TICKS = 300;
+
+  private final SignatureContext node;
+  private final Plan plan;
+  private final ManifestFolder files;
+  private final ComputePool cores;
+  private final StatusBoard board = new StatusBoard();
+  private final Thread thread;
+  private volatile Mailbox mailbox = new Mailbox();
+  private volatile Assignment assignment;
+  private volatile long heardNanos = System.nanoTime();
+  private volatile boolean closed;
+  private int failures;
+
+  CellWorker(SignatureContext node, Plan plan, Path folder, ComputePool cores, Assignment first) {
+    this.node = node;
+    this.plan = plan;
+    this.cores = cores;
+    files = new ManifestFolder(node, folder);
+    assignment = first;
+    thread = Thread.ofPlatform().daemon().name("cell " + first.cell()).start(this::work);
+  }
+
+  /** Returns false for one that amends another than the last. */
+  boolean assign(Assignment next) {
+    Assignment last = assignment;
+    if (next.amends() != 0 && next.amends() != last.token()) {
+      return false;
+    }
+    assignment = next.amends() == 0 ? next : last.amendedBy(next);
+    wake();
+    return true;
+  }
+
+  CellStatus answer(Poll poll) throws InterruptedException {
+    if (!isLeased()) {
+      wake();
+    }
+    heardNanos = System.nanoTime();
+    return board.answer(poll);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+    CompletableFuture.runAsync(this::awaitEnd, Thread::startVirtualThread).join();
+  }
+
+  private void awaitEnd() {
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void wake() {
+    heardNanos = System.nanoTime();
+    mailbox.post(() -> {});
+  }
+
+  private void work() {
+    try {
+      while (!closed) {
+        try {
+          runSession();
+        } catch (RuntimeException | OutOfMemoryError e) {
+          recoverFrom(Parallel.explain(e));
+        }
+      }
+    } catch (InterruptedException stopped) {
+      // The node is closing, or no longer owns the cell.
+    }
+  }
+
+  private void runSession() throws InterruptedException {
+    mailbox = new Mailbox();
+    try (CellSession session =
+        new CellSession(node, plan, files, cores, mailbox, board, assignment)) {
+      long followed = 0;
+      for (Assignment next = assignment; !closed && session.canFollow(next); next = assignment) {
+        if (next.token() != followed) {
+          session.follow(next);
+          followed = next.token();
+        }
+        session.step();
+        boolean rests = session.isDone() || !isLeased();
+        failures = session.isDone() ? 0 : failures;
+        mailbox.drain(rests ? Duration.ofDays(1) : node.ticks(1).dividedBy(4));
+      }
+    }
+  }
+
+  private void recoverFrom(NearjoinException failure) throws InterruptedException {
+    if (closed) {
+      return;
+    }
+    LOG.log(Level.WARNING, "The work on cell " + assignment.cell() + " begins again.", failure);
+    board.post(
+        new CellProgress(
+            CellProgress.Stage.WAITING,
+            0,
+            String.valueOf(failure.getMessage()),
+            Map.of(),
+            CellProgress.STARTING.counts()));
+    if (failure.code() == ErrorCode.DAMAGED) {
+      try {
+        files.clear();
+      } catch (NearjoinException e) {
+        LOG.log(Level.WARNING, e.getMessage());
+      }
+    }
+    int longest = failure.code() == ErrorCode.DISK_FAILED ? 10 : LONGEST_PAUSE_TICKS;
+    Thread.sleep(
+        new RetryPolicy(node.ticks(1).dividedBy(4), node.ticks(longest)).pause(failures++));
+  }
+
+  private boolean isLeased() {
+    return System.nanoTime() - heardNanos < node.ticks(LEASE_TICKS).toNanos();
+  }
+}

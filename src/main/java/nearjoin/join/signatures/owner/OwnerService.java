@@ -1,0 +1,135 @@
+package nearjoin.join.signatures.owner;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.CellStatus;
+import nearjoin.join.signatures.messages.Poll;
+import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.LeaderFence;
+import nearjoin.join.signatures.runtime.PlanCache;
+import nearjoin.join.signatures.runtime.SignatureContext;
+
+/** A node's cells, and its answers to the leader about them. */
+public final class OwnerService implements AutoCloseable {
+  private static final String PREFIX = "cell-";
+
+  private final SignatureContext node;
+  private final PlanCache plans;
+  private final ComputePool cores;
+  private final LeaderFence fence;
+  private final ReentrantLock changing = new ReentrantLock();
+  private final Map<Integer, CellWorker> workers = new ConcurrentHashMap<>();
+  private long planDigest;
+  private boolean closed;
+
+  public OwnerService(SignatureContext node, PlanCache plans, ComputePool cores) {
+    this.node = node;
+    this.plans = plans;
+    this.cores = cores;
+    fence = new LeaderFence(node);
+    node.transport()
+        .serve(
+            SignatureRoutes.ASSIGN,
+            (leader, message) ->
+                new ByteWriter().flag(assign(Assignment.decode(message), leader)).toBytes());
+    node.transport()
+        .serve(SignatureRoutes.POLL, (_, message) -> poll(Poll.decode(message)).encode());
+  }
+
+  /** Gives up the cells of other plans, and those that the leader has moved elsewhere. */
+  public void follow(PrepareRequest request) {
+    fence.admit(request.newestRun(), request.baseRun());
+    changing.lock();
+    try {
+      keepOnly(request.planDigest(), cell -> (request.ownedCells() >>> cell & 1) == 1);
+    } finally {
+      changing.unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    changing.lock();
+    try {
+      closed = true;
+      workers.values().forEach(CellWorker::close);
+      workers.clear();
+    } finally {
+      changing.unlock();
+    }
+  }
+
+  private boolean assign(Assignment assignment, String leader) throws InterruptedException {
+    fence.admit(assignment.newestRun(), assignment.baseRun());
+    Plan plan = plans.get(assignment.planDigest(), leader, leader);
+    changing.lockInterruptibly();
+    try {
+      if (closed) {
+        throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.");
+      } else if (planDigest != plan.digest()) {
+        keepOnly(plan.digest(), _ -> true);
+      }
+      CellWorker worker = workers.get(assignment.cell());
+      if (worker != null) {
+        return worker.assign(assignment);
+      } else if (assignment.amends() == 0) {
+        Path folder = node.folder().resolve(folderOf(plan.digest(), assignment.cell()));
+        workers.put(assignment.cell(), new CellWorker(node, plan, folder, cores, assignment));
+      }
+      return assignment.amends() == 0;
+    } finally {
+      changing.unlock();
+    }
+  }
+
+  private CellStatus poll(Poll poll) throws InterruptedException {
+    CellWorker worker = workers.get(poll.cell());
+    if (worker == null) {
+      throw new NearjoinException(
+          ErrorCode.STATE_LOST, "It has restarted, and awaits its assignment.");
+    }
+    return worker.answer(poll);
+  }
+
+  private void keepOnly(long digest, IntPredicate owned) {
+    for (int cell : List.copyOf(workers.keySet())) {
+      if (digest != planDigest || !owned.test(cell)) {
+        Objects.requireNonNull(workers.remove(cell)).close();
+      }
+    }
+    planDigest = digest;
+    Set<String> kept =
+        IntStream.range(0, Long.SIZE)
+            .filter(owned)
+            .mapToObj(cell -> folderOf(digest, cell))
+            .collect(Collectors.toSet());
+    try {
+      Folders.sweep(node.folder(), name -> name.startsWith(PREFIX) && !kept.contains(name));
+    } catch (IOException e) {
+      throw Parallel.explain(e);
+    }
+  }
+
+  private static String folderOf(long planDigest, int cell) {
+    return PREFIX + cell + "-" + HexFormat.of().toHexDigits(planDigest);
+  }
+}

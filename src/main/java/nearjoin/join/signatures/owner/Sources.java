@@ -1,0 +1,89 @@
+package nearjoin.join.signatures.owner;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.signatures.signature.SignatureId;
+
+/** Every office's chain, and so the lifetime of every signature: the runs in which it is alive. */
+final class Sources {
+  private final Map<String, Source> byOffice = new TreeMap<>();
+  private final IntObjectHashMap<Source> byNumber = new IntObjectHashMap<>();
+  private final LongLongHashMap deaths = new LongLongHashMap();
+  private int nextNumber;
+
+  Collection<Source> all() {
+    return byOffice.values();
+  }
+
+  Optional<Source> of(String office) {
+    return Optional.ofNullable(byOffice.get(office));
+  }
+
+  Source numbered(int number) {
+    return byNumber.get(number);
+  }
+
+  /** Replaces any source of this office. */
+  Source begin(String office, long lineage) {
+    of(office).ifPresent(this::remove);
+    return add(new Source(office, nextNumber++, lineage));
+  }
+
+  void remove(Source source) {
+    byOffice.remove(source.office);
+    byNumber.remove(source.number);
+  }
+
+  void noteDeath(long id, long run) {
+    deaths.put(id, run);
+  }
+
+  long bornIn(long id) {
+    return numbered(SignatureId.office(id)).bornIn(SignatureId.place(id));
+  }
+
+  long diedIn(long id) {
+    return deaths.getOrDefault(id, Long.MAX_VALUE);
+  }
+
+  boolean isOfRemovedSource(long id) {
+    return !byNumber.containsKey(SignatureId.office(id));
+  }
+
+  /** Forgets the signatures that died by a published run, and returns them, ascending. */
+  long[] takeDeadBy(long baseRun) {
+    LongMaps.removeKeys(deaths, this::isOfRemovedSource);
+    long[] dead =
+        Arrays.stream(deaths.keys().toArray())
+            .filter(id -> diedIn(id) <= baseRun)
+            .sorted()
+            .toArray();
+    Arrays.stream(dead).forEach(deaths::remove);
+    all().forEach(source -> source.rebase(baseRun));
+    return dead;
+  }
+
+  void write(ByteWriter out) {
+    out.number(nextNumber).list(all(), source -> source.write(out));
+    LongMaps.write(deaths, out);
+  }
+
+  void read(ByteReader in) {
+    nextNumber = in.smallNumber();
+    in.list(() -> Source.read(in)).forEach(this::add);
+    LongMaps.read(in, deaths);
+  }
+
+  private Source add(Source source) {
+    byOffice.put(source.office, source);
+    byNumber.put(source.number, source);
+    return source;
+  }
+}

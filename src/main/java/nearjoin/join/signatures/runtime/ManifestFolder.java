@@ -1,0 +1,124 @@
+package nearjoin.join.signatures.runtime;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
+
+/**
+ * Working state that changes all at once or not at all: one manifest, and immutable files named by
+ * their content's hash. Each file is checked whenever it is read.
+ */
+public final class ManifestFolder {
+  private static final FileFormat MANIFEST = new FileFormat("join manifest", 1);
+  private static final FileFormat BLOB = new FileFormat("join blob", 1);
+  private static final String BLOB_PREFIX = "blob-";
+
+  /** A file of its own would cost more in syncs than these bytes cost in the manifest. */
+  private static final int MOST_INLINE_BYTES = 1 << 15;
+
+  private final SignatureContext node;
+  private final Path folder;
+
+  public ManifestFolder(SignatureContext node, Path folder) {
+    this.node = node;
+    this.folder = folder;
+  }
+
+  public Path path() {
+    return folder;
+  }
+
+  /** Empty if the manifest is missing, damaged, of another release, or another node's. */
+  public Optional<ByteReader> read() {
+    try {
+      ByteReader in = new ByteReader(manifest().read());
+      return Stamp.read(in).equals(node.stamp()) ? Optional.of(in) : Optional.empty();
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.DISK_FAILED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Replaces the manifest durably, and then deletes the files that it no longer points to. */
+  public void commit(Consumer<ByteWriter> content, Stream<Blob> kept) {
+    ByteWriter out = node.stamp().write(new ByteWriter());
+    content.accept(out);
+    manifest().write(out.toBytes());
+    Set<String> names = kept.map(blob -> nameOf(blob.hash())).collect(Collectors.toSet());
+    sweep(name -> name.startsWith(BLOB_PREFIX) && !names.contains(name));
+  }
+
+  public Blob put(byte[] content) {
+    long hash = hashOf(content);
+    if (content.length <= MOST_INLINE_BYTES) {
+      return new Blob(hash, content);
+    }
+    file(hash).write(content);
+    return new Blob(hash, null);
+  }
+
+  /** Throws {@code DAMAGED} if the file is gone or holds anything else. */
+  public byte[] get(Blob blob) {
+    if (blob.inline() != null) {
+      return blob.inline();
+    }
+    SealedFile file = file(blob.hash());
+    try {
+      byte[] content = file.read();
+      if (hashOf(content) == blob.hash()) {
+        return content;
+      }
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.DISK_FAILED) {
+        throw e;
+      }
+    }
+    throw new NearjoinException(ErrorCode.DAMAGED, file.path() + " is missing or damaged.");
+  }
+
+  public void clear() {
+    sweep(_ -> true);
+  }
+
+  private void sweep(Predicate<String> unwanted) {
+    try {
+      Folders.sweep(folder, unwanted);
+    } catch (IOException e) {
+      throw Parallel.explain(e);
+    }
+  }
+
+  private SealedFile manifest() {
+    return new SealedFile(node.disk(), folder.resolve("manifest"), MANIFEST);
+  }
+
+  private SealedFile file(long hash) {
+    return new SealedFile(node.disk(), folder.resolve(nameOf(hash)), BLOB);
+  }
+
+  private static String nameOf(long hash) {
+    return BLOB_PREFIX + HexFormat.of().toHexDigits(hash);
+  }
+
+  private static long hashOf(byte[] content) {
+    return Hashing.xxh3_64().hashBytesToLong(content);
+  }
+}

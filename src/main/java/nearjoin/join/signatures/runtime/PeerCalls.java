@@ -1,0 +1,165 @@
+package nearjoin.join.signatures.runtime;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * Calls to many peers, one at a time to each, none of which holds up another. Outcomes arrive
+ * through a {@link Mailbox}, and only its thread may use this class.
+ */
+public final class PeerCalls implements AutoCloseable {
+  public static final int MOST_NAMED = 32;
+
+  /** With this many calls out or fewer, one that takes long is worth naming. */
+  private static final int FEW = 8;
+
+  private static final int STRAGGLER_TICKS = 5;
+
+  private record Absence(String reason, long sinceNanos, int failures, long retryAtNanos) {}
+
+  private final SignatureContext node;
+  private final Mailbox mailbox;
+  private final Map<String, Thread> calls = new HashMap<>();
+  private final Map<String, Absence> absences = new TreeMap<>();
+  private final Set<String> silent = new HashSet<>();
+  private long lastNewsNanos = System.nanoTime();
+
+  public PeerCalls(SignatureContext node, Mailbox mailbox) {
+    this.node = node;
+    this.mailbox = mailbox;
+  }
+
+  /** Whether no call to the peer is under way, and the pause after its last failure is over. */
+  public boolean isFree(String peer) {
+    Absence absence = absences.get(peer);
+    return !calls.containsKey(peer)
+        && (absence == null || System.nanoTime() - absence.retryAtNanos() >= 0);
+  }
+
+  public boolean isAway(String peer) {
+    return absences.containsKey(peer);
+  }
+
+  /** Whether all calls are answered, but for those to peers that are away or have fallen silent. */
+  public boolean isQuiet() {
+    if (isOld(lastNewsNanos)) {
+      silent.addAll(calls.keySet());
+    }
+    return calls.keySet().stream().allMatch(peer -> silent.contains(peer) || isAway(peer));
+  }
+
+  /** Whether a call is under way that has not failed before, however long it takes. */
+  public boolean isAnyPresentPeerBusy() {
+    return !absences.keySet().containsAll(calls.keySet());
+  }
+
+  public <T> void start(String peer, Parallel.Single<T> request, Consumer<T> onAnswer) {
+    start(peer, request, onAnswer, _ -> {});
+  }
+
+  public <T> void start(
+      String peer,
+      Parallel.Single<T> request,
+      Consumer<T> onAnswer,
+      Consumer<NearjoinException> onFailure) {
+    Thread thread = Thread.ofVirtual().unstarted(() -> make(peer, request, onAnswer, onFailure));
+    calls.put(peer, thread);
+    if (!isAway(peer)) {
+      noteNews(peer);
+    }
+    thread.start();
+  }
+
+  /** For a call of several messages: one of them has arrived. */
+  public void noteNews(String peer) {
+    silent.remove(peer);
+    lastNewsNanos = System.nanoTime();
+  }
+
+  /** Forgets the peer's failures, and abandons any call to it. */
+  public void forget(String peer) {
+    absences.remove(peer);
+    Optional.ofNullable(calls.remove(peer)).ifPresent(Thread::interrupt);
+  }
+
+  /** Those of the needed peers that are away, or else the last few that are slow, with reasons. */
+  public Map<String, String> awaited(Predicate<String> needed) {
+    Map<String, String> awaited = new TreeMap<>();
+    absences.entrySet().stream()
+        .filter(it -> needed.test(it.getKey()))
+        .limit(MOST_NAMED)
+        .forEach(it -> awaited.put(it.getKey(), it.getValue().reason()));
+    if (calls.size() <= absences.size() + FEW) {
+      calls.keySet().stream()
+          .filter(peer -> needed.test(peer) && silent.contains(peer))
+          .forEach(peer -> awaited.putIfAbsent(peer, "It has not answered yet."));
+    }
+    return awaited;
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(calls.keySet()).forEach(this::forget);
+  }
+
+  private <T> void make(
+      String peer,
+      Parallel.Single<T> request,
+      Consumer<T> onAnswer,
+      Consumer<NearjoinException> onFailure) {
+    try {
+      T answer = request.run();
+      deliver(
+          peer,
+          () -> {
+            absences.remove(peer);
+            noteNews(peer);
+            onAnswer.accept(answer);
+          });
+    } catch (InterruptedException abandoned) {
+      // Nobody waits for it.
+    } catch (RuntimeException | OutOfMemoryError e) {
+      NearjoinException failure = Parallel.explain(e);
+      deliver(
+          peer,
+          () -> {
+            noteFailure(peer, failure);
+            onFailure.accept(failure);
+          });
+    }
+  }
+
+  private void deliver(String peer, Runnable outcome) {
+    Thread caller = Thread.currentThread();
+    mailbox.post(
+        () -> {
+          if (calls.remove(peer, caller)) {
+            outcome.run();
+          }
+        });
+  }
+
+  private void noteFailure(String peer, NearjoinException failure) {
+    long now = System.nanoTime();
+    Absence earlier = absences.getOrDefault(peer, new Absence("", now, 0, now));
+    Duration absent = Duration.ofNanos(now - earlier.sinceNanos());
+    long pause = node.timing().pauseForAbsent(failure, earlier.failures(), absent).toNanos();
+    String reason = String.valueOf(failure.getMessage());
+    absences.put(
+        peer, new Absence(reason, earlier.sinceNanos(), earlier.failures() + 1, now + pause));
+  }
+
+  private boolean isOld(long sinceNanos) {
+    return System.nanoTime() - sinceNanos > node.ticks(STRAGGLER_TICKS).toNanos();
+  }
+}

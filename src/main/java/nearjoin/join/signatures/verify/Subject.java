@@ -1,0 +1,37 @@
+package nearjoin.join.signatures.verify;
+
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.join.shared.PowerSums;
+import org.jspecify.annotations.Nullable;
+
+/** A record of one or more undecided candidates, and what its home has said of it. */
+final class Subject {
+  final long id;
+  final int size;
+  final List<Candidate> candidates = new ArrayList<>(1);
+  char[] sums = {};
+  long name;
+  @Nullable SortedTokens tokens;
+
+  Subject(long id, int size) {
+    this.id = id;
+    this.size = size;
+  }
+
+  void write(ByteWriter out) {
+    PowerSums.write(sums, out.number(id).number(size).number(name));
+    out.list(tokens == null ? List.of() : tokens.list(), out::text);
+  }
+
+  static Subject read(ByteReader in) {
+    Subject subject = new Subject(in.number(), in.smallNumber());
+    subject.name = in.number();
+    subject.sums = PowerSums.read(in);
+    List<String> tokens = in.list(in::text);
+    subject.tokens = tokens.isEmpty() ? null : SortedTokens.of(tokens);
+    return subject;
+  }
+}

@@ -1,0 +1,140 @@
+package nearjoin.join.signatures;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.OverlappingJoin;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.Result;
+import nearjoin.results.update.ResultUpdate;
+import nearjoin.server.review.Window;
+
+/** A run log in a few fields. It keeps all that is published, for the tests to judge. */
+final class MemoryRuns implements OpenRuns {
+  record Published(Run run, MatchSettings settings, Result result, Map<String, String> notes) {}
+
+  /** The cutoffs are those of each run that was open, and of the base. */
+  record Offered(Interim interim, Result result, Map<Long, Map<String, Position>> cutoffs) {}
+
+  final List<Published> published = new CopyOnWriteArrayList<>();
+  final List<Offered> offered = new CopyOnWriteArrayList<>();
+  volatile Standing standing = new Standing("", "", List.of(), Map.of());
+
+  private final List<Run> open = new ArrayList<>();
+  private final Map<String, byte[]> kept = new ConcurrentHashMap<>();
+  private MatchSettings settings = MatchSettings.DEFAULT;
+  private List<String> offices = List.of();
+  private List<String> owners = List.of();
+  private Base base;
+  private long newest;
+
+  synchronized long begin(
+      MatchSettings now, List<String> members, List<String> fit, boolean scheduled) {
+    if (!now.equals(settings) || !members.equals(offices)) {
+      open.clear();
+    }
+    settings = now;
+    offices = members;
+    owners = fit;
+    open.add(new Run(++newest, scheduled, new TreeMap<>()));
+    return newest;
+  }
+
+  synchronized boolean awaits(String office) {
+    return !open.isEmpty()
+        && offices.contains(office)
+        && !open.getLast().cutoffs().containsKey(office);
+  }
+
+  synchronized void cut(String office, Position position) {
+    open.replaceAll(
+        run -> {
+          SortedMap<String, Position> cutoffs = new TreeMap<>(run.cutoffs());
+          cutoffs.putIfAbsent(office, position);
+          return new Run(run.number(), run.scheduled(), cutoffs);
+        });
+  }
+
+  synchronized boolean isOpen() {
+    return !open.isEmpty();
+  }
+
+  synchronized void fail(Random random) {
+    if (!open.isEmpty()) {
+      open.remove(random.nextInt(open.size()));
+    }
+  }
+
+  synchronized void publish(OverlappingJoin.Completed completed) {
+    open.stream()
+        .filter(run -> run.number() == completed.run())
+        .findFirst()
+        .ifPresent(
+            run -> {
+              Result result = apply(completed.outcome().delta());
+              base = new Base(run.number(), result, completed.outcome().carry());
+              published.add(new Published(run, settings, result, completed.outcome().notes()));
+              open.removeIf(other -> other.number() <= run.number());
+            });
+  }
+
+  /** As after the voters were restored from a backup. */
+  synchronized void rollBackTo(Optional<Base> earlier) {
+    base = earlier.orElse(null);
+    open.clear();
+  }
+
+  @Override
+  public synchronized Optional<Base> base() {
+    return Optional.ofNullable(base);
+  }
+
+  @Override
+  public synchronized Window window() {
+    if (open.isEmpty()) {
+      throw new NearjoinException(ErrorCode.NOT_LEADER, "No run is open.");
+    }
+    return new Window(newest, settings, offices, owners, Duration.ofHours(6), List.copyOf(open));
+  }
+
+  @Override
+  public Optional<byte[]> kept(String key) {
+    return Optional.ofNullable(kept.get(key));
+  }
+
+  @Override
+  public void keep(String key, byte[] value) {
+    kept.put(key, value);
+  }
+
+  @Override
+  public synchronized void publishInterim(Interim interim) {
+    Map<Long, Map<String, Position>> cutoffs = new TreeMap<>();
+    published.forEach(it -> cutoffs.put(it.run().number(), it.run().cutoffs()));
+    open.forEach(run -> cutoffs.put(run.number(), run.cutoffs()));
+    offered.add(new Offered(interim, apply(interim.delta()), cutoffs));
+  }
+
+  @Override
+  public void report(Standing now) {
+    standing = now;
+  }
+
+  private Result apply(ResultDelta delta) {
+    return ResultUpdate.prepare(
+            base == null ? Result.EMPTY : base.result(), delta, settings.threshold())
+        .result();
+  }
+}

@@ -1,0 +1,153 @@
+package nearjoin.join.signatures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import nearjoin.faults.Folders;
+import nearjoin.join.OpenRuns;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.simulation.InMemoryIfRoomy;
+import nearjoin.simulation.QuietLogs;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Random nights, absences and losses against brute force. Takes {@code -Dschedules}. */
+class OverlappingRunsTest {
+  private static final int SCHEDULES = Integer.getInteger("schedules", 24);
+  private static final long FIRST = Long.getLong("first.seed", 1);
+  private static final List<String> THRESHOLDS = List.of("0.8", "0.8", "0.5", "0.65", "0.9", "1");
+
+  @RegisterExtension final QuietLogs logs = new QuietLogs(SCHEDULES > 1);
+
+  @Test
+  void everyCompleteRunIsExactAndEveryInterimResultIsSound(
+      @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+    AtomicInteger interims = new AtomicInteger();
+    try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+      for (long next = FIRST; next < FIRST + SCHEDULES; next++) {
+        long seed = next;
+        threads.execute(
+            () -> {
+              try {
+                interims.addAndGet(play(seed, folder.resolve("seed-" + seed)));
+              } catch (RuntimeException | Error e) {
+                new AssertionError("Seed " + seed, e).printStackTrace();
+                failures.put(seed, e);
+              }
+            });
+      }
+    }
+    assertThat(failures).isEmpty();
+    assertThat(interims.get())
+        .as("interim results that were checked")
+        .isGreaterThanOrEqualTo(SCHEDULES / 2);
+  }
+
+  private static int play(long seed, Path folder) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    List<String> offices = List.of("a", "b", "c", "d", "e", "f").subList(0, random.nextInt(3, 7));
+    try (SignatureRig rig = new SignatureRig(folder, offices, random.nextInt(1, 4), seed)) {
+      rig.settings =
+          new MatchSettings(
+              Threshold.parse(THRESHOLDS.get(random.nextInt(THRESHOLDS.size()))),
+              "words",
+              List.of());
+      rig.network.setFaults(
+          random.nextInt(3) == 0
+              ? new MemoryNetwork.Faults(0.01, 0.01, 0.03, 5)
+              : MemoryNetwork.Faults.NONE);
+      rig.registry.randomDay(random.nextInt(400), 100);
+      for (int night = 0; night < 8; night++) {
+        rig.begin(random.nextBoolean());
+        for (int events = random.nextInt(4); events > 0; events--) {
+          pause(random);
+          strike(rig, offices.get(random.nextInt(offices.size())), folder.resolve("old"), random);
+        }
+        pause(random);
+        rig.registry.randomDay(random.nextInt(60), 100);
+      }
+      List.copyOf(rig.away).forEach(rig::start);
+      rig.awaitComplete(rig.begin(false));
+      rig.runs.published.forEach(rig::requireExact);
+      rig.runs.offered.forEach(offered -> requireSound(offered, rig));
+      return rig.runs.offered.size();
+    } finally {
+      Folders.wipe(folder);
+    }
+  }
+
+  private static void strike(SignatureRig rig, String office, Path copies, Random random) {
+    Path copy = copies.resolve(office);
+    switch (rig.away.contains(office) ? -1 : random.nextInt(12)) {
+      case -1 -> rig.start(office);
+      case 0 -> rig.restart(office, Folders::wipe);
+      case 1 -> rig.restart(office, work -> Folders.damage(work, random));
+      case 2 -> rig.restart(office, work -> Folders.replace(copy, work));
+      case 3 -> rig.restart(office, work -> Folders.replace(work, copy));
+      case 4 -> rig.restart(office, work -> Folders.wipe(work.resolve("office")));
+      case 5 -> rig.lead(office);
+      case 6 -> {
+        rig.stopAttempt();
+        rig.runs.fail(random);
+        rig.lead(rig.leader());
+      }
+      default -> {
+        if (!office.equals(rig.leader())) {
+          rig.stop(office);
+        }
+      }
+    }
+  }
+
+  /**
+   * Short ones strike in the middle of the work, and long ones leave time for an interim result.
+   */
+  private static void pause(Random random) {
+    LockSupport.parkNanos(
+        Duration.ofMillis(random.nextInt(random.nextBoolean() ? 40 : 400)).toNanos());
+  }
+
+  private static void requireSound(MemoryRuns.Offered offered, SignatureRig rig) {
+    OpenRuns.Interim interim = offered.interim();
+    Threshold threshold = rig.settings.threshold();
+    List<String> found = Registry.pairsOf(offered.result());
+    Map<String, Position> latest = new TreeMap<>();
+    for (String office : rig.stores.keySet()) {
+      Map<String, Position> cutoffs =
+          offered
+              .cutoffs()
+              .getOrDefault(interim.behind().getOrDefault(office, interim.run()), Map.of());
+      Optional.ofNullable(cutoffs.get(office)).ifPresent(cutoff -> latest.put(office, cutoff));
+    }
+    Set<String> everTrue = rig.registry.pairs(latest, threshold);
+    interim.behind().values().stream()
+        .distinct()
+        .filter(run -> run > 0)
+        .forEach(run -> everTrue.addAll(rig.registry.pairs(offered.cutoffs().get(run), threshold)));
+    assertThat(SignatureRig.difference(found, everTrue)).as("false pairs in %s", interim).isEmpty();
+    if (interim.lackingCells().isEmpty()) {
+      latest.keySet().removeAll(interim.lackingOffices());
+      assertThat(SignatureRig.difference(rig.registry.pairs(latest, threshold), found))
+          .as("pairs missing from %s", interim)
+          .isEmpty();
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package nearjoin.join.signatures;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.query.Result;
+
+/**
+ * Offices' records as plain words, with every state at which an office has cut, and their pairs.
+ */
+final class Registry {
+  private final Map<String, RecordStore> stores;
+  private final Random random;
+  private final Map<String, Map<String, Set<String>>> live = new TreeMap<>();
+  private final Map<String, List<Change>> pending = new TreeMap<>();
+  private final Map<String, Map<String, Set<String>>> atCuts = new ConcurrentHashMap<>();
+  private final List<List<String>> templates = new ArrayList<>();
+  private int stamps;
+
+  Registry(Map<String, RecordStore> stores, long seed) {
+    this.stores = stores;
+    random = new Random(seed);
+  }
+
+  /** The order of the words is part of the content, but not of the token set. */
+  void put(String office, String id, List<String> words) {
+    recordsOf(office).put(id, new HashSet<>(words));
+    byte[] fields = ("{\"text\":\"" + String.join(" ", words) + "\"}").getBytes(UTF_8);
+    change(office, Change.put(new ValidRecord(id, fields)));
+  }
+
+  void delete(String office, String id) {
+    recordsOf(office).remove(id);
+    change(office, Change.delete(id));
+  }
+
+  /** Another version with the same tokens. */
+  void rewrite(String office, String id) {
+    List<String> words = new ArrayList<>(new TreeSet<>(recordsOf(office).get(id)));
+    if (!words.isEmpty()) {
+      words.addAll(Collections.nCopies(++stamps % 7 + 1, words.getFirst()));
+    }
+    put(office, id, words);
+  }
+
+  /** Adds, corrections, rewrites and deletions, with near-copies, clusters and look-alikes. */
+  void randomDay(int writes, int ids) {
+    List<String> offices = List.copyOf(stores.keySet());
+    templates.add(original());
+    for (int i = 0; i < writes; i++) {
+      String office = pick(offices);
+      String id = String.valueOf(random.nextInt(ids));
+      List<Set<String>> others = List.copyOf(recordsOf(pick(offices)).values());
+      int kind = random.nextInt(20);
+      if (kind < 2) {
+        delete(office, id);
+      } else if (kind < 4 && recordsOf(office).containsKey(id)) {
+        rewrite(office, id);
+      } else if (kind < 8 && !others.isEmpty()) {
+        put(office, id, edited(new TreeSet<>(pick(others)), random.nextInt(6)));
+      } else if (kind < 13) {
+        put(
+            office,
+            id,
+            edited(
+                templates.get(random.nextInt(Math.min(3, templates.size()))), random.nextInt(4)));
+      } else if (kind < 15) {
+        put(office, id, Stream.concat(words("notice", 12).stream(), original().stream()).toList());
+      } else {
+        put(office, id, original());
+      }
+    }
+  }
+
+  Position cut(String office) {
+    stores.get(office).write(Objects.requireNonNullElse(pending.remove(office), List.of()));
+    Position position = stores.get(office).position();
+    atCuts.put(office + " " + position.sequence(), Map.copyOf(recordsOf(office)));
+    return position;
+  }
+
+  /** As {@link #pairsOf} spells them. */
+  Set<String> pairs(Map<String, Position> cutoffs, Threshold threshold) {
+    List<String> names = new ArrayList<>();
+    List<Set<String>> sets = new ArrayList<>();
+    List<String> homes = new ArrayList<>();
+    new TreeMap<>(cutoffs)
+        .forEach(
+            (office, cutoff) ->
+                atCuts
+                    .get(office + " " + cutoff.sequence())
+                    .forEach(
+                        (id, words) -> {
+                          names.add(office + " " + id);
+                          homes.add(office);
+                          sets.add(words);
+                        }));
+    Set<String> pairs = new TreeSet<>();
+    for (int a = 0; a < sets.size(); a++) {
+      for (int b = a + 1; b < sets.size(); b++) {
+        int overlap = 0;
+        for (String word : homes.get(a).equals(homes.get(b)) ? Set.<String>of() : sets.get(a)) {
+          overlap += sets.get(b).contains(word) ? 1 : 0;
+        }
+        int union = sets.get(a).size() + sets.get(b).size() - overlap;
+        if (overlap > 0 && threshold.q() * overlap >= threshold.p() * union) {
+          pairs.add(names.get(a) + ", " + names.get(b) + ": " + overlap + "/" + union);
+        }
+      }
+    }
+    return pairs;
+  }
+
+  static List<String> pairsOf(Result result) {
+    List<String> pairs = new ArrayList<>();
+    IntFunction<String> name =
+        record -> result.records().office(record) + " " + result.records().id(record);
+    result.forEachPair(
+        (a, b, overlap, union) -> {
+          List<String> ends = Stream.of(name.apply(a), name.apply(b)).sorted().toList();
+          pairs.add(String.join(", ", ends) + ": " + overlap + "/" + union);
+        });
+    return pairs.stream().sorted().toList();
+  }
+
+  /** Of letters alone, so that the tokeniser leaves them as they are. */
+  static List<String> words(String stem, int count) {
+    return IntStream.range(0, count).mapToObj(i -> word(stem, i)).toList();
+  }
+
+  static String word(String stem, int number) {
+    return stem
+        + String.valueOf(number)
+            .chars()
+            .mapToObj(digit -> Character.toString(digit - '0' + 'a'))
+            .collect(Collectors.joining());
+  }
+
+  private List<String> original() {
+    int size = random.nextInt(40) == 0 ? 300 : random.nextInt(random.nextInt(5) == 0 ? 5 : 50);
+    return Stream.generate(() -> word("w", (int) Math.pow(2000, random.nextDouble())))
+        .limit(size)
+        .toList();
+  }
+
+  private List<String> edited(Collection<String> original, int edits) {
+    List<String> words = new ArrayList<>(original);
+    for (int i = 0; i < edits; i++) {
+      if (random.nextBoolean() && !words.isEmpty()) {
+        words.remove(random.nextInt(words.size()));
+      } else {
+        words.add(word(random.nextBoolean() ? "w" : "rare", random.nextInt(1000)));
+      }
+    }
+    return words;
+  }
+
+  private Map<String, Set<String>> recordsOf(String office) {
+    return live.computeIfAbsent(office, _ -> new TreeMap<>());
+  }
+
+  private <T> T pick(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  private void change(String office, Change change) {
+    pending.computeIfAbsent(office, _ -> new ArrayList<>()).add(change);
+  }
+}

@@ -1,0 +1,230 @@
+package nearjoin.join.signatures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.Stamps;
+import nearjoin.config.Timing;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.MatchSettings;
+
+/** The signature protocol alone, on real stores and a network in memory. */
+final class SignatureRig implements AutoCloseable {
+  private static final Timing TIMING = Timing.of(Duration.ofMillis(100), Duration.ofMillis(300));
+  private static final Duration HUNG = Duration.ofSeconds(90);
+
+  final MemoryNetwork network;
+  final MemoryRuns runs = new MemoryRuns();
+  final SortedMap<String, RecordStore> stores = new TreeMap<>();
+  final Registry registry;
+  final Set<String> away = new TreeSet<>();
+  MatchSettings settings = MatchSettings.DEFAULT;
+  List<String> owners;
+
+  private final Path folder;
+  private final int cells;
+  private final Map<String, SignatureJoin> joins = new TreeMap<>();
+  private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private String leader;
+  private Thread attempt;
+
+  /** The first offices own the cells, and the last leads. */
+  SignatureRig(Path folder, List<String> offices, int cells, long seed) {
+    this.folder = folder;
+    this.cells = cells;
+    network = new MemoryNetwork(seed);
+    registry = new Registry(stores, seed);
+    offices.forEach(this::add);
+    owners = offices;
+    leader = offices.getLast();
+  }
+
+  void add(String office) {
+    stores.put(
+        office, RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office))));
+    start(office);
+  }
+
+  void retire(String office) {
+    stop(office);
+    away.remove(office);
+    stores.remove(office).close();
+  }
+
+  String leader() {
+    return leader;
+  }
+
+  Path work(String office) {
+    return folder.resolve("work").resolve(office);
+  }
+
+  void stop(String office) {
+    if (away.add(office)) {
+      if (office.equals(leader)) {
+        stopAttempt();
+      }
+      network.down(office);
+      joins.remove(office).close();
+    }
+  }
+
+  /** It has forgotten all that is not in its files, and cuts for the runs that it missed. */
+  void start(String office) {
+    away.remove(office);
+    SignatureContext node =
+        new SignatureContext(
+            network.join(office),
+            stores.get(office),
+            Disk.REAL,
+            Stamps.of(office),
+            work(office),
+            TIMING,
+            10_000_000,
+            cells);
+    joins.put(office, new SignatureJoin(node));
+    cut(office);
+    if (office.equals(leader)) {
+      lead(office);
+    }
+  }
+
+  void restart(String office, Consumer<Path> meanwhile) {
+    stop(office);
+    meanwhile.accept(work(office));
+    start(office);
+  }
+
+  long begin(boolean scheduled) {
+    stopAttempt();
+    List<String> offices = List.copyOf(stores.keySet());
+    long run =
+        runs.begin(
+            settings, offices, owners.stream().filter(offices::contains).toList(), scheduled);
+    offices.stream().filter(office -> !away.contains(office)).forEach(this::cut);
+    lead(leader);
+    return run;
+  }
+
+  /** A new attempt, by this office. */
+  void lead(String office) {
+    stopAttempt();
+    leader = office;
+    SignatureJoin join = joins.get(office);
+    if (join != null) {
+      attempt = Thread.ofPlatform().daemon().start(() -> drive(join));
+    }
+  }
+
+  /** Runs, and holds the result against brute force. */
+  MemoryRuns.Published runExactly() {
+    return awaitComplete(begin(false));
+  }
+
+  MemoryRuns.Published awaitComplete(long run) {
+    await(
+        "run " + run,
+        () -> !runs.published.isEmpty() && runs.published.getLast().run().number() >= run);
+    MemoryRuns.Published latest = runs.published.getLast();
+    requireExact(latest);
+    return latest;
+  }
+
+  /** The first one of this run that lacks just these offices. */
+  MemoryRuns.Offered awaitInterim(long run, String... lacking) {
+    Predicate<MemoryRuns.Offered> wanted =
+        it -> it.interim().run() == run && it.interim().lackingOffices().equals(List.of(lacking));
+    await("an interim result", () -> runs.offered.stream().anyMatch(wanted));
+    return runs.offered.stream().filter(wanted).findFirst().orElseThrow();
+  }
+
+  void requireExact(MemoryRuns.Published published) {
+    Set<String> right = registry.pairs(published.run().cutoffs(), published.settings().threshold());
+    List<String> found = Registry.pairsOf(published.result());
+    assertThat(difference(right, found))
+        .as("pairs missing from run %d", published.run().number())
+        .isEmpty();
+    assertThat(difference(found, right))
+        .as("false pairs in run %d", published.run().number())
+        .isEmpty();
+    assertThat(found).hasSameSizeAs(right);
+  }
+
+  static List<String> difference(Collection<String> these, Collection<String> others) {
+    Set<String> known = new HashSet<>(others);
+    return these.stream().filter(pair -> !known.contains(pair)).limit(5).toList();
+  }
+
+  /** What the nodes have sent each other under one of a run's phases. */
+  long bytes(String phase) {
+    return stores.keySet().stream()
+        .flatMap(office -> network.traffic(office).snapshot().entrySet().stream())
+        .filter(flow -> flow.getKey().phase().equals(phase))
+        .mapToLong(flow -> flow.getValue().sent())
+        .sum();
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    long end = System.nanoTime() + HUNG.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (failure.get() != null) {
+        throw new AssertionError("The leader failed.", failure.get());
+      }
+      assertThat(end - System.nanoTime())
+          .as("time left for %s, at %s", what, runs.standing)
+          .isPositive();
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopAttempt();
+    List.copyOf(stores.keySet()).forEach(this::retire);
+  }
+
+  void stopAttempt() {
+    if (attempt != null) {
+      attempt.interrupt();
+      await("the attempt's end", () -> !attempt.isAlive());
+      attempt = null;
+    }
+  }
+
+  private void cut(String office) {
+    if (runs.awaits(office)) {
+      runs.cut(office, registry.cut(office));
+    }
+  }
+
+  private void drive(SignatureJoin join) {
+    try {
+      while (runs.isOpen()) {
+        runs.publish(join.run(runs));
+      }
+    } catch (InterruptedException stopped) {
+      // Another attempt follows.
+    } catch (RuntimeException | Error e) {
+      if (runs.isOpen()) {
+        failure.set(e);
+      }
+    }
+  }
+}
