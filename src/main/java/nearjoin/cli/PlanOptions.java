@@ -8,6 +8,7 @@ import java.util.Map;
 import nearjoin.client.ingest.RecordFolder;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Protocol;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.net.transport.Link;
 import nearjoin.net.transport.Rate;
@@ -52,6 +53,12 @@ final class PlanOptions {
       paramLabel = "canonical|as-written",
       description = "Whether 18.00 is 18, and so for dates and truth values. Default: canonical.")
   String values = MatchSettings.DEFAULT.values().toString();
+
+  @Option(
+      names = "--protocol",
+      paramLabel = "signatures|postings",
+      description = "How pairs are found. Default: signatures.")
+  String protocol = Protocol.SIGNATURES.toString();
 
   @Option(
       names = "--link",
@@ -131,6 +138,7 @@ final class PlanOptions {
     LocalPlan plan = hosts.isEmpty() ? officesAlone() : officesAlone().hosts(hosts);
     return plan.settings(
             new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values)))
+        .protocol(Protocol.parse(protocol))
         .link(link == null ? null : Link.parse(link))
         .headLink(headLink == null ? null : Rate.parse(headLink))
         .officeLinks(links)

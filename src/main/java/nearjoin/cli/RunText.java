@@ -74,6 +74,9 @@ final class RunText {
   static List<String> progress(JsonNode progress) {
     List<String> lines = new ArrayList<>();
     lines.add("Run " + progress.path("run") + ": " + progress.path("phase").asText());
+    if (!progress.path("detail").asText().isEmpty()) {
+      lines.add("  " + progress.path("detail").asText());
+    }
     JsonNode awaited = progress.path("awaited");
     awaited
         .valueStream()

@@ -46,6 +46,12 @@ final class SettingsCommand extends ClusterCall {
       description = "Whether 18.00 is 18, and so for dates and truth values.")
   @Nullable String values;
 
+  @Option(
+      names = "--protocol",
+      paramLabel = "signatures|postings",
+      description = "How pairs are found. A change makes the next run start from nothing.")
+  @Nullable String protocol;
+
   @Option(names = "--nightly", paramLabel = "HH:MM|off", description = "When to run each night.")
   @Nullable String nightly;
 
@@ -87,6 +93,7 @@ final class SettingsCommand extends ClusterCall {
     given.put("tokeniser", tokeniser);
     given.put("fields", allFields ? List.of() : fields);
     given.put("values", values);
+    given.put("protocol", protocol);
     given.put("keep_runs", keepRuns);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
     given.values().removeIf(Objects::isNull);
@@ -110,6 +117,7 @@ final class SettingsCommand extends ClusterCall {
     table.row("tokeniser", settings.path("tokeniser").asText());
     table.row("fields", counted.isEmpty() ? "all" : counted);
     table.row("values", settings.path("values").asText());
+    table.row("protocol", settings.path("protocol").asText());
     table.row(
         "nightly",
         schedule.isObject()

@@ -22,6 +22,7 @@ public record BootstrapConfig(
     String tokeniser,
     List<String> fields,
     Values values,
+    Protocol protocol,
     List<Member> members) {
   public static final String FILE_NAME = "founding.json";
 
@@ -30,6 +31,7 @@ public record BootstrapConfig(
     tokeniser = Objects.requireNonNullElse(tokeniser, MatchSettings.DEFAULT.tokeniser());
     fields = List.copyOf(Objects.requireNonNullElse(fields, List.of()));
     values = Objects.requireNonNullElse(values, MatchSettings.DEFAULT.values());
+    protocol = Objects.requireNonNullElse(protocol, Protocol.SIGNATURES);
     members = List.copyOf(ConfigFile.require("members", members));
     Set<String> offices = new HashSet<>();
     for (Member member : members) {
@@ -59,7 +61,16 @@ public record BootstrapConfig(
 
   public static BootstrapConfig of(MatchSettings settings, List<Member> members) {
     return new BootstrapConfig(
-        settings.threshold(), settings.tokeniser(), settings.fields(), settings.values(), members);
+        settings.threshold(),
+        settings.tokeniser(),
+        settings.fields(),
+        settings.values(),
+        Protocol.SIGNATURES,
+        members);
+  }
+
+  public BootstrapConfig with(Protocol other) {
+    return new BootstrapConfig(threshold, tokeniser, fields, values, other, members);
   }
 
   public static BootstrapConfig read(Path file) {

@@ -39,6 +39,7 @@ import nearjoin.net.transport.Peers;
 import nearjoin.results.Blocks;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.ApiServer;
+import nearjoin.server.node.JoinFactory;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.NodeContext;
 import nearjoin.server.node.TestCluster;
@@ -187,8 +188,10 @@ class ReleasedFilesTest {
                 LogSizes.DEFAULT,
                 InstantSource.offset(
                     InstantSource.system(), Duration.between(Instant.now(), writtenAt)),
-                Node.join(
-                    new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()))));
+                JoinFactory.of(
+                    new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()),
+                    JoinFactory.USUAL_LINK,
+                    1)));
     nodes.add(node);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     CredentialFile credentials = new CredentialFile(config.credentials());

@@ -124,8 +124,10 @@ final class DirectService implements Service {
   public void setThreshold(String decimal) throws InterruptedException {
     MatchSettings match = new MatchSettings(Threshold.parse(decimal), "words", List.of());
     // Few runs are kept, so that clean-ups happen within a scenario.
-    Settings settings = new Settings(match, null, 2, Settings.DEFAULT.deadlineSeconds());
-    order(control -> control.changeSettings(_ -> settings));
+    long deadline = Settings.DEFAULT.deadlineSeconds();
+    order(
+        control ->
+            control.changeSettings(old -> new Settings(match, null, 2, deadline, old.protocol())));
   }
 
   private void order(Order order) throws InterruptedException {

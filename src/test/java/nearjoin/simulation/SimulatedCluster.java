@@ -13,6 +13,7 @@ import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.config.Protocol;
 import nearjoin.faults.Cluster;
 import nearjoin.history.Service;
 import nearjoin.join.postings.messages.Tuning;
@@ -21,6 +22,7 @@ import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.server.node.JoinFactory;
 
 /** Real nodes on a network in memory, each with a disk that loses unsynced writes in a crash. */
 final class SimulatedCluster implements Cluster, AutoCloseable {
@@ -30,12 +32,13 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(15);
 
   private final Path root;
-  private final BootstrapConfig founding;
+  private volatile BootstrapConfig founding;
   private final MemoryNetwork network;
   private final Random random;
   private final Map<String, SimulatedNode> nodes = new ConcurrentSkipListMap<>();
   private final DirectService service;
   private volatile Tuning tuning = new Tuning(TICK, 5, Layout.FULL_HASH_BITS);
+  private volatile int cells = 1;
   private volatile LogSizes logSizes = LogSizes.DEFAULT;
   private volatile Steps steps = (_, _, _) -> {};
   private volatile UnaryOperator<Transport> tampering = UnaryOperator.identity();
@@ -49,12 +52,14 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
     service = new DirectService(this, voters);
     founding =
         BootstrapConfig.of(
-            MatchSettings.DEFAULT,
-            offices.stream()
-                .map(
-                    o ->
-                        new BootstrapConfig.Member(o, NO_ADDRESS, NO_API, voters.contains(o), true))
-                .toList());
+                MatchSettings.DEFAULT,
+                offices.stream()
+                    .map(
+                        o ->
+                            new BootstrapConfig.Member(
+                                o, NO_ADDRESS, NO_API, voters.contains(o), true))
+                    .toList())
+            .with(Protocol.POSTINGS);
   }
 
   void startAll() {
@@ -68,6 +73,12 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   /** Call it before any node starts. */
   void tune(int recordsPerShard, int hashBits) {
     tuning = new Tuning(TICK, recordsPerShard, hashBits);
+  }
+
+  /** Call it before any node starts. Without it, the cluster uses the posting protocol. */
+  void useSignatures(int leastCells) {
+    founding = founding.with(Protocol.SIGNATURES);
+    cells = leastCells;
   }
 
   /** Call it before any node starts. */
@@ -121,7 +132,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
             network,
             transport,
             disk,
-            tuning,
+            JoinFactory.of(tuning, JoinFactory.USUAL_LINK, cells),
             logSizes);
     nodes.put(office, node);
     node.boot();

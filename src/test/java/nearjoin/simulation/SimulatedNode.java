@@ -13,10 +13,10 @@ import nearjoin.common.identity.ClusterId;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
-import nearjoin.join.postings.messages.Tuning;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.Transport;
+import nearjoin.server.node.JoinFactory;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.NodeContext;
 
@@ -41,7 +41,7 @@ final class SimulatedNode {
       MemoryNetwork network,
       Transport transport,
       FaultyDisk disk,
-      Tuning tuning,
+      JoinFactory joins,
       LogSizes logSizes) {
     this.network = network;
     this.disk = disk;
@@ -58,7 +58,7 @@ final class SimulatedNode {
             TIMING,
             logSizes,
             InstantSource.system(),
-            Node.join(tuning));
+            joins);
   }
 
   void boot() {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.config.Protocol;
 import nearjoin.faults.Nemesis;
 import nearjoin.faults.Scenario;
 import nearjoin.history.Clients;
@@ -28,7 +29,8 @@ final class Simulation {
 
   private Simulation() {}
 
-  static void play(long seed, Path folder, Coverage coverage) throws InterruptedException {
+  static void play(Protocol protocol, long seed, Path folder, Coverage coverage)
+      throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed).split();
     Scenario.Size size =
         new Scenario.Size(
@@ -47,6 +49,9 @@ final class Simulation {
           random.nextInt(5) == 0 ? COLLIDING_HASH_BITS : Layout.FULL_HASH_BITS);
       if (seed % SNAPSHOTS_EVERY == 0) {
         cluster.sizeLogs(TINY_LOGS);
+      }
+      if (protocol == Protocol.SIGNATURES) {
+        cluster.useSignatures(1 + (int) (seed / SNAPSHOTS_EVERY % 3));
       }
       cluster.watch(striker);
       cluster.startAll();

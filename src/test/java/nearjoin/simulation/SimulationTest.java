@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import nearjoin.config.Protocol;
 import nearjoin.faults.Folders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -43,12 +44,22 @@ class SimulationTest {
   @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS > 1);
 
   @Test
-  void everyPromiseHoldsWhereverFaultsStrike(
+  void everyPromiseHoldsWhereverFaultsStrikeSignatures(
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playAll(Protocol.SIGNATURES, folder);
+  }
+
+  @Test
+  void everyPromiseHoldsWhereverFaultsStrikePostings(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playAll(Protocol.POSTINGS, folder);
+  }
+
+  private void playAll(Protocol protocol, Path folder) {
     try (ExecutorService threads = Executors.newFixedThreadPool(Math.min(AT_ONCE, SEEDS))) {
       for (long i = 0; i < SEEDS; i++) {
         long seed = FIRST_SEED + i;
-        threads.execute(() -> play(seed, folder.resolve("seed-" + seed)));
+        threads.execute(() -> play(protocol, seed, folder.resolve("seed-" + seed)));
       }
     }
     System.out.println(coverage);
@@ -61,10 +72,10 @@ class SimulationTest {
   }
 
   /** A failure is printed at once, with its faults and its nodes' log, and its folder is kept. */
-  private void play(long seed, Path folder) {
+  private void play(Protocol protocol, long seed, Path folder) {
     try (SeedLog log = new SeedLog()) {
       try {
-        assertTimeoutPreemptively(HUNG, () -> Simulation.play(seed, folder, coverage));
+        assertTimeoutPreemptively(HUNG, () -> Simulation.play(protocol, seed, folder, coverage));
         Folders.wipe(folder);
       } catch (Throwable e) {
         failures.put(seed, e.toString().lines().findFirst().orElseThrow());

@@ -3,31 +3,29 @@ package nearjoin.cluster.coordinator;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
-import nearjoin.join.Join;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A leader's duties: to ask for the nightly run, to drive runs in turn, and to end overdue ones.
- */
+/** A leader's duties: to ask for the nightly run, to drive the runs, and to end overdue ones. */
 public final class Coordinator implements AutoCloseable {
   private final VoterContext seat;
   private final ResultStore archive;
-  private final Join join;
+  private final Joins joins;
   private final Deadlines deadlines;
   private final BackgroundTask chore;
   private volatile @Nullable Driving driving;
 
   private record Driving(long run, RunDriver driver, Thread thread) {}
 
-  public Coordinator(VoterContext seat, ResultStore archive, Join join) {
+  public Coordinator(VoterContext seat, ResultStore archive, Joins joins) {
     this.seat = seat;
     this.archive = archive;
-    this.join = join;
+    this.joins = joins;
     deadlines = new Deadlines(seat.clock());
     chore = new BackgroundTask(seat.self() + " coordinates", seat.timing(), this::tend);
     chore.start();
@@ -54,14 +52,32 @@ public final class Coordinator implements AutoCloseable {
     for (RunReport run : deadlines.overdue(unfinished())) {
       seat.log().append(new Entry.Fail(run.run(), overdue(run), seat.clock().millis()));
     }
-    List<RunReport> waiting = unfinished();
-    if (waiting.isEmpty()) {
-      stopDriving();
+    if (unfinished().isEmpty() || seat.log().read(state -> state.runs().areOverlapping())) {
       requestNight();
-    } else {
-      drive(waiting.getFirst().run());
     }
+    nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);
     return false;
+  }
+
+  /** A queued run waits its turn, unless those under way are held up by an office that is away. */
+  private OptionalLong nextToDrive() {
+    Optional<Progress> now = progress();
+    return seat.log()
+        .read(
+            state -> {
+              OptionalLong queued =
+                  state.runs().beginnable(state.roster().members().keySet(), state.settings());
+              boolean begins =
+                  queued.isPresent()
+                      && (!state.runs().underWay()
+                          || now.filter(it -> it.run() == queued.getAsLong() || isHeldUp(it))
+                              .isPresent());
+              return begins ? queued : state.runs().resumable();
+            });
+  }
+
+  private static boolean isHeldUp(Progress progress) {
+    return !progress.awaited().isEmpty() && !progress.phase().equals(RunDriver.PUBLISHING);
   }
 
   private void requestNight() throws InterruptedException {
@@ -76,7 +92,7 @@ public final class Coordinator implements AutoCloseable {
     Driving current = driving;
     if (current == null || current.run() != run || !current.thread().isAlive()) {
       stopDriving();
-      RunDriver driver = new RunDriver(seat, archive, join, run);
+      RunDriver driver = new RunDriver(seat, archive, joins, run);
       // A platform thread: building a result computes for long, and must not hold a carrier.
       driving =
           new Driving(run, driver, Thread.ofPlatform().daemon().name("run " + run).start(driver));
@@ -101,7 +117,7 @@ public final class Coordinator implements AutoCloseable {
       return "The deadline passed before a leader could drive the run.";
     }
     String where = current.driver().board().whereStopped();
-    return current.run() == run.run()
+    return current.run() >= run.run()
         ? "The deadline passed " + where
         : "The deadline passed while run " + current.run() + " was " + where;
   }

@@ -20,6 +20,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -40,6 +41,7 @@ final class CutoffRound {
 
   void run() throws InterruptedException {
     Set<String> offices = missing();
+    boolean overlapping = seat.log().read(state -> state.runs().areOverlapping());
     CountDownLatch unanswered = new CountDownLatch(offices.size());
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -49,7 +51,12 @@ final class CutoffRound {
               office,
               threads.submit(
                   () -> {
-                    unlogged.put(office, board.insist(office, () -> ask(office)));
+                    RetryPolicy.Request<Position> request = () -> ask(office);
+                    unlogged.put(
+                        office,
+                        overlapping
+                            ? board.waitOut(office, request)
+                            : board.insist(office, request));
                     unanswered.countDown();
                     return null;
                   }));
@@ -65,8 +72,7 @@ final class CutoffRound {
       throws InterruptedException {
     long sinceMillis = seat.clock().millis();
     while (!asking.isEmpty()) {
-      boolean all =
-          unanswered.await(seat.timing().election().toMillis() / 2, TimeUnit.MILLISECONDS);
+      boolean all = awaitBatch(unanswered);
       Map<String, Position> batch = new TreeMap<>(unlogged);
       if (!batch.isEmpty()) {
         Map<String, InputReport> told = new TreeMap<>(inputs);
@@ -81,11 +87,24 @@ final class CutoffRound {
         if (!missing.contains(office)) {
           Objects.requireNonNull(asking.remove(office)).cancel(true);
           board.arrived(office);
-        } else if (!all) {
+        } else if (!all && seat.clock().millis() - sinceMillis >= seat.timing().electionMs() / 2) {
           board.awaitSilent(office, sinceMillis);
         }
       }
     }
+  }
+
+  /** Waits until all have answered, or the answers pause, or half an election timeout is over. */
+  private boolean awaitBatch(CountDownLatch unanswered) throws InterruptedException {
+    long end = System.nanoTime() + seat.timing().election().toNanos() / 2;
+    for (long before = -1;
+        end - System.nanoTime() > 0 && (unlogged.isEmpty() || unanswered.getCount() != before); ) {
+      before = unanswered.getCount();
+      if (unanswered.await(seat.timing().pause().toNanos(), TimeUnit.NANOSECONDS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Set<String> missing() {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Settings;
+import nearjoin.config.Protocol;
 
 /** Decides when the schedule asks for a run. However many nights were missed, one covers them. */
 final class NightlyRequest {
@@ -30,7 +31,12 @@ final class NightlyRequest {
     }
     // The key must be new even if a wrong clock has asked for this night before.
     String key = "night " + start + " at " + now;
-    long deadline = now.plusSeconds(settings.deadlineSeconds()).toEpochMilli();
+    // Overlapping runs hold up no later night, so they stay open for offices that are away.
+    Duration open =
+        settings.protocol() == Protocol.SIGNATURES
+            ? Settings.LONGEST_DEADLINE
+            : Duration.ofSeconds(settings.deadlineSeconds());
+    long deadline = now.plus(open).toEpochMilli();
     return Optional.of(
         new Entry.RequestNight(
             startMillis, new Entry.RequestRun(key, now.toEpochMilli(), deadline)));

@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,10 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress.Awaited;
 import nearjoin.cluster.resultstore.Waits;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.join.OpenRuns;
 
 /** Keeps track of where one run stands, and of who holds it up since when. */
 final class ProgressBoard implements Waits {
@@ -16,6 +20,11 @@ final class ProgressBoard implements Waits {
   private final VoterContext seat;
   private final long run;
   private final Map<String, Awaited> awaited = new TreeMap<>();
+
+  /** Those whom an overlapping join waits for, while the cutoff round waits for others. */
+  private final Map<String, Awaited> awaitedByJoin = new TreeMap<>();
+
+  private String detail = "";
   private String phase = "cutoff";
   private List<String> owners = List.of();
 
@@ -25,7 +34,7 @@ final class ProgressBoard implements Waits {
   }
 
   synchronized Progress progress() {
-    return new Progress(run, phase, owners, List.copyOf(awaited.values()));
+    return new Progress(run, phase, detail, owners, allAwaited());
   }
 
   synchronized void report(String newPhase, List<String> newOwners, Map<String, String> reasons) {
@@ -37,6 +46,39 @@ final class ProgressBoard implements Waits {
 
   synchronized void enter(String newPhase) {
     report(newPhase, owners, Map.of());
+    awaitedByJoin.clear();
+    detail = "";
+  }
+
+  synchronized void report(OpenRuns.Standing standing) {
+    phase = standing.phase();
+    detail = standing.detail();
+    owners = standing.owners();
+    awaitedByJoin.keySet().retainAll(standing.awaited().keySet());
+    standing
+        .awaited()
+        .forEach((office, reason) -> note(awaitedByJoin, office, reason, seat.clock().millis()));
+  }
+
+  /** Like {@link #insist}, for an office without which all other work goes on, whatever ails it. */
+  <T> T waitOut(String office, RetryPolicy.Request<T> request) throws InterruptedException {
+    long sinceMillis = seat.clock().millis();
+    long sinceNanos = System.nanoTime();
+    for (int failures = 0; ; failures++) {
+      try {
+        T answer = request.make();
+        arrived(office);
+        return answer;
+      } catch (NearjoinException e) {
+        if (e.code() == ErrorCode.SUPERSEDED) {
+          throw e;
+        }
+        await(office, String.valueOf(e.getMessage()), sinceMillis);
+        Thread.sleep(
+            seat.timing()
+                .pauseForAbsent(e, failures, Duration.ofNanos(System.nanoTime() - sinceNanos)));
+      }
+    }
   }
 
   /** Repeats a request to a node while that can help, and names the node as awaited meanwhile. */
@@ -64,7 +106,7 @@ final class ProgressBoard implements Waits {
   /** The end of a sentence that says where the run stopped. */
   synchronized String whereStopped() {
     String named =
-        awaited.values().stream()
+        allAwaited().stream()
             .limit(NAMED_IN_A_REASON)
             .map(
                 one ->
@@ -74,12 +116,27 @@ final class ProgressBoard implements Waits {
                             Instant.ofEpochSecond(one.sinceMillis() / 1000),
                             one.reason()))
             .collect(Collectors.joining());
-    int others = awaited.size() - NAMED_IN_A_REASON;
-    return "in the phase '%s'.%s%s"
-        .formatted(phase, named, others > 0 ? " It waited for " + others + " more." : "");
+    int others = allAwaited().size() - NAMED_IN_A_REASON;
+    return "in the phase '%s'.%s%s%s"
+        .formatted(
+            phase,
+            named,
+            others > 0 ? " It waited for " + others + " more." : "",
+            named.isEmpty() ? (" " + detail).stripTrailing() : "");
   }
 
   private synchronized void await(String node, String reason, long sinceMillis) {
+    note(awaited, node, reason, sinceMillis);
+  }
+
+  private List<Awaited> allAwaited() {
+    Map<String, Awaited> all = new TreeMap<>(awaitedByJoin);
+    all.putAll(awaited);
+    return List.copyOf(all.values());
+  }
+
+  private static void note(
+      Map<String, Awaited> awaited, String node, String reason, long sinceMillis) {
     awaited.merge(
         node,
         new Awaited(node, reason, sinceMillis),

@@ -2,17 +2,16 @@ package nearjoin.cluster.coordinator;
 
 import java.lang.System.Logger.Level;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
@@ -21,18 +20,23 @@ import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Protocol;
 import nearjoin.join.Join;
+import nearjoin.join.OverlappingJoin;
 import nearjoin.join.RunInput;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
 
-/** One attempt to take a run from its plan to its publication. */
+/** One attempt to take a run, and any older ones that are still open, to publication. */
 final class RunDriver implements Runnable {
   private static final System.Logger LOG = System.getLogger(RunDriver.class.getName());
 
+  static final String PUBLISHING = "publish";
+
   private final VoterContext seat;
   private final ResultStore archive;
-  private final Join join;
+  private final Joins joins;
+  private final Publisher publisher;
   private final Attempt attempt;
   private final ProgressBoard board;
 
@@ -42,12 +46,13 @@ final class RunDriver implements Runnable {
     }
   }
 
-  RunDriver(VoterContext seat, ResultStore archive, Join join, long run) {
+  RunDriver(VoterContext seat, ResultStore archive, Joins joins, long run) {
     this.seat = seat;
     this.archive = archive;
-    this.join = join;
+    this.joins = joins;
     attempt = new Attempt(run, seat.self(), ThreadLocalRandom.current().nextLong());
     board = new ProgressBoard(seat, run);
+    publisher = new Publisher(archive, board);
   }
 
   ProgressBoard board() {
@@ -68,20 +73,46 @@ final class RunDriver implements Runnable {
   }
 
   private void drive() throws InterruptedException {
-    seat.log().append(new Entry.Begin(attempt));
+    Protocol protocol = seat.log().read(state -> state.settings().protocol());
+    seat.log().append(new Entry.Begin(attempt, protocol == Protocol.SIGNATURES));
     TrafficCount count = new TrafficCount(seat, attempt);
-    collectCutoffs();
+    if (seat.log().read(state -> state.runs().areOverlapping())) {
+      while (seat.log().read(state -> state.runs().underWay())) {
+        driveOverlapping(count);
+      }
+    } else {
+      collectCutoffs();
+      board.enter("join");
+      Optional<Base> base = publisher.base();
+      LoggedControl control = new LoggedControl(seat, attempt, archive, board);
+      publish(
+          attempt.run(),
+          base,
+          joins.postings().run(input(report(attempt.run()), base), control),
+          count);
+    }
+  }
 
-    RunReport run = report();
-    board.enter("join");
-    Publisher publisher = new Publisher(archive, board);
-    Optional<Base> base = publisher.base();
-    Join.Outcome outcome =
-        join.run(input(run, base), new LoggedControl(seat, attempt, archive, board));
-
-    board.enter("publish");
-    Publisher.Prepared prepared = publisher.prepare(run, base, outcome.delta());
-    publish(outcome, prepared, count.collect(outcome.carry().length));
+  /** Publishes one run. The join goes to work on each office's cutoff as soon as that is logged. */
+  private void driveOverlapping(TrafficCount count) throws InterruptedException {
+    try (ExecutorService meanwhile = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        Future<?> cutoffs =
+            meanwhile.submit(
+                () -> {
+                  new CutoffRound(seat, attempt, board).run();
+                  return null;
+                });
+        Optional<Base> base = publisher.base();
+        OverlappingJoin.Completed completed =
+            joins
+                .signatures()
+                .run(new LoggedOpenRuns(seat, attempt, publisher, base, board, cutoffs));
+        publish(completed.run(), base, completed.outcome(), count);
+      } finally {
+        meanwhile.shutdownNow();
+      }
+    }
   }
 
   private void collectCutoffs() throws InterruptedException {
@@ -102,37 +133,36 @@ final class RunDriver implements Runnable {
       // The status view goes on naming the absent offices.
       ProgressBoard unseen = new ProgressBoard(seat, attempt.run());
       RollCall roll = seat.log().read(state -> RollCall.of(state.runs(), attempt));
-      join.headStart(
-          input(roll.run(), new Publisher(archive, unseen).base()),
-          roll.absent(),
-          new LoggedControl(seat, attempt, archive, unseen));
+      joins
+          .postings()
+          .headStart(
+              input(roll.run(), new Publisher(archive, unseen).base()),
+              roll.absent(),
+              new LoggedControl(seat, attempt, archive, unseen));
     } catch (InterruptedException | NearjoinException _) {
       // The run itself does what is left, and meets any fault again.
     }
   }
 
   private RunInput input(RunReport run, Optional<Base> base) {
-    byte[] carry = seat.log().read(state -> state.runs().carry());
+    Optional<byte[]> carry = seat.log().read(state -> state.runs().carry(Protocol.POSTINGS));
     RunInput.Base built =
-        base.map(it -> new RunInput.Base(it.report().cutoffs(), it.result().blocks(), carry))
+        base.flatMap(
+                it ->
+                    carry.map(
+                        left ->
+                            new RunInput.Base(it.report().cutoffs(), it.result().blocks(), left)))
             .orElse(null);
-    return new RunInput(run.run(), run.settings(), run.cutoffs(), owners(run), built);
+    List<String> owners = Owners.among(run.cutoffs().keySet(), seat.log().read(LogState::roster));
+    return new RunInput(run.run(), run.settings(), run.cutoffs(), owners, built);
   }
 
-  /** Voters come last, since their links carry the results. With none fit, any office will do. */
-  private List<String> owners(RunReport run) {
-    List<Member> offices =
-        seat.log().read(LogState::roster).members().values().stream()
-            .filter(member -> run.cutoffs().containsKey(member.office()))
-            .sorted(Comparator.comparing(Member::voter))
-            .toList();
-    boolean anyFit = offices.stream().anyMatch(Member::ownerFit);
-    return offices.stream().filter(one -> one.ownerFit() || !anyFit).map(Member::office).toList();
-  }
-
-  private void publish(Join.Outcome outcome, Publisher.Prepared prepared, RunTraffic traffic)
+  private void publish(long number, Optional<Base> base, Join.Outcome outcome, TrafficCount count)
       throws InterruptedException {
-    RunReport run = report();
+    board.enter(PUBLISHING);
+    RunReport run = report(number);
+    Publisher.Prepared prepared = publisher.prepare(run, base, outcome.delta());
+    RunTraffic traffic = count.collect(run, outcome.carry().length);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();
     RunReport.Published facts =
@@ -157,11 +187,12 @@ final class RunDriver implements Runnable {
                 outcome.carry(),
                 board.progress().owners(),
                 seat.clock().millis(),
-                prepared.rerun()));
+                prepared.rerun(),
+                number));
   }
 
-  private RunReport report() {
-    return seat.log().read(state -> state.runs().report(attempt.run()));
+  private RunReport report(long run) {
+    return seat.log().read(state -> state.runs().report(run));
   }
 
   /** Losing the lead, or being told to stop, is no fault of the run's. */
@@ -175,6 +206,10 @@ final class RunDriver implements Runnable {
     LOG.log(Level.WARNING, "Run " + attempt.run() + " failed.", failure);
     String cause = failure instanceof NearjoinException ? failure.getMessage() : failure.toString();
     String reason = "%s The run stopped %s".formatted(cause, board.whereStopped());
-    seat.log().append(new Entry.Fail(attempt.run(), reason, seat.clock().millis()));
+    for (RunReport run : seat.log().read(state -> state.runs().running())) {
+      if (run.run() <= attempt.run()) {
+        seat.log().append(new Entry.Fail(run.run(), reason, seat.clock().millis()));
+      }
+    }
   }
 }

@@ -19,7 +19,6 @@ final class TrafficCount {
   private static final String PUBLICATION = "publication";
 
   private final VoterContext seat;
-  private final long run;
 
   /** An earlier leader may have spent bytes, restarted, and only then been asked for its cutoff. */
   private final Set<String> doubtful = new TreeSet<>();
@@ -27,9 +26,9 @@ final class TrafficCount {
   /** Starts the leader's count, unless it is too late for that. */
   TrafficCount(VoterContext seat, Attempt attempt) {
     this.seat = seat;
-    run = attempt.run();
+    long run = attempt.run();
     doubtful.addAll(seat.log().read(state -> state.runs().earlierLeaders(attempt)));
-    if (!report().cutoffs().containsKey(seat.self())) {
+    if (seat.log().read(state -> state.runs().withoutCutoff(attempt)).contains(seat.self())) {
       seat.meter().mark(run);
     }
     if (seat.meter().markedRun() != run) {
@@ -40,16 +39,16 @@ final class TrafficCount {
   /**
    * @param carryBytes the size of what the join adds to the entry that publishes the run
    */
-  RunTraffic collect(int carryBytes) throws InterruptedException {
+  RunTraffic collect(RunReport run, int carryBytes) throws InterruptedException {
     List<String> voters = seat.voters();
-    Set<String> nodes = new TreeSet<>(report().cutoffs().keySet());
+    Set<String> nodes = new TreeSet<>(run.cutoffs().keySet());
     nodes.addAll(voters);
-    Map<String, Reading> readings = read(nodes, doubtful);
+    Map<String, Reading> readings = read(run, nodes, doubtful);
     Set<String> unmarked = new TreeSet<>(nodes);
     unmarked.removeIf(node -> readings.containsKey(node) && readings.get(node).marked());
     unmarked.addAll(doubtful);
     if (!doubtful.containsAll(unmarked)) {
-      readings.putAll(read(readings.keySet(), unmarked));
+      readings.putAll(read(run, readings.keySet(), unmarked));
     }
     // The entry that holds the count cannot be counted afterwards, so its size is added ahead.
     long entryBytes = ControlCodec.encode(sum(readings, unmarked, 0)).length + (long) carryBytes;
@@ -57,10 +56,10 @@ final class TrafficCount {
   }
 
   /** The leader reads its own meter last, so that it counts this round too. */
-  private Map<String, Reading> read(Collection<String> nodes, Set<String> unmarked)
+  private Map<String, Reading> read(RunReport run, Collection<String> nodes, Set<String> unmarked)
       throws InterruptedException {
     String leader = unmarked.contains(seat.self()) ? null : seat.self();
-    Question question = new Question(run, report().base(), leader, unmarked);
+    Question question = new Question(run.run(), run.base(), leader, unmarked);
     Map<String, Reading> readings =
         Parallel.askEach(
                 nodes,
@@ -70,10 +69,6 @@ final class TrafficCount {
             .answers();
     readings.put(seat.self(), seat.meter().read(question));
     return readings;
-  }
-
-  private RunReport report() {
-    return seat.log().read(state -> state.runs().report(run));
   }
 
   private static RunTraffic sum(

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Traffic.Bytes;
@@ -27,7 +28,9 @@ public final class TrafficMeter {
   private final NavigableMap<Long, Long> sentAtStart = new TreeMap<>();
   private final NavigableMap<Long, Long> sentAtEnd = new TreeMap<>();
   private long markedRun;
-  private Map<Flow, Bytes> mark = Map.of();
+
+  /** The counters at the start of each run that may still be open. One cut may begin several. */
+  private final NavigableMap<Long, Map<Flow, Bytes>> marks = new TreeMap<>();
 
   /**
    * Asks for a node's share.
@@ -62,7 +65,9 @@ public final class TrafficMeter {
   public synchronized void mark(long run) {
     if (run > markedRun) {
       markedRun = run;
-      mark = traffic.snapshot();
+      Map<Flow, Bytes> mark = traffic.snapshot();
+      marks.put(run, mark);
+      marks.headMap(run - RunStateMachine.MAX_UNFINISHED).clear();
       sentAtStart.put(run, mark.values().stream().mapToLong(Bytes::sent).sum());
     }
   }
@@ -79,13 +84,15 @@ public final class TrafficMeter {
   }
 
   public synchronized Reading read(Question question) {
-    boolean hasMark = markedRun == question.run();
+    marks.headMap(question.run()).clear();
+    boolean hasMark = !marks.isEmpty();
+    Map<Flow, Bytes> mark = hasMark ? marks.firstEntry().getValue() : Map.of();
     boolean marked = hasMark && !question.unmarked().contains(self);
     Map<String, Long> byPhase = new TreeMap<>();
     Bytes link = Bytes.NONE;
     for (Map.Entry<Flow, Bytes> flow : traffic.snapshot().entrySet()) {
       // A node without a mark started during the run, so all that it has seen belongs to it.
-      Bytes before = hasMark ? mark.getOrDefault(flow.getKey(), Bytes.NONE) : Bytes.NONE;
+      Bytes before = mark.getOrDefault(flow.getKey(), Bytes.NONE);
       Bytes now = flow.getValue();
       Bytes moved = new Bytes(now.sent() - before.sent(), now.received() - before.received());
       link = link.plus(moved);
@@ -106,7 +113,7 @@ public final class TrafficMeter {
         + (question.unmarked().contains(peer) ? moved.received() : 0);
   }
 
-  /** Every run between the base and this one failed. */
+  /** Every run between the base and this one failed, or is superseded. */
   private Reading withEarlierTraffic(
       Question question, boolean marked, Map<String, Long> byPhase, Bytes link) {
     sentAtStart.headMap(question.base(), true).clear();
@@ -114,9 +121,10 @@ public final class TrafficMeter {
     sentAtEnd.put(question.run(), traffic.total().sent());
     long failed = 0;
     long other = 0;
-    if (markedRun == question.run() && !sentAtStart.isEmpty()) {
+    Map.Entry<Long, Long> start = sentAtStart.ceilingEntry(question.run());
+    if (start != null) {
       long firstStart = sentAtStart.firstEntry().getValue();
-      failed = sentAtStart.lastEntry().getValue() - firstStart;
+      failed = start.getValue() - firstStart;
       other = Math.max(0, firstStart - sentAtEnd.getOrDefault(question.base(), 0L));
     }
     return new Reading(

@@ -89,8 +89,11 @@ public sealed interface Entry {
       @JsonProperty("startMillis") long startMillis, @JsonProperty("request") RequestRun request)
       implements Entry {}
 
+  /** Begins a run, under the signature protocol if it is {@code overlapping}, or resumes one. */
   @JsonTypeName("Begin")
-  record Begin(@JsonProperty("attempt") Attempt attempt) implements Entry {}
+  record Begin(
+      @JsonProperty("attempt") Attempt attempt, @JsonProperty("overlapping") boolean overlapping)
+      implements Entry {}
 
   @JsonTypeName("LogCutoffs")
   record LogCutoffs(
@@ -122,6 +125,23 @@ public sealed interface Entry {
       @JsonProperty("digest") String digest)
       implements Entry {}
 
+  @JsonTypeName("Keep")
+  record Keep(
+      @JsonProperty("attempt") Attempt attempt,
+      @JsonProperty("key") String key,
+      @JsonProperty("value") byte[] value)
+      implements Entry {}
+
+  @JsonTypeName("OfferInterim")
+  record OfferInterim(
+      @JsonProperty("attempt") Attempt attempt, @JsonProperty("result") InterimResult result)
+      implements Entry {}
+
+  /**
+   * Makes a run the latest.
+   *
+   * @param run 0 for the attempt's own, as in entries of release 0.3.0 and earlier
+   */
   @JsonTypeName("Publish")
   record Publish(
       @JsonProperty("attempt") Attempt attempt,
@@ -129,7 +149,8 @@ public sealed interface Entry {
       @JsonProperty("carry") byte[] carry,
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("atMillis") long atMillis,
-      @JsonProperty("rerun") boolean rerun)
+      @JsonProperty("rerun") boolean rerun,
+      @JsonProperty("run") long run)
       implements Entry {}
 
   /** Fails a run whose number offices have seen before, and numbers later runs above that. */

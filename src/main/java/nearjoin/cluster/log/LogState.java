@@ -134,16 +134,19 @@ public final class LogState {
       case Entry.RequestRun request -> runs.request(request, settings.match());
       case Entry.RequestNight(long start, Entry.RequestRun request) -> {
         runs.request(request, settings.match());
+        runs.markScheduled(request.key());
         coveredUntilMillis = start;
       }
-      case Entry.Begin(Attempt attempt) ->
-          runs.begin(attempt, roster.members().keySet(), settings.match());
+      case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings);
       case Entry.LogCutoffs cutoffs -> positions.putAll(runs.logCutoffs(cutoffs));
       case Entry.Decide decide -> runs.decide(decide);
+      case Entry.Keep keep -> runs.keep(keep);
+      case Entry.OfferInterim offer -> runs.offerInterim(offer);
       case Entry.SaveFile file -> runs.saveFile(file);
       case Entry.Publish publish -> runs.publish(publish, settings.keepRuns());
       case Entry.SkipNumbers(long upTo, Entry.Fail failure) -> {
         apply(failure);
+        runs.failRunning(failure.reason(), failure.atMillis());
         runs.skipNumbers(upTo);
       }
       case Entry.Fail(long run, String reason, long at) -> runs.fail(run, reason, at);

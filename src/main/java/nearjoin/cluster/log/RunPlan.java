@@ -5,10 +5,13 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What a new leader needs to resume the run under way, besides its cutoffs.
+ * What a new leader needs to resume the runs under way, besides their cutoffs.
  *
+ * @param attempt on the newest run that has begun, even if that has failed while older ones are
+ *     open
  * @param identity the token of the run's first attempt
  * @param offices the members when the run began, less any retired since
+ * @param overlapping whether the runs use the signature protocol
  * @param files the digests of the files that the join saved, by name
  */
 record RunPlan(
@@ -17,4 +20,11 @@ record RunPlan(
     @JsonProperty("earlierLeaders") Set<String> earlierLeaders,
     @JsonProperty("offices") Set<String> offices,
     @JsonProperty("decisions") Map<String, byte[]> decisions,
-    @JsonProperty("files") Map<String, String> files) {}
+    @JsonProperty("files") Map<String, String> files,
+    @JsonProperty("overlapping") boolean overlapping) {
+
+  RunPlan resumedBy(Attempt next) {
+    earlierLeaders.add(attempt.leader());
+    return new RunPlan(next, identity, earlierLeaders, offices, decisions, files, overlapping);
+  }
+}

@@ -135,6 +135,10 @@ public record RunReport(
     return changed(state, 0, all, allTold, null, null);
   }
 
+  RunReport asOf(SortedMap<String, Position> others) {
+    return changed(state, 0, others, inputs, null, null);
+  }
+
   RunReport completed(long nightBefore, Published facts, long atMillis) {
     return begun(nightBefore, settings)
         .changed(State.COMPLETE, atMillis, cutoffs, inputs, null, facts);

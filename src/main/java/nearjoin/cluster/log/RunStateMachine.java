@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.cluster.log.RunReport.State;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Protocol;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +29,12 @@ import org.jspecify.annotations.Nullable;
  *    \------------------\------fail----> FAILED
  * </pre>
  *
- * One runs at a time, in order, so the base of a run is still the latest when it is published.
+ * Runs begin in order. Under the posting protocol one runs at a time. Under the signature protocol
+ * a run may begin beside older ones with the same settings and offices. A cutoff then counts for
+ * all that lack one, and publishing a run fails those before it as superseded.
  */
 public final class RunStateMachine {
-  private static final int MAX_UNFINISHED = 32;
+  public static final int MAX_UNFINISHED = 32;
   private static final int REMEMBERED_RUNS = 1000;
 
   @JsonProperty("reports")
@@ -59,6 +65,28 @@ public final class RunStateMachine {
   @JsonProperty("plan")
   private @Nullable RunPlan plan;
 
+  @JsonProperty("carryOfSignatures")
+  private boolean carryOfSignatures;
+
+  /** The unfinished runs that the schedule asked for. */
+  @JsonProperty("scheduled")
+  private final Set<Long> scheduled = new TreeSet<>();
+
+  /** What the join keeps from run to run. */
+  @JsonProperty("keptValues")
+  private final Map<String, byte[]> keptValues = new TreeMap<>();
+
+  @JsonProperty("interim")
+  private @Nullable Interim interim;
+
+  /**
+   * The interim result, and a report that stands for it.
+   *
+   * @param report of its run, with the cutoff as of which it has each office
+   */
+  public record Interim(
+      @JsonProperty("facts") InterimResult facts, @JsonProperty("report") RunReport report) {}
+
   public RunReport report(long run) {
     RunReport report = reports.get(run);
     if (report == null) {
@@ -78,6 +106,51 @@ public final class RunStateMachine {
   /** Oldest first: the first is under way, or next. */
   public List<RunReport> unfinished() {
     return reports.values().stream().filter(report -> !report.finished()).toList();
+  }
+
+  /** Oldest first. */
+  public List<RunReport> running() {
+    return reports.values().stream().filter(report -> report.state() == State.RUNNING).toList();
+  }
+
+  public boolean isScheduled(long run) {
+    return scheduled.contains(run);
+  }
+
+  /** Whether the runs under way let a later one begin before they end. */
+  public boolean areOverlapping() {
+    return plan != null && plan.overlapping();
+  }
+
+  /** Whether the leader has nothing to do until a run is asked for, or an office is back. */
+  public boolean areAtRest() {
+    List<RunReport> open = unfinished();
+    return open.isEmpty() || (interim != null && interim.facts().run() == open.getLast().run());
+  }
+
+  /** The run that a new attempt names, to go on with those under way. */
+  public OptionalLong resumable() {
+    return plan == null ? OptionalLong.empty() : OptionalLong.of(plan.attempt().run());
+  }
+
+  /** The first queued run, if it may begin now. Nights that it cannot join give way to it. */
+  public OptionalLong beginnable(Set<String> members, Settings settings) {
+    boolean may =
+        plan == null
+            || canJoin(members, settings.match(), settings.protocol() == Protocol.SIGNATURES)
+            || (plan.overlapping() && running().stream().allMatch(run -> isScheduled(run.run())));
+    return unfinished().stream()
+        .filter(run -> may && run.state() == State.QUEUED)
+        .mapToLong(RunReport::run)
+        .findFirst();
+  }
+
+  public Optional<Interim> interim() {
+    return Optional.ofNullable(interim);
+  }
+
+  public Optional<byte[]> keptValue(String key) {
+    return Optional.ofNullable(keptValues.get(key));
   }
 
   /** Oldest first. */
@@ -108,9 +181,10 @@ public final class RunStateMachine {
         .map(this::report);
   }
 
-  /** What the latest complete run's join left for the next. */
-  public byte[] carry() {
-    return carry.clone();
+  /** What the latest complete run's join left for the next, if it was of this protocol. */
+  public Optional<byte[]> carry(Protocol protocol) {
+    return Optional.of(carry.clone())
+        .filter(_ -> carryOfSignatures == (protocol == Protocol.SIGNATURES));
   }
 
   /** The nodes that held a shard in the latest complete run. */
@@ -122,10 +196,15 @@ public final class RunStateMachine {
     return plan != null;
   }
 
-  /** The offices of the attempt's run whose cutoffs are still to be logged. */
+  /** The offices of the runs under way. */
+  public SortedSet<String> offices(Attempt attempt) {
+    return new TreeSet<>(planOf(attempt).offices());
+  }
+
+  /** Those whose cutoffs for the newest of the runs are still to be logged. */
   public Set<String> withoutCutoff(Attempt attempt) {
-    Set<String> offices = new TreeSet<>(planOf(attempt).offices());
-    offices.removeAll(report(attempt.run()).cutoffs().keySet());
+    Set<String> offices = offices(attempt);
+    offices.removeAll(running().getLast().cutoffs().keySet());
     return offices;
   }
 
@@ -177,39 +256,42 @@ public final class RunStateMachine {
     runsByKey.values().retainAll(reports.keySet());
   }
 
-  void begin(Attempt attempt, Set<String> members, MatchSettings settings) {
-    List<RunReport> unfinished = unfinished();
-    if (unfinished.isEmpty() || unfinished.getFirst().run() != attempt.run()) {
+  void begin(Entry.Begin entry, Set<String> members, Settings settings) {
+    Attempt attempt = entry.attempt();
+    if (plan != null && plan.attempt().run() == attempt.run()) {
+      plan = plan.resumedBy(attempt);
+      return;
+    }
+    if (!beginnable(members, settings).equals(OptionalLong.of(attempt.run()))) {
       throw superseded(attempt);
     }
-    if (plan == null) {
-      put(unfinished.getFirst().begun(kept.isEmpty() ? 0 : kept.getLast(), settings));
-      plan =
-          new RunPlan(
-              attempt,
-              attempt.token(),
-              new TreeSet<>(),
-              new TreeSet<>(members),
-              new TreeMap<>(),
-              new TreeMap<>());
-    } else {
-      plan.earlierLeaders().add(plan.attempt().leader());
-      plan =
-          new RunPlan(
-              attempt,
-              plan.identity(),
-              plan.earlierLeaders(),
-              plan.offices(),
-              plan.decisions(),
-              plan.files());
+    RunReport run = report(attempt.run());
+    if (!canJoin(members, settings.match(), entry.overlapping())) {
+      failRunning(
+          "Run %d, with other settings or offices, has taken its place.".formatted(run.run()),
+          run.requestedAtMillis());
     }
+    put(run.begun(kept.isEmpty() ? 0 : kept.getLast(), settings.match()));
+    plan =
+        new RunPlan(
+            attempt,
+            attempt.token(),
+            new TreeSet<>(),
+            new TreeSet<>(members),
+            new TreeMap<>(),
+            new TreeMap<>(),
+            entry.overlapping());
   }
 
   /** Returns the cutoffs that were new. One that is logged holds for every retry. */
   Map<String, Position> logCutoffs(Entry.LogCutoffs entry) {
     Map<String, Position> fresh = new TreeMap<>(entry.cutoffs());
     fresh.keySet().retainAll(withoutCutoff(entry.attempt()));
-    put(report(entry.attempt().run()).withCutoffs(fresh, entry.inputs()));
+    for (RunReport run : running()) {
+      Map<String, Position> lacking = new TreeMap<>(fresh);
+      lacking.keySet().removeAll(run.cutoffs().keySet());
+      put(run.withCutoffs(lacking, entry.inputs()));
+    }
     return fresh;
   }
 
@@ -217,42 +299,85 @@ public final class RunStateMachine {
     planOf(entry.attempt()).decisions().put(entry.key(), entry.value());
   }
 
+  void keep(Entry.Keep entry) {
+    planOf(entry.attempt());
+    keptValues.put(entry.key(), entry.value());
+  }
+
+  void offerInterim(Entry.OfferInterim entry) {
+    InterimResult facts = entry.result();
+    SortedMap<String, Position> cutoffs = new TreeMap<>();
+    for (String office : offices(entry.attempt())) {
+      Optional.ofNullable(reports.get(facts.behind().getOrDefault(office, facts.run())))
+          .map(run -> run.cutoffs().get(office))
+          .ifPresent(cutoff -> cutoffs.put(office, cutoff));
+    }
+    if (report(facts.run()).state() == State.RUNNING) {
+      interim = new Interim(facts, report(facts.run()).asOf(cutoffs));
+    }
+  }
+
+  void markScheduled(String key) {
+    requestedAs(key).filter(run -> !run.finished()).ifPresent(run -> scheduled.add(run.run()));
+  }
+
   void saveFile(Entry.SaveFile entry) {
     planOf(entry.attempt()).files().put(entry.name(), entry.digest());
   }
 
   void publish(Entry.Publish entry, int keepRuns) {
-    Set<String> skipped = withoutCutoff(entry.attempt());
+    Set<String> skipped = offices(entry.attempt());
+    long run = entry.run() == 0 ? entry.attempt().run() : entry.run();
+    if (report(run).state() != State.RUNNING) {
+      throw superseded(entry.attempt());
+    }
+    skipped.removeAll(report(run).cutoffs().keySet());
     if (!skipped.isEmpty()) {
       throw new NearjoinException(
           ErrorCode.INTERNAL, "A run cannot be published without the cutoffs of " + skipped + ".");
     }
-    long run = entry.attempt().run();
+    carryOfSignatures = areOverlapping();
     publishedFiles.putAll(planOf(entry.attempt()).files());
     long nightBefore = nightBefore(entry.rerun()).map(RunReport::run).orElse(0L);
     put(report(run).completed(nightBefore, entry.facts(), entry.atMillis()));
     carry = entry.carry();
     owners = entry.owners();
-    plan = null;
+    scheduled.remove(run);
+    for (RunReport other : running()) {
+      if (other.run() < run) {
+        fail(
+            other.run(),
+            "Run %d was complete first, and covers this one.".formatted(run),
+            entry.atMillis());
+      } else {
+        put(other.begun(run, other.settings()));
+      }
+    }
+    plan = running().isEmpty() ? null : plan;
+    interim = interim == null || interim.facts().run() <= run ? null : interim;
     retention.add(kept, run, entry.rerun(), keepRuns).forEach(old -> put(report(old).brief()));
   }
 
   /** Does nothing to a finished run. */
   void fail(long run, String reason, long atMillis) {
     RunReport report = report(run);
-    if (report.state() == State.RUNNING) {
-      plan = null;
-    }
     if (!report.finished()) {
       put(report.failed(reason, atMillis).brief());
+      scheduled.remove(run);
+      plan = running().isEmpty() ? null : plan;
     }
   }
 
-  /** Fails the run under way if it already rests on the office's records. */
+  void failRunning(String reason, long atMillis) {
+    running().forEach(run -> fail(run.run(), reason, atMillis));
+  }
+
+  /** Fails the runs under way that already rest on the office's records. */
   void failIfCutOff(String office, String reason, long atMillis) {
-    if (plan != null && report(plan.attempt().run()).cutoffs().containsKey(office)) {
-      fail(plan.attempt().run(), reason, atMillis);
-    }
+    running().stream()
+        .filter(run -> run.cutoffs().containsKey(office))
+        .forEach(run -> fail(run.run(), reason, atMillis));
+    interim = interim != null && interim.report().cutoffs().containsKey(office) ? null : interim;
   }
 
   void skipNumbers(long upTo) {
@@ -263,6 +388,14 @@ public final class RunStateMachine {
     if (plan != null) {
       plan.offices().remove(office);
     }
+  }
+
+  private boolean canJoin(Set<String> members, MatchSettings settings, boolean overlapping) {
+    return plan != null
+        && plan.overlapping()
+        && overlapping
+        && plan.offices().equals(members)
+        && running().getFirst().settings().equals(settings);
   }
 
   private RunPlan planOf(Attempt attempt) {

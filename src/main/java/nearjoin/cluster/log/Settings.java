@@ -2,8 +2,10 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
+import java.util.Objects;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,22 @@ public record Settings(
     @JsonProperty("match") MatchSettings match,
     @JsonProperty("nightly") @Nullable Schedule nightly,
     @JsonProperty("keepRuns") int keepRuns,
-    @JsonProperty("deadlineSeconds") long deadlineSeconds) {
+    @JsonProperty("deadlineSeconds") long deadlineSeconds,
+    @JsonProperty("protocol") Protocol protocol) {
   public static final Duration LONGEST_DEADLINE = Duration.ofDays(30);
   private static final int MOST_KEPT_RUNS = 366;
 
   public static final Settings DEFAULT =
       new Settings(MatchSettings.DEFAULT, null, 7, Duration.ofHours(6).toSeconds());
 
+  public Settings(
+      MatchSettings match, @Nullable Schedule nightly, int keepRuns, long deadlineSeconds) {
+    this(match, nightly, keepRuns, deadlineSeconds, Protocol.SIGNATURES);
+  }
+
   public Settings {
+    // Settings that 0.3.0 stored name none.
+    protocol = Objects.requireNonNullElse(protocol, Protocol.SIGNATURES);
     // The run before the latest stays, for readers who are still paging through it.
     requireWithin("The number of runs to keep", keepRuns, 2, MOST_KEPT_RUNS);
     requireWithin("The deadline in seconds", deadlineSeconds, 1, LONGEST_DEADLINE.toSeconds());

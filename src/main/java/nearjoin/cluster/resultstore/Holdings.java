@@ -18,7 +18,7 @@ record Holdings(Set<String> results, Set<String> files, Set<String> interim, Set
     return new Holdings(
         runs.kept().stream().map(run -> run.facts().digest()).collect(Collectors.toSet()),
         runs.files(),
-        Set.of(),
+        runs.interim().stream().map(it -> it.facts().digest()).collect(Collectors.toSet()),
         runs.unfinished().stream().map(RunReport::run).collect(Collectors.toSet()));
   }
 }

@@ -44,7 +44,8 @@ final class ClusterWriter {
     Manifest manifest = plan.manifest();
     BootstrapConfig founding =
         BootstrapConfig.of(
-            plan.matchSettings(), manifest.nodes().stream().map(manifest::member).toList());
+                plan.matchSettings(), manifest.nodes().stream().map(manifest::member).toList())
+            .with(plan.protocol());
 
     Authority.create(layout.authority());
     founding.write(layout.founding());

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.Link;
 import nearjoin.net.transport.Rate;
@@ -33,6 +34,7 @@ public final class LocalPlan {
 
   private final List<String> offices;
   private List<String> hosts = List.of("127.0.0.1");
+  private Protocol protocol = Protocol.SIGNATURES;
   private MatchSettings settings = MatchSettings.DEFAULT;
   private Map<String, Link> officeLinks = Map.of();
   private List<String> javaOptions = List.of();
@@ -74,6 +76,11 @@ public final class LocalPlan {
   /** Offices are dealt to the hosts in turn. */
   public LocalPlan hosts(List<String> hosts) {
     this.hosts = List.copyOf(hosts);
+    return this;
+  }
+
+  public LocalPlan protocol(Protocol protocol) {
+    this.protocol = protocol;
     return this;
   }
 
@@ -137,6 +144,10 @@ public final class LocalPlan {
   public LocalPlan timeouts(@Nullable Timing timeouts) {
     this.timeouts = timeouts;
     return this;
+  }
+
+  Protocol protocol() {
+    return protocol;
   }
 
   MatchSettings matchSettings() {

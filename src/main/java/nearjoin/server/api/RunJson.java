@@ -53,6 +53,7 @@ public final class RunJson {
 
   static ObjectNode of(Progress progress) {
     ObjectNode json = Json.object().put("run", progress.run()).put("phase", progress.phase());
+    json.put("detail", progress.detail());
     ArrayNode awaited = json.putArray("awaited");
     for (Progress.Awaited office : progress.awaited()) {
       awaited

@@ -6,6 +6,7 @@ import java.util.List;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
+import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
@@ -20,6 +21,7 @@ final class SettingsEndpoints {
       String tokeniser,
       List<String> fields,
       String values,
+      String protocol,
       @Nullable Schedule nightly,
       int keepRuns,
       long deadlineSeconds) {
@@ -31,6 +33,7 @@ final class SettingsEndpoints {
           match.tokeniser(),
           match.fields(),
           match.values().toString(),
+          settings.protocol().toString(),
           settings.nightly(),
           settings.keepRuns(),
           settings.deadlineSeconds());
@@ -39,7 +42,7 @@ final class SettingsEndpoints {
     Settings toSettings() {
       MatchSettings match =
           new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
-      return new Settings(match, nightly, keepRuns, deadlineSeconds);
+      return new Settings(match, nightly, keepRuns, deadlineSeconds, Protocol.parse(protocol));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.disk.Disk;
@@ -14,9 +15,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
-import nearjoin.join.Join;
-import nearjoin.join.postings.PrefixJoin;
-import nearjoin.join.postings.messages.Tuning;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
@@ -58,28 +56,20 @@ public final class Node implements AutoCloseable {
               roster.requireMember(office());
               roster.requireMember(caller);
             });
-    Join join;
+    Joins joins;
     try {
-      join = parts.joinFactory().create(forMembers, store, parts.workFolder());
+      joins = own(parts.joinFactory().create(parts, forMembers, store));
     } catch (RuntimeException e) {
       close();
       throw e;
     }
-    if (join instanceof AutoCloseable closeable) {
-      own(closeable);
-    }
-    post = own(new VoterLifecycle(parts, roster, meter, join));
+    post = own(new VoterLifecycle(parts, roster, meter, joins));
     gate = own(new WriteGate(parts, store, roster, voters));
     credentials = new ClusterCredentials(parts, roster, voters, post);
     control = new NodeControl(parts, roster, voters, post);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
-  }
-
-  /** The join that the shipped program runs. */
-  public static NodeContext.JoinFactory join(Tuning tuning) {
-    return (transport, snapshots, folder) -> new PrefixJoin(transport, snapshots, folder, tuning);
   }
 
   /** Starts a node on real sockets and the real disk. */
@@ -103,7 +93,7 @@ public final class Node implements AutoCloseable {
                   config.timeouts(),
                   LogSizes.DEFAULT,
                   InstantSource.system(),
-                  join(Tuning.DEFAULT)));
+                  JoinFactory.of(config)));
       node.own(transport);
       return node;
     } catch (RuntimeException e) {
@@ -165,6 +155,11 @@ public final class Node implements AutoCloseable {
    */
   public PinnedResult openResult(OptionalLong run) throws InterruptedException {
     return post.require().openResult(run);
+  }
+
+  /** Voters only: what is verified so far of the newest run that is not complete. */
+  public PinnedInterim openInterim() throws InterruptedException {
+    return post.require().openInterim();
   }
 
   @Override

@@ -10,11 +10,9 @@ import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.Stamp;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Timing;
-import nearjoin.join.Join;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
-import nearjoin.records.store.Snapshots;
 
 /**
  * All that a node takes from outside, so that a whole cluster can run in one JVM.
@@ -36,11 +34,6 @@ public record NodeContext(
     LogSizes logSizes,
     InstantSource clock,
     JoinFactory joinFactory) {
-
-  /** Makes a node's half of the join. One that is {@link AutoCloseable} is closed with the node. */
-  public interface JoinFactory {
-    Join create(Transport transport, Snapshots snapshots, Path workFolder);
-  }
 
   /** What this node puts on its files, and expects to find there. */
   public Stamp stamp() {

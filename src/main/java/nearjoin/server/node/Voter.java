@@ -3,6 +3,7 @@ package nearjoin.server.node;
 import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.cluster.coordinator.Coordinator;
+import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.LogState;
@@ -14,7 +15,7 @@ import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.Join;
+import nearjoin.results.query.Result;
 import nearjoin.server.node.NodeCalls.Overview;
 
 /** The parts that only a voter has. */
@@ -25,12 +26,12 @@ final class Voter implements AutoCloseable {
   private final Coordinator coordinator;
   private final Membership membership;
 
-  Voter(NodeContext parts, VoterContext seat, Join join) {
+  Voter(NodeContext parts, VoterContext seat, Joins joins) {
     this.seat = seat;
     StoreContext stores = new StoreContext(seat.transport(), seat.log(), seat.timing());
     archive = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     archivist = new ResultRepairer(stores, archive);
-    coordinator = new Coordinator(seat, archive, join);
+    coordinator = new Coordinator(seat, archive, joins);
     membership = new Membership(seat);
     NodeCalls.OVERVIEW.serve(seat.transport(), (_, _) -> overview());
   }
@@ -77,6 +78,22 @@ final class Voter implements AutoCloseable {
                         ErrorCode.DAMAGED,
                         "No voter has an intact copy of run %d. The next run starts from nothing."
                             .formatted(report.run()))));
+  }
+
+  PinnedInterim openInterim() throws InterruptedException {
+    RunStateMachine.Interim interim =
+        log()
+            .readConfirmed(state -> state.runs().interim())
+            .orElseThrow(
+                () -> notFound("There is no interim result: no run is waiting for an office."));
+    Result result =
+        archive
+            .result(interim.facts().digest())
+            .orElseThrow(
+                () ->
+                    notFound(
+                        "The interim result was lost with its leader. The next run makes another."));
+    return new PinnedInterim(interim.facts(), interim.report(), result);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
@@ -19,7 +20,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.identity.Stamp;
-import nearjoin.join.Join;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Voter} on this node for as long as the roster gives it a seat. */
@@ -29,7 +29,7 @@ final class VoterLifecycle implements AutoCloseable {
   private final NodeContext parts;
   private final KnownRoster roster;
   private final TrafficMeter meter;
-  private final Join join;
+  private final Joins joins;
   private final AuthorizingTransport amongVoters;
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
@@ -38,11 +38,11 @@ final class VoterLifecycle implements AutoCloseable {
   private volatile @Nullable Voter voter;
   private volatile @Nullable String whyHalted;
 
-  VoterLifecycle(NodeContext parts, KnownRoster roster, TrafficMeter meter, Join join) {
+  VoterLifecycle(NodeContext parts, KnownRoster roster, TrafficMeter meter, Joins joins) {
     this.parts = parts;
     this.roster = roster;
     this.meter = meter;
-    this.join = join;
+    this.joins = joins;
     unlogged = new UnloggedResults(parts);
     amongVoters = new AuthorizingTransport(parts.transport(), roster::requireVoter);
     forMembers = new AuthorizingTransport(parts.transport(), roster::requireMember);
@@ -138,7 +138,7 @@ final class VoterLifecycle implements AutoCloseable {
             parts.clock().millis());
     RunLog log = new RatisRunLog(setup, amongVoters, roster, unlogged::keepIfForgotten);
     VoterContext seat = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
-    voter = new Voter(parts, seat, join);
+    voter = new Voter(parts, seat, joins);
     new VoterRpcHandlers(seat).serve(forMembers, forAnyone);
   }
 
@@ -159,7 +159,8 @@ final class VoterLifecycle implements AutoCloseable {
             parts.founding().matchSettings(),
             Settings.DEFAULT.nightly(),
             Settings.DEFAULT.keepRuns(),
-            Settings.DEFAULT.deadlineSeconds());
+            Settings.DEFAULT.deadlineSeconds(),
+            parts.founding().protocol());
     Roster known = roster.get().version() > 0 ? roster.get() : null;
     return new Entry.Found(parts.founders(), known, settings, parts.clock().millis());
   }

@@ -896,6 +896,7 @@ components:
       properties:
         run: {type: integer}
         phase: {type: string}
+        detail: {type: string, description: "Who is at work, how far they are, and how long a run should take."}
         bytes_moved: {type: integer, description: In the status only.}
         awaited:
           type: array
@@ -944,6 +945,7 @@ components:
         tokeniser: {type: string, examples: [words, "qgram:3"]}
         fields: {type: array, items: {type: string}, description: Empty means all.}
         values: {enum: [canonical, as-written]}
+        protocol: {enum: [signatures, postings]}
         nightly:
           type: [object, "null"]
           properties:

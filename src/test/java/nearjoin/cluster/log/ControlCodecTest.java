@@ -45,7 +45,7 @@ class ControlCodecTest {
         new Entry.Found(List.of(new Member("a", "a:1", "", true, true)), null, Settings.DEFAULT, 0);
     state.apply(found);
     state.apply(new Entry.RequestRun("key", 1, 2));
-    state.apply(new Entry.Begin(new Attempt(1, "a", 3)));
+    state.apply(new Entry.Begin(new Attempt(1, "a", 3), false));
     Fuzz fuzz = Fuzz.DEFAULT.withTrials(1000);
     fuzz.checkJson(json(found), json -> ControlCodec.decode(document(json), Entry.class));
     fuzz.checkJson(json(state), json -> ControlCodec.decodeSnapshot(document(json)));

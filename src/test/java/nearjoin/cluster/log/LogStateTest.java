@@ -22,13 +22,13 @@ class LogStateTest {
         List.of(new Member("a", "", "", true, true), new Member("b", "", "", false, true));
     apply(new Entry.Found(members, null, Settings.DEFAULT, 0));
     apply(new Entry.RequestRun("one", 0, 10));
-    apply(new Entry.Begin(FIRST));
+    apply(new Entry.Begin(FIRST, false));
     apply(new Entry.LogCutoffs(FIRST, Map.of("a", at(5))));
   }
 
   @Test
   void aCutoffIsLoggedOnceAndHoldsForEveryRetry() {
-    apply(new Entry.Begin(RESUMED));
+    apply(new Entry.Begin(RESUMED, false));
     apply(new Entry.LogCutoffs(RESUMED, Map.of("a", at(9), "b", at(2), "stranger", at(1))));
     assertThat(state.runs().report(1).cutoffs()).isEqualTo(Map.of("a", at(5), "b", at(2)));
     assertThat(state.position("a")).contains(at(5));
@@ -44,7 +44,7 @@ class LogStateTest {
   void aNewAttemptFencesTheOldAndKeepsItsDecisions() {
     apply(new Entry.LogCutoffs(FIRST, Map.of("b", at(2))));
     apply(new Entry.Decide(FIRST, "owners", new byte[] {7}));
-    apply(new Entry.Begin(RESUMED));
+    apply(new Entry.Begin(RESUMED, false));
     assertFails(ErrorCode.NOT_LEADER, "Run 1", () -> apply(publish(FIRST)));
     assertThat(state.runs().decision(RESUMED, "owners").orElseThrow()).containsExactly(7);
   }
@@ -58,7 +58,7 @@ class LogStateTest {
 
     Attempt next = new Attempt(2, "a", 33);
     apply(new Entry.RequestRun("two", 0, 10));
-    apply(new Entry.Begin(next));
+    apply(new Entry.Begin(next, false));
     assertThat(state.runs().file(next, "order")).isEmpty();
     apply(new Entry.LogCutoffs(next, Map.of("a", at(5), "b", at(2))));
     apply(publish(next));
@@ -100,6 +100,6 @@ class LogStateTest {
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
-    return new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false);
+    return new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false, 0);
   }
 }

@@ -50,12 +50,12 @@ class RetentionTest {
     apply(new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1));
     RunReport run = state.runs().unfinished().getFirst();
     Attempt attempt = new Attempt(run.run(), "a", 1);
-    apply(new Entry.Begin(attempt));
+    apply(new Entry.Begin(attempt, false));
     boolean rerun = state.runs().isRerun(run, state.settings().nightly());
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());
-    apply(new Entry.Publish(attempt, facts, new byte[0], List.of(), at, rerun));
+    apply(new Entry.Publish(attempt, facts, new byte[0], List.of(), at, rerun, 0));
     return state.runs().report(run.run());
   }
 

@@ -22,6 +22,7 @@ import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Traffic;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
 
@@ -41,6 +42,7 @@ final class SignatureRig implements AutoCloseable {
   private final Path folder;
   private final int cells;
   private final Map<String, SignatureJoin> joins = new TreeMap<>();
+  private final Set<Traffic> counters = new HashSet<>();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
   private String leader;
   private Thread attempt;
@@ -99,6 +101,7 @@ final class SignatureRig implements AutoCloseable {
             TIMING,
             10_000_000,
             cells);
+    counters.add(network.traffic(office));
     joins.put(office, new SignatureJoin(node));
     cut(office);
     if (office.equals(leader)) {
@@ -138,11 +141,15 @@ final class SignatureRig implements AutoCloseable {
     return awaitComplete(begin(false));
   }
 
-  MemoryRuns.Published awaitComplete(long run) {
+  MemoryRuns.Published awaitPublished(long run) {
     await(
         "run " + run,
         () -> !runs.published.isEmpty() && runs.published.getLast().run().number() >= run);
-    MemoryRuns.Published latest = runs.published.getLast();
+    return runs.published.getLast();
+  }
+
+  MemoryRuns.Published awaitComplete(long run) {
+    MemoryRuns.Published latest = awaitPublished(run);
     requireExact(latest);
     return latest;
   }
@@ -174,8 +181,8 @@ final class SignatureRig implements AutoCloseable {
 
   /** What the nodes have sent each other under one of a run's phases. */
   long bytes(String phase) {
-    return stores.keySet().stream()
-        .flatMap(office -> network.traffic(office).snapshot().entrySet().stream())
+    return counters.stream()
+        .flatMap(traffic -> traffic.snapshot().entrySet().stream())
         .filter(flow -> flow.getKey().phase().equals(phase))
         .mapToLong(flow -> flow.getValue().sent())
         .sum();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.workload.Profile;
 import nearjoin.lab.workload.Workload;
@@ -64,7 +65,11 @@ class StaleOrderTest {
   private List<RunReport> nights(String notice) throws Exception {
     List<RunReport> nights = new ArrayList<>();
     try (TestCluster cluster =
-        new TestCluster(folder, OFFICES.size(), 1).joiningWith(Node.join(Tuning.DEFAULT)).up()) {
+        new TestCluster(folder, OFFICES.size(), 1)
+            .joiningWith(
+                (transport, snapshots, work) ->
+                    new PrefixJoin(transport, snapshots, work, Tuning.DEFAULT))
+            .up()) {
       write(cluster, 0, FIRST_RECORDS, "");
       run(cluster);
       for (int from = FIRST_RECORDS; nights.size() < NIGHTS; from += DAILY_RECORDS) {

@@ -2,6 +2,7 @@ package nearjoin.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.net.URI;
@@ -17,13 +18,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
+import nearjoin.join.Join;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.net.transport.Address;
@@ -31,6 +35,7 @@ import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Change;
+import nearjoin.records.store.Snapshots;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.ValidRecord;
 
@@ -41,14 +46,15 @@ public final class TestCluster implements AutoCloseable {
 
   public final MemoryNetwork network = new MemoryNetwork(1);
   private final Path folder;
-  private final BootstrapConfig founding;
+  private volatile BootstrapConfig founding;
   private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<String, NodeContext> parts = new ConcurrentSkipListMap<>();
   private final Map<String, Disk> disks = new ConcurrentSkipListMap<>();
   private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
-  private volatile NodeContext.JoinFactory joinFactory =
-      Node.join(new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS));
+  private volatile JoinFactory joinFactory =
+      JoinFactory.of(
+          new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS), JoinFactory.USUAL_LINK, 2);
 
   public TestCluster(Path folder, int offices, int voters) {
     this.folder = folder;
@@ -67,9 +73,23 @@ public final class TestCluster implements AutoCloseable {
                 .toList());
   }
 
-  public TestCluster joiningWith(NodeContext.JoinFactory factory) {
-    joinFactory = factory;
+  public TestCluster under(Protocol protocol) {
+    founding = founding.with(protocol);
     return this;
+  }
+
+  /** Under the posting protocol, with this join in its place. */
+  public TestCluster joiningWith(PostingJoins joins) {
+    joinFactory =
+        (node, transport, snapshots) ->
+            new Joins(
+                joins.create(transport, snapshots, node.workFolder()),
+                _ -> fail("No run overlaps."));
+    return under(Protocol.POSTINGS);
+  }
+
+  public interface PostingJoins {
+    Join create(Transport transport, Snapshots snapshots, Path workFolder);
   }
 
   public TestCluster withTiming(Timing timing) {

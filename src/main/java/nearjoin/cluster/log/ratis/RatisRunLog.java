@@ -52,8 +52,7 @@ public final class RatisRunLog implements RunLog {
     this.beforeServing = beforeServing;
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
-    quiescence =
-        new Quiescence(timing, () -> machine.read(state -> state.runs().unfinished().isEmpty()));
+    quiescence = new Quiescence(timing, () -> machine.read(state -> state.runs().areAtRest()));
     RaftLink link = new RaftLink(transport, recovery, quiescence, timing);
     history = link.history();
     try {

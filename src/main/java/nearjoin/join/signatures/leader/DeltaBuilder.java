@@ -24,6 +24,7 @@ import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,7 @@ final class DeltaBuilder {
    * A block's members need no such care: a corrected one is paired with the others by its tokens.
    */
   private void keepPairsWithOfficesBehind(long version, Set<String> dropped) {
-    RecordTable records = base.result().records();
+    ResultRecords records = base.result().records();
     String office = accounts.homeOf(version).office;
     long name = VersionId.sequence(version);
     int record = records.find(office, name);

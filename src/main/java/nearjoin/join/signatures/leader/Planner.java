@@ -4,8 +4,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.Parallel;
@@ -47,7 +49,7 @@ record Planner(SignatureContext node, OpenRuns runs) {
     long start = System.nanoTime();
     while (true) {
       OpenRuns.Window window = runs.window();
-      SortedMap<String, Position> cutoffs = window.runs().getFirst().cutoffs();
+      NavigableMap<String, Position> cutoffs = new TreeMap<>(window.runs().getFirst().cutoffs());
       boolean patient = System.nanoTime() - start < node.timing().patience().toNanos();
       if (cutoffs.size() >= (patient ? ENOUGH_OFFICES * window.offices().size() : 1)) {
         runs.report(new OpenRuns.Standing("plan", "", List.of(), Map.of()));
@@ -67,7 +69,8 @@ record Planner(SignatureContext node, OpenRuns runs) {
     Map<String, byte[]> reports = askEach(offices, SignatureRoutes.CAPACITY, _ -> new byte[0]);
     return offices.stream()
         .filter(reports::containsKey)
-        .map(office -> CapacityReport.decode(reports.get(office)).capacity())
+        .map(
+            office -> CapacityReport.decode(Objects.requireNonNull(reports.get(office))).capacity())
         .sorted(
             Comparator.comparingLong(OwnerCapacity::linkBitsPerSecond)
                 .thenComparingLong(OwnerCapacity::memoryBytes)

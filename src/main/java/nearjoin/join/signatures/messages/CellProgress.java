@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.messages;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.common.codec.ByteReader;
@@ -29,7 +30,7 @@ public record CellProgress(
   public record Counts(long signatures, long candidates, long crowded) {}
 
   void write(ByteWriter out) {
-    out.number(stage.ordinal()).number(percent).text(failure);
+    out.number(List.of(Stage.values()).indexOf(stage)).number(percent).text(failure);
     out.list(awaited.entrySet(), it -> out.text(it.getKey()).text(it.getValue()));
     out.number(counts.signatures()).number(counts.candidates()).number(counts.crowded());
   }

@@ -6,7 +6,7 @@ import nearjoin.net.transport.Route;
 public final class SignatureRoutes {
   public static final Route CAPACITY = new Route(96, "plan");
   public static final Route SAMPLE = new Route(97, "sample");
-  public static final Route PLAN = new Route(98, "plan");
+  public static final Route PLAN = Route.toAnyProcess(98, "plan");
   public static final Route PREPARE = new Route(99, "statements");
   public static final Route ASSIGN = new Route(100, "tasks");
   public static final Route POLL = new Route(101, "findings");

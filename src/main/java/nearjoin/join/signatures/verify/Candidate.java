@@ -98,7 +98,7 @@ final class Candidate {
   }
 
   void write(ByteWriter out) {
-    out.number(ends[0].id).number(ends[1].id).number(run).number(stage.ordinal());
+    out.number(ends[0].id).number(ends[1].id).number(run).text(stage.name());
     PowerSums.write(locator, out.number(wantedSums));
     for (Answers.Remainder remainder : remainders) {
       out.flag(remainder != null);
@@ -113,7 +113,7 @@ final class Candidate {
     Candidate pair =
         new Candidate(
             subjects.apply(in.number()), subjects.apply(in.number()), in.number(), filter, 0);
-    pair.stage = Stage.values()[in.below(Stage.DECIDED.ordinal())];
+    pair.stage = Stage.valueOf(in.text());
     pair.wantedSums = in.smallNumber();
     pair.locator = PowerSums.read(in);
     for (int side = 0; side < 2; side++) {

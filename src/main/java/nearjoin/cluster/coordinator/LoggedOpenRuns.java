@@ -1,0 +1,96 @@
+package nearjoin.cluster.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.concurrent.Future;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.InterimResult;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
+import nearjoin.cluster.resultstore.Publisher;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.config.Protocol;
+import nearjoin.join.OpenRuns;
+import nearjoin.results.query.Result;
+import nearjoin.server.review.Window;
+
+/**
+ * What the run log does for an overlapping join, from one base.
+ *
+ * @param cutoffRound runs meanwhile; if it fails, so does the join
+ */
+record LoggedOpenRuns(
+    VoterContext voter,
+    Attempt attempt,
+    Publisher publisher,
+    Optional<Publisher.Base> published,
+    ProgressBoard board,
+    Future<?> cutoffRound)
+    implements OpenRuns {
+
+  @Override
+  public Optional<Base> base() {
+    Optional<byte[]> carry = voter.log().read(state -> state.runs().carry(Protocol.SIGNATURES));
+    return published.flatMap(
+        base -> carry.map(it -> new Base(base.report().run(), base.result(), it)));
+  }
+
+  @Override
+  public Window window() {
+    Parallel.throwIfFailed(cutoffRound);
+    return voter.log().read(this::window);
+  }
+
+  @Override
+  public Optional<byte[]> kept(String key) {
+    return voter.log().read(state -> state.runs().keptValue(key));
+  }
+
+  @Override
+  public void keep(String key, byte[] value) throws InterruptedException {
+    voter.log().append(new Entry.Keep(attempt, key, value));
+  }
+
+  @Override
+  public void publishInterim(Interim interim) throws InterruptedException {
+    Window window = window();
+    Result result = publisher.interim(published, interim.delta(), window.settings().threshold());
+    InterimResult facts =
+        new InterimResult(
+            interim.run(),
+            result.digest(),
+            result.summary().pairs(),
+            voter.clock().millis(),
+            interim.behind(),
+            interim.lackingOffices(),
+            interim.lackingCells());
+    voter.log().append(new Entry.OfferInterim(attempt, facts));
+  }
+
+  @Override
+  public void report(Standing standing) {
+    board.report(standing);
+  }
+
+  private Window window(LogState state) {
+    RunStateMachine runs = state.runs();
+    SortedSet<String> offices = runs.offices(attempt);
+    List<RunReport> open = runs.running();
+    RunReport newest = open.getLast();
+    return new Window(
+        attempt.run(),
+        newest.settings(),
+        List.copyOf(offices),
+        Owners.among(offices, state.roster()),
+        runs.isScheduled(newest.run())
+            ? Duration.ofSeconds(state.settings().deadlineSeconds())
+            : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),
+        open.stream()
+            .map(run -> new Run(run.run(), runs.isScheduled(run.run()), run.cutoffs()))
+            .toList());
+  }
+}

@@ -1,0 +1,53 @@
+package nearjoin.server.node;
+
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+import nearjoin.cluster.coordinator.Joins;
+import nearjoin.config.NodeConfig;
+import nearjoin.join.postings.PrefixJoin;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.join.signatures.SignatureJoin;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.net.transport.Rate;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Snapshots;
+
+/** Makes a node's part in both join protocols. */
+public interface JoinFactory {
+  /** What the planner takes a link to carry if the configuration does not say. */
+  Rate USUAL_LINK = Rate.parse("10mbit");
+
+  Joins create(NodeContext node, Transport transport, Snapshots snapshots);
+
+  /** The joins that the shipped program runs. */
+  static JoinFactory of(NodeConfig config) {
+    Rate link =
+        Stream.of(config.rateCap(), config.link() == null ? null : config.link().rate())
+            .filter(Objects::nonNull)
+            .min(Comparator.comparingLong(Rate::kilobitsPerSecond))
+            .orElse(USUAL_LINK);
+    return of(Tuning.DEFAULT, link, 1);
+  }
+
+  /**
+   * Tests scale the joins down. None of these values can change a result.
+   *
+   * @param leastCells how many cells a plan must have, even if they do not pay
+   */
+  static JoinFactory of(Tuning postings, Rate link, int leastCells) {
+    return (node, transport, snapshots) ->
+        new Joins(
+            new PrefixJoin(transport, snapshots, node.workFolder(), postings),
+            new SignatureJoin(
+                new SignatureContext(
+                    transport,
+                    snapshots,
+                    node.disk(),
+                    node.stamp(),
+                    node.workFolder().resolve("signatures"),
+                    node.timing(),
+                    link.kilobitsPerSecond() * 1000,
+                    leastCells)));
+  }
+}

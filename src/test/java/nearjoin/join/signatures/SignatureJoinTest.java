@@ -1,0 +1,261 @@
+package nearjoin.join.signatures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
+import nearjoin.faults.Folders;
+import nearjoin.join.OpenRuns;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.results.query.Result;
+import nearjoin.simulation.InMemoryIfRoomy;
+import nearjoin.simulation.QuietLogs;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One story for each rule of the protocol. Offices a and b own the cells, and e leads. */
+class SignatureJoinTest {
+  private static final List<String> OFFICES = List.of("a", "b", "c", "d", "e");
+  private static final List<String> DEED = Registry.words("deed", 60);
+
+  @TempDir(factory = InMemoryIfRoomy.class)
+  Path folder;
+
+  @RegisterExtension final QuietLogs logs = new QuietLogs(true);
+
+  private SignatureRig rig;
+  private Registry records;
+
+  @BeforeEach
+  void start() {
+    rig = new SignatureRig(folder, OFFICES, 2, 1);
+    records = rig.registry;
+    records.randomDay(500, 500);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void aWriteThatKeepsTheTokensMovesNothing() {
+    records.put("c", "x", DEED);
+    records.put("d", "y", DEED);
+    Result before = rig.runExactly().result();
+    long sent = recordBytes();
+    for (int night = 0; night < 3; night++) {
+      records.rewrite("c", "x");
+      records.delete("d", "y");
+      records.put("d", "y", DEED.reversed());
+      assertThat(rig.runExactly().result().summary().pairs()).isEqualTo(before.summary().pairs());
+    }
+    assertThat(recordBytes()).isEqualTo(sent);
+
+    records.put("e", "z", DEED);
+    assertThat(pairs(rig.runExactly())).contains("c x, e z: 60/60");
+    records.delete("c", "x");
+    assertThat(pairs(rig.runExactly())).doesNotContain("c x, d y: 60/60");
+  }
+
+  @Test
+  void aRecordThatDiesBeforeItsLateMatchArrivesIsInTheEarlierRun() {
+    rig.runExactly();
+    records.put("c", "x", DEED);
+    records.put("d", "y", DEED);
+    rig.stop("d");
+    long first = rig.begin(false);
+    rig.awaitInterim(first, "d");
+    records.delete("c", "x");
+    long second = rig.begin(false);
+    rig.awaitInterim(second, "d");
+    rig.start("d");
+
+    assertThat(pairs(rig.awaitComplete(second))).doesNotContain("c x, d y: 60/60");
+    MemoryRuns.Published earlier = rig.runs.published.get(1);
+    assertThat(earlier.run().number()).isEqualTo(first);
+    assertThat(pairs(earlier)).contains("c x, d y: 60/60");
+    rig.requireExact(earlier);
+  }
+
+  @Test
+  void twoOfficesNeedNeverBeUpTogether() {
+    records.put("c", "x", DEED);
+    rig.runExactly();
+    records.put("d", "y", DEED.subList(3, 60));
+    List.of("a", "b").forEach(owner -> rig.network.cut(owner, "c"));
+    long run = rig.begin(true);
+    rig.await(
+        "c's absence",
+        () -> rig.runs.standing.awaited().getOrDefault("c", "").contains("unreachable"));
+    rig.awaitInterim(run, "c");
+    rig.stop("d");
+    rig.network.heal();
+    rig.await(
+        "all that c can give",
+        () -> rig.runs.offered.getLast().interim().lackingOffices().equals(List.of("d")));
+    rig.stop("c");
+    rig.start("d");
+    rig.await(
+        "all that d can give",
+        () ->
+            !rig.runs.isOpen()
+                || rig.runs.offered.getLast().interim().lackingOffices().equals(List.of("c")));
+    rig.stop("d");
+    rig.start("c");
+    assertThat(pairs(rig.awaitComplete(run))).contains("c x, d y: 57/60");
+  }
+
+  @Test
+  void ofSeveralNightsOnlyTheNewestCompleteOneIsPublished() {
+    rig.runExactly();
+    rig.stop("d");
+    long last = 0;
+    for (int night = 0; night < 3; night++) {
+      records.randomDay(40, 500);
+      last = rig.begin(true);
+      rig.awaitInterim(last, "d");
+    }
+    rig.start("d");
+    rig.awaitComplete(last);
+    assertThat(rig.runs.published).hasSize(2);
+  }
+
+  @Test
+  void aPairIsNotGoneFromTheInterimResultForLackOfAnOffice() {
+    records.put("c", "x", DEED);
+    records.put("d", "y", DEED);
+    records.put("e", "z", DEED);
+    rig.runExactly();
+    rig.stop("d");
+    records.put("c", "x", DEED.subList(1, 60));
+
+    List<String> interim = Registry.pairsOf(rig.awaitInterim(rig.begin(true), "d").result());
+
+    assertThat(interim)
+        .contains("c x, d y: 60/60", "c x, e z: 59/60", "d y, e z: 60/60")
+        .doesNotContain("c x, e z: 60/60");
+  }
+
+  @Test
+  void anOwnerThatIsAwayHoldsUpOnlyItsCell() {
+    rig.runExactly();
+    records.randomDay(60, 500);
+    rig.stop("a");
+    long run = rig.begin(true);
+    assertThat(rig.awaitInterim(run, "a").interim().lackingCells().values()).containsExactly("a");
+    rig.start("a");
+    assertThat(rig.awaitComplete(run).notes()).containsEntry("mode", "changes only");
+  }
+
+  @Test
+  void theWorkOfAFailedRunIsNotDoneAgain() {
+    rig.stop("d");
+    rig.awaitInterim(rig.begin(false), "d");
+    long ofOthers = rig.bytes("signatures");
+    rig.stopAttempt();
+    rig.runs.fail(new Random(1));
+    OFFICES.stream()
+        .filter(office -> !office.equals("d"))
+        .forEach(office -> rig.restart(office, _ -> {}));
+    rig.start("d");
+    rig.runExactly();
+    assertThat(rig.bytes("signatures") - ofOthers).isLessThan(ofOthers * 2 / 3);
+  }
+
+  @Test
+  void anOwnerThatHasLostItsCellVerifiesNoOldPairAgain() {
+    rig.runExactly();
+    long ids = rig.bytes("ids");
+    for (String owner : List.of("a", "b")) {
+      rig.restart(owner, work -> deleteCells(work));
+    }
+    assertThat(rig.runExactly().notes())
+        .containsEntry("candidates", "0")
+        .doesNotContainKey("offices_afresh");
+    assertThat(rig.bytes("ids")).isEqualTo(ids);
+    records.randomDay(60, 500);
+    rig.runExactly();
+  }
+
+  @Test
+  void oneMoreMemberOfALargeClusterCostsLittle() {
+    for (int i = 0; i < 2000; i++) {
+      records.put(OFFICES.get(i % 5), "copy" + i, nearCopy(i));
+    }
+    rig.awaitPublished(rig.begin(false));
+    long before = rig.bytes("findings") + recordBytes();
+    records.put("c", "one more", nearCopy(2000));
+    Result result = rig.awaitPublished(rig.begin(false)).result();
+    assertThat(result.partners(result.records().withId("c", "one more").orElseThrow()))
+        .hasSize(1600);
+    assertThat(rig.bytes("tokens")).isPositive();
+    assertThat(rig.bytes("findings") + recordBytes() - before).isLessThan(6000);
+  }
+
+  @Test
+  void officesJoinAndRetireOwnersIncluded() {
+    rig.runExactly();
+    rig.retire("a");
+    rig.add("f");
+    records.randomDay(200, 500);
+    assertThat(rig.runExactly().notes()).containsEntry("mode", "changes only");
+  }
+
+  @Test
+  void aRunLogThatHasGoneBackGivesExactRuns() {
+    rig.runExactly();
+    Optional<OpenRuns.Base> backup = rig.runs.base();
+    for (int night = 0; night < 2; night++) {
+      records.randomDay(60, 500);
+      rig.runExactly();
+    }
+    rig.stopAttempt();
+    rig.runs.rollBackTo(backup);
+    records.randomDay(60, 500);
+    rig.runExactly();
+  }
+
+  @Test
+  void aPlanThatIsOutgrownIsRenewedAndTheResultCarriesOver() {
+    rig.runExactly();
+    byte[] plan = rig.runs.kept("plan").orElseThrow();
+    for (int i = 0; i < 2000; i++) {
+      records.put(OFFICES.get(i % 5), "more" + i, Registry.words(Registry.word("more", i), 3));
+    }
+    assertThat(rig.runExactly().notes()).containsEntry("mode", "changes only");
+    assertThat(rig.runs.kept("plan").orElseThrow()).isNotEqualTo(plan);
+  }
+
+  @Test
+  void anotherThresholdStartsFromNothing() {
+    rig.runExactly();
+    rig.settings = new MatchSettings(Threshold.parse("0.6"), "words", List.of());
+    assertThat(rig.runExactly().notes().get("mode")).startsWith("from nothing");
+  }
+
+  private long recordBytes() {
+    return Stream.of("signatures", "crowds", "verify", "ids", "tokens").mapToLong(rig::bytes).sum();
+  }
+
+  private static List<String> nearCopy(int number) {
+    return Stream.concat(DEED.stream(), Stream.of(Registry.word("own", number))).toList();
+  }
+
+  private static void deleteCells(Path work) {
+    Arrays.stream(work.toFile().listFiles((_, name) -> name.startsWith("cell-")))
+        .forEach(cell -> Folders.wipe(cell.toPath()));
+  }
+
+  private static List<String> pairs(MemoryRuns.Published run) {
+    return Registry.pairsOf(run.result());
+  }
+}
