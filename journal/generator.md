@@ -38,3 +38,16 @@ Real new records would mostly carry today's date, an unseen token that is at onc
 ## Commits
 
 Only the chosen text was committed (`9298f7e`). The other two were not, nor was a random stream for each office.
+
+## Tables, mixed lengths and notices
+
+The first profiles all had standard text and tokens that belong to one office, and the posting protocol's saving rested on the latter. On a million records in 20 offices (seed 2201), release 0.3.0 moved, by the outside count and with cold nights:
+
+| Profile | First run | `xz -9` | A night | A night with a notice of 30 words | The day under zstd, with a dictionary |
+|---|---|---|---|---|---|
+| `national` | 5.75% | 11.3% | 0.202% | 0.259% (15 words: 0.224%; 58: 0.378%) | 0.152% |
+| `tabular` | 10.34% | 12.6% | 0.260% | 0.370% | 0.160% |
+| `mixed` | 15.95% | 10.3% | 0.615% | 0.528% | 0.136% |
+
+`tabular`'s columns are drawn independently, so that no cut can split it. Its first form had 461 bytes a record. It got nine more columns of common words, not more numbers, since rare tokens make a join cheaper.
+`mixed`'s forms have passages of at most 38 words. With 8 tokens of its own, a form of 64 shared words would match every other, and the profile would be one more storm.

@@ -47,3 +47,9 @@ stand-in. The benchmark then reported us 2.7 times as fast as the alternative, w
 ## Commits
 
 The dictionary with a cache for each thread is `e4efdec`, and `2a207bd` replaced it. The two hashes were one from `5f33a0e` until `e6e67a2`. A probe record by record was never committed.
+
+## Long records
+
+On the `mixed` profile the join of a million records took 177 s, against 0.06 s on `national`. Records of 400 tokens may differ in 90, which a bitmap of 128 bits cannot show.
+So every pair under a shared passage's token looked close, and the list was taken for a crowd of true copies. Two changes, made together, brought it to 2.2 s.
+A list is a crowd only if sampled pairs are close by an exact merge. And a list whose merges come to outnumber its records gets bitmaps of 1,024 bits.

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.common.disk.Folders;
+import nearjoin.lab.bench.Baselines;
 import nearjoin.lab.bench.Bench;
 import nearjoin.lab.bench.BenchPlan;
 import nearjoin.lab.bench.BenchReport;
+import nearjoin.lab.bench.BenchReport.Compressed;
 import nearjoin.lab.bench.Namespace;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,6 +29,10 @@ final class BenchCommand extends Subcommand {
 
   @Override
   void execute(Terminal terminal) throws IOException, InterruptedException {
+    if (options.baselinesOnly) {
+      compress(terminal);
+      return;
+    }
     Optional<Namespace> namespace = Namespace.claim();
     if (namespace.isEmpty()) {
       Optional<String> obstacle = Namespace.obstacle();
@@ -37,6 +43,12 @@ final class BenchCommand extends Subcommand {
       terminal.progress("The outside count will be missing: " + obstacle.get());
     }
     measure(terminal, namespace.orElse(null));
+  }
+
+  private void compress(Terminal terminal) throws IOException, InterruptedException {
+    var rival = new BenchPlan.Rival(options.sampleRecords, null);
+    List<Compressed> days = Baselines.alone(options.plan(List.of()), rival, terminal::progress);
+    json.print(terminal, days, () -> new BenchText(terminal).print(days));
   }
 
   private void measure(Terminal terminal, @Nullable Namespace namespace)

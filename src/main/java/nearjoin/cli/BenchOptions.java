@@ -70,6 +70,9 @@ final class BenchOptions {
   @Option(names = "--no-baselines", description = "Skip compress-and-ship.")
   boolean noBaselines;
 
+  @Option(names = "--baselines-only", description = "Only compress each day; start no cluster.")
+  boolean baselinesOnly;
+
   @Option(
       names = "--baseline-sample",
       paramLabel = "RECORDS",

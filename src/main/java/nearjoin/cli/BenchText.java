@@ -4,6 +4,7 @@ import static nearjoin.cli.Units.bytes;
 import static nearjoin.cli.Units.count;
 import static nearjoin.cli.Units.seconds;
 
+import java.util.List;
 import java.util.Locale;
 import nearjoin.lab.bench.BenchReport;
 import nearjoin.lab.bench.BenchReport.Alternative;
@@ -47,6 +48,16 @@ final class BenchText {
     if (report.alternative() != null) {
       print(report.alternative(), report.runs().getFirst().measured());
     }
+  }
+
+  void print(List<Compressed> days) {
+    var table = new Table("DAY", "BYTES", "BEST CODEC", "RECORDS SAMPLED");
+    for (int day = 0; day < days.size(); day++) {
+      Compressed best = days.get(day);
+      table.row(
+          day, count(best.bytes()), best.codec(), format("%.2f%%", 100 * best.sampledShare()));
+    }
+    table.print(terminal);
   }
 
   private void print(Night night) {

@@ -16,7 +16,7 @@ import nearjoin.lab.oracle.Cores;
 import nearjoin.records.tokens.MatchSettings;
 
 /** What it would cost to bring the data to one site instead. */
-final class Baselines {
+public final class Baselines {
   private static final double CENTRE_BYTES_PER_SECOND = 100e6 / 8;
   private static final long LEAST_DAY_SAMPLE = 500_000;
   private static final int TRAINING_RECORDS = 50_000;
@@ -32,6 +32,17 @@ final class Baselines {
     this.progress = progress;
   }
 
+  /** Each day's compressed size, from day 0, with no cluster. So the workload may have any size. */
+  public static List<Compressed> alone(BenchPlan plan, Rival rival, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var baselines = new Baselines(plan, rival, progress);
+    List<Compressed> days = new ArrayList<>(List.of(smallest(baselines.firstDay())));
+    for (int day = 1; day <= plan.input().lastDay(); day++) {
+      days.add(baselines.changes(day));
+    }
+    return days;
+  }
+
   /**
    * The smaller of the day's changes under plain zstd, and with a dictionary of earlier records.
    */
@@ -42,8 +53,16 @@ final class Baselines {
     // A day's changes sit in a few offices, which a small sample could miss.
     var shipment =
         new Shipment(plan.input(), day, Math.max(LEAST_DAY_SAMPLE, rival.sampleRecords()));
-    return Collections.min(
-        shipment.compress(codecs).codecs(), Comparator.comparingLong(Compressed::bytes));
+    return smallest(shipment.compress(codecs));
+  }
+
+  private Shipment.Sizes firstDay() throws IOException, InterruptedException {
+    progress.accept("Compressing day 0: about a core-minute for every 50,000 records sampled.");
+    return new Shipment(plan.input(), 0, rival.sampleRecords()).compress(Codec.GENERAL);
+  }
+
+  private static Compressed smallest(Shipment.Sizes sizes) {
+    return Collections.min(sizes.codecs(), Comparator.comparingLong(Compressed::bytes));
   }
 
   private Optional<Codec> trained() {
@@ -61,9 +80,7 @@ final class Baselines {
   /** The rival gets its best codec for bytes, its best for time, and the faster of two joins. */
   Alternative firstRun(MatchSettings settings, double oracleSeconds)
       throws IOException, InterruptedException {
-    progress.accept("Compressing day 0: about a core-minute for every 50,000 records sampled.");
-    Shipment.Sizes sizes =
-        new Shipment(plan.input(), 0, rival.sampleRecords()).compress(Codec.GENERAL);
+    Shipment.Sizes sizes = firstDay();
     Compressed fastest =
         Collections.min(
             sizes.codecs(), Comparator.comparingDouble(c -> compressSeconds(c) + shipSeconds(c)));
