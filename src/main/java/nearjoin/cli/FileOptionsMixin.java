@@ -2,31 +2,54 @@ package nearjoin.cli;
 
 import java.nio.charset.Charset;
 import java.util.List;
+import nearjoin.client.ingest.CsvOptions;
 import nearjoin.client.ingest.FileOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a command reads a folder of offices' files. */
 final class FileOptionsMixin {
+  @Mixin RowOptionsMixin rows;
+
   @Option(
-      names = "--id-column",
+      names = "--row-numbers",
+      description = "For files without a key: the id is the row's number.")
+  boolean rowNumbers;
+
+  @Option(
+      names = "--columns",
       paramLabel = "NAME",
-      description = "The CSV column that holds the id. Repeat it where files differ. Default: id.")
-  @Nullable List<String> idColumns;
+      split = ",",
+      description = "For CSV without a header: the names of all columns, in order.")
+  List<String> columns = List.of();
 
   @Option(
       names = "--encoding",
       paramLabel = "NAME",
-      description = "Of files without a byte order mark, such as windows-1252. Default: UTF-8.")
+      description =
+          "Of files that are not UTF-8 and have no byte order mark, such as windows-1252.")
   Charset encoding = FileOptions.DEFAULT.encoding();
 
   @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
-      description = "Between CSV cells. Default: comma, semicolon or tab, as in the header.")
+      description = "Between CSV cells. Default: comma, semicolon, tab or bar, as in the header.")
   @Nullable Character delimiter;
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "strict|loose|none",
+      description =
+          "strict: trust them. loose: inner ones need not be doubled. none: they are text.")
+  CsvOptions.Quotes quotes = CsvOptions.DEFAULT.quotes();
+
+  @Option(
+      names = "--escapes",
+      description = "In tab-separated files, \\n, \\t, \\\\ and \\N are a database's escapes.")
+  boolean escapes;
 
   @Option(
       names = "--last-wins",
@@ -38,9 +61,11 @@ final class FileOptionsMixin {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "A quote or a line break cannot be the delimiter.");
     }
+    List<Character> delimiters =
+        delimiter == null ? CsvOptions.DEFAULT.delimiters() : List.of(delimiter);
     return new FileOptions(
-        idColumns == null ? FileOptions.DEFAULT.idColumns() : idColumns,
-        delimiter == null ? FileOptions.DEFAULT.delimiters() : List.of(delimiter),
+        rows.options(rowNumbers),
+        new CsvOptions(delimiters, columns, quotes, escapes),
         encoding,
         lastWins);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import nearjoin.client.ClusterClient;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Sends a folder's files to their offices, and says what was saved. */
-@Command(name = "load", description = "Write JSON Lines or CSV files to their offices.")
+@Command(name = "load", description = "Write JSON or CSV files to their offices.")
 final class LoadCommand extends Subcommand {
   @Parameters(
       paramLabel = "PATH",
@@ -33,22 +34,35 @@ final class LoadCommand extends Subcommand {
       description = "Whose the one file is, if it is not named after its office.")
   @Nullable String office;
 
+  @Option(
+      names = "--force",
+      description = "Load even if that undoes later changes, or overwrites another table.")
+  boolean force;
+
   @Mixin ClusterOptions cluster;
   @Mixin FileOptionsMixin files;
   @Mixin JsonOption json;
 
-  private record Report(boolean complete, Totals saved, double seconds, List<OfficeLoad> offices) {}
+  private record Report(
+      boolean complete,
+      Totals saved,
+      double seconds,
+      List<OfficeLoad> offices,
+      List<String> notes) {}
 
   @Override
   void execute(Terminal terminal) throws IOException, InterruptedException {
     long start = System.nanoTime();
-    List<OfficeLoad> loads = load(find(), terminal);
+    List<String> notes = new ArrayList<>();
+    List<OfficeLoad> loads = load(find(), notes, terminal);
     loads.forEach(load -> load.messages().forEach(terminal::progress));
+    notes.forEach(terminal::progress);
 
     List<ErrorCode> errors =
         loads.stream().map(OfficeLoad::error).filter(Objects::nonNull).toList();
     Totals saved = loads.stream().map(OfficeLoad::saved).reduce(Totals.NOTHING, Totals::plus);
-    Report report = new Report(errors.isEmpty(), saved, (System.nanoTime() - start) / 1e9, loads);
+    Report report =
+        new Report(errors.isEmpty(), saved, (System.nanoTime() - start) / 1e9, loads, notes);
     json.print(terminal, report, () -> terminal.line(summary(report, errors.size())));
     if (!errors.isEmpty()) {
       exitWith(ExitCode.of(errors.getFirst()));
@@ -65,13 +79,15 @@ final class LoadCommand extends Subcommand {
     return RecordFolder.ofFile(path, office);
   }
 
-  private List<OfficeLoad> load(RecordFolder found, Terminal terminal)
+  private List<OfficeLoad> load(RecordFolder found, List<String> notes, Terminal terminal)
       throws IOException, InterruptedException {
     found.others().forEach(file -> terminal.progress(file + " is no office's file; skipped."));
     try (ClusterClient client = cluster.client()) {
-      Loader loader = new Loader(client, files.options());
+      Loader loader = new Loader(client, files.options(), force);
       try (var _ = new Ticker(terminal, () -> progress(loader))) {
-        return loader.load(found);
+        List<OfficeLoad> loads = loader.load(found);
+        notes.addAll(loader.notes());
+        return loads;
       }
     }
   }

@@ -9,11 +9,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.sources.LoadedFiles;
+import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
 
 /** One office's records. A write returns once it is synced, and is retried safely until then. */
 public final class OfficeClient {
@@ -32,6 +37,17 @@ public final class OfficeClient {
           answer.path("sequence").asLong());
     }
   }
+
+  /** The office's last sequence number, and how many records are live. */
+  public record Size(long sequence, long records) {}
+
+  /**
+   * What the office holds under some ids.
+   *
+   * @param records those that a write would change
+   * @param absent the ids that have no record
+   */
+  public record Differences(List<JsonNode> records, List<String> absent) {}
 
   private static final ObjectReader LINE =
       Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -90,6 +106,42 @@ public final class OfficeClient {
             line.path("id").asText(), HexFormat.fromHexDigitsToLong(line.path("digest").asText()));
       }
     }
+  }
+
+  public Size size() throws InterruptedException {
+    JsonNode position = connection.get(Target.of("offices", office));
+    return new Size(position.path("sequence").asLong(), position.path("records").asLong());
+  }
+
+  /** Writes nothing. A null record stands for a deletion. */
+  public Differences differences(Map<String, @Nullable ValidRecord> writes)
+      throws InterruptedException {
+    var digests = Json.object();
+    writes.forEach(
+        (id, record) ->
+            digests.put(
+                id,
+                record == null ? "" : HexFormat.of().toHexDigits(Fields.digest(record.fields()))));
+    Target target = Target.of("offices", office, "differences");
+    return Json.MAPPER.convertValue(
+        connection.send("POST", target, Map.of("digests", digests)), Differences.class);
+  }
+
+  /** Empty if the office remembers no load of files with this digest. */
+  public Optional<LoadedFiles> loaded(String digest) throws InterruptedException {
+    try {
+      JsonNode load = connection.get(Target.of("offices", office, "loads", digest));
+      return Optional.of(Json.MAPPER.convertValue(load, LoadedFiles.class));
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  public void noteLoaded(LoadedFiles load) throws InterruptedException {
+    connection.send("POST", Target.of("offices", office, "loads"), load);
   }
 
   private Target record(String id) {

@@ -3,62 +3,113 @@ package nearjoin.client.ingest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
-/** How the rows of a table become records: one column is the id, and the others are fields. */
+/** How the rows of a table become records: some columns are the id, and the others are fields. */
 public final class Columns {
-  private final int idIndex;
-  private final List<String> fieldNames = new ArrayList<>();
+  private record Field(int column, String name, boolean stripZeros) {}
 
-  /**
-   * Names that are missing or taken are made up, since a field's name counts for nothing.
-   *
-   * @param idColumn in any letter case
-   */
-  public Columns(List<String> names, String idColumn) {
+  private final List<String> names;
+  private final RowOptions options;
+  private final List<Integer> key;
+  private final List<Field> fields = new ArrayList<>();
+  private final List<String> renamed = new ArrayList<>();
+
+  /** Names that are missing or taken are made up, since a field's name counts for nothing. */
+  public Columns(List<String> names, RowOptions options) {
+    this.names = names;
+    this.options = options;
+    List<String> keyNames = options.id().keyAmong(names).orElse(options.id().keys().getFirst());
+    key = keyNames.stream().map(this::onlyColumn).toList();
+    Set<String> taken = new HashSet<>(Set.of(ValidRecord.ID));
+    for (int column = 0; column < names.size(); column++) {
+      String wanted = names.get(column).isEmpty() ? "column " + (column + 1) : names.get(column);
+      String free = wanted;
+      for (int copy = 2; !taken.add(free); copy++) {
+        free = wanted + " (" + copy + ")";
+      }
+      if (!key.contains(column)
+          && !isAmong(wanted, options.excluded())
+          && !isAmong(free, options.excluded())) {
+        fields.add(new Field(column, free, isAmong(wanted, options.cells().zerosStripped())));
+        if (!free.equals(wanted)) {
+          renamed.add(free);
+        }
+      }
+    }
+  }
+
+  /** Whether the column, counted from 0, goes into the id or a field. */
+  public boolean uses(int column) {
+    return key.contains(column) || fields.stream().anyMatch(field -> field.column == column);
+  }
+
+  /** The id's column, or the first of them; for numbered rows, the first of all. */
+  int firstOfKey() {
+    return key.isEmpty() ? 0 : key.getFirst();
+  }
+
+  /** The columns that the options name, but that the table lacks. */
+  public List<String> lacking() {
+    return Stream.concat(options.excluded().stream(), options.cells().zerosStripped().stream())
+        .filter(
+            name ->
+                !isAmong(name.replaceFirst(" \\([0-9]+\\)$", ""), names) && !isAmong(name, names))
+        .toList();
+  }
+
+  public List<String> notes() {
+    return renamed.isEmpty()
+        ? List.of()
+        : List.of(
+            "Columns whose names are taken are saved as '" + String.join("', '", renamed) + "'.");
+  }
+
+  /** The row's id, without spaces around its parts. Rows are numbered from 1. */
+  public String id(List<? extends @Nullable Object> row, long number) {
+    List<String> parts = new ArrayList<>(1);
+    key.forEach(column -> parts.add(Objects.toString(row.get(column), "").strip()));
+    return options.id().id(key.isEmpty() ? List.of(Long.toString(number)) : parts);
+  }
+
+  /** Each value is text, or something with a JSON form. Nulls and empty text give no field. */
+  public ValidRecord toRecord(String id, List<? extends @Nullable Object> row) {
+    var record = Json.object();
+    for (Field field : fields) {
+      Object value = row.get(field.column);
+      if (value instanceof String cell) {
+        value = options.cells().apply(cell, field.stripZeros);
+      }
+      if (value != null && !value.equals("")) {
+        record.putPOJO(field.name, value);
+      }
+    }
+    return ValidRecord.parse(id, Json.bytes(record));
+  }
+
+  private int onlyColumn(String name) {
     int[] matches =
         IntStream.range(0, names.size())
-            .filter(column -> names.get(column).equalsIgnoreCase(idColumn))
+            .filter(at -> names.get(at).equalsIgnoreCase(name))
             .toArray();
     if (matches.length != 1) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "Exactly one column must be named '%s', or what --id-column says. The columns are %s."
-              .formatted(idColumn, names));
+              .formatted(name, names));
     }
-    idIndex = matches[0];
-    Set<String> taken = new HashSet<>(Set.of(ValidRecord.ID));
-    for (String name : names) {
-      String wanted = name.isEmpty() ? "column " + (fieldNames.size() + 1) : name;
-      String free = wanted;
-      for (int copy = 2; !taken.add(free); copy++) {
-        free = wanted + " (" + copy + ")";
-      }
-      fieldNames.add(free);
-    }
+    return matches[0];
   }
 
-  /** The row's id, without spaces around it. */
-  public String id(List<? extends @Nullable Object> row) {
-    Object id = row.get(idIndex);
-    return ValidRecord.checkId(id == null ? "" : id.toString().strip());
-  }
-
-  /** Each value is text, or something with a JSON form. Nulls and empty text give no field. */
-  public ValidRecord toRecord(String id, List<? extends @Nullable Object> row) {
-    var fields = Json.object();
-    for (int column = 0; column < fieldNames.size(); column++) {
-      Object value = row.get(column);
-      if (column != idIndex && value != null && !value.equals("")) {
-        fields.putPOJO(fieldNames.get(column), value);
-      }
-    }
-    return ValidRecord.parse(id, Json.bytes(fields));
+  private static boolean isAmong(String name, List<String> names) {
+    return names.stream().anyMatch(name::equalsIgnoreCase);
   }
 }

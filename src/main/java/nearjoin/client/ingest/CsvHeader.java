@@ -5,56 +5,59 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /**
  * A CSV file's header: the first row that, under one of the delimiters, names the id column. This
  * one rule settles the delimiter and passes over titles, with no guess from the data.
+ *
+ * @param line 0 if the user gave the names
  */
 record CsvHeader(char delimiter, long line, List<String> names) {
+  /** A spreadsheet's own way to name the delimiter. */
+  static final Pattern SEP_LINE = Pattern.compile("(?i)\"?sep=([^\"\r\n])\"?[\r\n]");
+
   private static final int MAX_TITLE_ROWS = 30;
   private static final int NAMES_SHOWN = 8;
 
   /** Empty if the file has no rows. */
-  static Optional<CsvHeader> find(Path file, FileOptions options) throws IOException {
+  static Optional<CsvHeader> find(EncodedFile file, FileOptions options) throws IOException {
+    Matcher stated = SEP_LINE.matcher(file.head(8));
+    List<Character> delimiters =
+        stated.lookingAt() ? List.of(stated.group(1).charAt(0)) : options.csv().delimiters();
     List<CsvHeader> rows = new ArrayList<>();
     List<NearjoinException> refusals = new ArrayList<>();
-    for (char delimiter : options.delimiters()) {
-      try (CsvRows top = new CsvRows(new TextFile(file, options.encoding()), delimiter)) {
+    for (char delimiter : delimiters) {
+      try (CsvRows top = new CsvRows(file.open(), delimiter, options.csv())) {
         readTop(top, delimiter, rows).ifPresent(refusals::add);
       }
-    }
-    List<CsvHeader> naming =
-        rows.stream()
-            .filter(row -> options.idColumns().stream().anyMatch(row::has))
-            .sorted(comparingLong(CsvHeader::line))
-            .toList();
-    if (!naming.isEmpty()) {
-      return Optional.of(unambiguousFirst(naming).belowTitlesOnly(rows));
     }
     if (rows.isEmpty() && refusals.isEmpty()) {
       return Optional.empty();
     }
-    throw refusals.size() == options.delimiters().size()
-        ? refusals.getFirst()
-        : noIdColumn(rows, options);
+    Optional<CsvHeader> header = choose(rows, options);
+    if (header.isPresent()) {
+      return header;
+    }
+    throw refusals.size() == delimiters.size() ? refusals.getFirst() : notFound(rows, options);
   }
 
   /** Adds the rows that could be the header. Under a wrong delimiter, quoted cells are refused. */
   private static Optional<NearjoinException> readTop(
       CsvRows top, char delimiter, List<CsvHeader> rows) throws IOException {
     try {
-      for (int row = 0; row <= MAX_TITLE_ROWS; row++) {
-        List<String> cells = top.next();
-        if (cells == null) {
+      for (int count = 0; count <= MAX_TITLE_ROWS; count++) {
+        CsvRows.Row row = top.next();
+        if (row == null) {
           break;
         }
-        rows.add(new CsvHeader(delimiter, top.line(), top.requireValid(cells)));
+        rows.add(new CsvHeader(delimiter, row.line(), top.requireValid(row)));
       }
       return Optional.empty();
     } catch (NearjoinException e) {
@@ -63,13 +66,28 @@ record CsvHeader(char delimiter, long line, List<String> names) {
     }
   }
 
-  /** The first of the candidates that names a column. */
-  String idColumn(List<String> candidates) {
-    return candidates.stream().filter(this::has).findFirst().orElseThrow();
-  }
-
-  private boolean has(String name) {
-    return names.stream().anyMatch(name::equalsIgnoreCase);
+  private static Optional<CsvHeader> choose(List<CsvHeader> rows, FileOptions options) {
+    List<String> given = options.csv().columns();
+    if (!given.isEmpty()) {
+      return rows.stream()
+          .filter(row -> row.names.size() == given.size())
+          .min(comparingLong(CsvHeader::line))
+          .map(row -> new CsvHeader(row.delimiter, 0, given));
+    }
+    IdRule id = options.rows().id();
+    if (id.numbersRows()) {
+      return rows.stream()
+          .filter(row -> row.filled() > 1 || rows.stream().allMatch(other -> other.filled() < 2))
+          .min(comparingLong(CsvHeader::line).thenComparingLong(row -> -row.filled()));
+    }
+    List<CsvHeader> naming =
+        rows.stream()
+            .filter(row -> id.keyAmong(row.names).isPresent())
+            .sorted(comparingLong(CsvHeader::line))
+            .toList();
+    return naming.isEmpty()
+        ? Optional.empty()
+        : Optional.of(unambiguousFirst(naming).belowTitlesOnly(rows));
   }
 
   /** Otherwise a row of data, say from Idaho, could pass for the header. */
@@ -102,20 +120,28 @@ record CsvHeader(char delimiter, long line, List<String> names) {
     return first;
   }
 
-  private static NearjoinException noIdColumn(List<CsvHeader> rows, FileOptions options) {
+  private static NearjoinException notFound(List<CsvHeader> rows, FileOptions options) {
     CsvHeader widest = rows.stream().max(comparingInt(row -> row.names.size())).orElseThrow();
+    int given = options.csv().columns().size();
+    if (given > 0) {
+      return new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "--columns names %d columns, but line %d has %d."
+              .formatted(given, widest.line, widest.names.size()));
+    }
     return new NearjoinException(
         ErrorCode.BAD_INPUT,
-        "No header names a column %s. Name the id column with --id-column%s. Line %d has %s."
+        """
+        No header names a column %s. Name the id column with --id-column%s. Line %d has %s%s. \
+        A file without a header needs --columns, and one without ids --row-numbers."""
             .formatted(
-                quoted(options.idColumns(), " or "),
+                options.rows().id().wanted(),
                 widest.names.size() == 1 ? ", or the delimiter with --delimiter" : "",
                 widest.line,
-                quoted(widest.names, ", ")));
-  }
-
-  private static String quoted(List<String> names, String separator) {
-    return names.stream().limit(NAMES_SHOWN).map("'%.40s'"::formatted).collect(joining(separator))
-        + (names.size() > NAMES_SHOWN ? " and more" : "");
+                widest.names.stream()
+                    .limit(NAMES_SHOWN)
+                    .map("'%.40s'"::formatted)
+                    .collect(joining(", ")),
+                widest.names.size() > NAMES_SHOWN ? " and more" : ""));
   }
 }

@@ -3,9 +3,9 @@ package nearjoin.client.ingest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -13,40 +13,52 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a CSV file that are not empty, as cells without the spaces around them. */
+/** The rows of a CSV file that are not empty. It goes on after a row with bad quotes. */
 final class CsvRows implements Closeable {
+  /**
+   * A row and where it starts.
+   *
+   * @param cells without the padding around them; none if there is a fault
+   */
+  record Row(long line, List<String> cells, @Nullable NearjoinException fault) {}
+
   private final TextFile file;
-  private final CSVParser parser;
-  private final Iterator<CSVRecord> rows;
+  private final LineFeed feed;
+  private final CSVFormat format;
+  private final StrayQuotes strayQuotes;
+  private CSVParser parser;
+  private Iterator<CSVRecord> rows;
+  private long linesBeforeParser;
   private long line;
 
-  CsvRows(TextFile file, char delimiter) throws IOException {
-    CSVFormat format =
-        CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get();
+  CsvRows(TextFile file, char delimiter, CsvOptions options) throws IOException {
     this.file = file;
-    this.parser = format.parse(file);
-    this.rows = parser.iterator();
+    feed = new LineFeed(file);
+    format = options.format(delimiter);
+    strayQuotes = new StrayQuotes(delimiter, options.quotes());
+    parser = format.parse(feed);
+    rows = parser.iterator();
   }
 
   /** Null at the end. */
-  @Nullable List<String> next() throws IOException {
+  @Nullable Row next() throws IOException {
     while (true) {
-      line = parser.getCurrentLineNumber() + 1;
+      line = linesBeforeParser + parser.getCurrentLineNumber() + 1;
       file.beginEntry();
-      if (!hasRow()) {
-        return null;
-      }
-      List<String> cells = rows.next().stream().map(String::strip).toList();
-      if (!cells.stream().allMatch(String::isEmpty)) {
-        return cells;
+      Row row = read();
+      if (row == null || row.fault != null || !row.cells.stream().allMatch(String::isEmpty)) {
+        return row;
       }
     }
   }
 
-  /** Returns a row of this file, unless some of its bytes could not be decoded. */
-  List<String> requireValid(List<String> cells) {
-    cells.forEach(file::requireValid);
-    return cells;
+  /** The cells of a row of this file, unless it has a fault or bytes that could not be decoded. */
+  List<String> requireValid(Row row) {
+    if (row.fault != null) {
+      throw row.fault;
+    }
+    row.cells.forEach(file::requireValid);
+    return row.cells;
   }
 
   /** Where the row last asked for starts. */
@@ -59,16 +71,32 @@ final class CsvRows implements Closeable {
     parser.close();
   }
 
-  private boolean hasRow() throws IOException {
+  private @Nullable Row read() throws IOException {
     try {
-      return rows.hasNext();
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof CSVException) {
-        throw new NearjoinException(
-            ErrorCode.BAD_INPUT,
-            "A quoted cell has no closing quote, or text follows it. Inside quotes, write \"\" for \".");
+      if (!rows.hasNext()) {
+        return null;
       }
-      throw e;
+      List<String> cells = rows.next().toList();
+      boolean quoted = format.getQuoteCharacter() != null;
+      return row(cells, quoted && feed.lines() > line ? strayQuotes.swallowed(cells, line) : null);
+    } catch (UncheckedIOException e) {
+      if (!(e.getCause() instanceof CSVException)) {
+        throw e.getCause();
+      }
+      String text = feed.dropLine();
+      linesBeforeParser = feed.lines();
+      parser = format.parse(feed);
+      rows = parser.iterator();
+      List<String> cells = feed.lines() == line ? strayQuotes.readLoosely(text) : List.of();
+      return row(cells, cells.isEmpty() ? StrayQuotes.malformed() : null);
     }
+  }
+
+  private Row row(List<String> cells, @Nullable NearjoinException fault) {
+    List<String> stripped = new ArrayList<>(cells.size());
+    if (fault == null) {
+      cells.forEach(cell -> stripped.add(cell == null ? "" : TextFile.withoutPadding(cell)));
+    }
+    return new Row(line, stripped, fault);
   }
 }

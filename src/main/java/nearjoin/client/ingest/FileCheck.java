@@ -9,7 +9,7 @@ import nearjoin.records.tokens.ValidRecord;
 /** The first pass over an office's files. It counts, and finds faults and repeated ids. */
 final class FileCheck implements OfficeFiles.Listener {
   private final OfficeFiles files;
-  private final boolean lastRepeatWins;
+  private final FileOptions options;
   private final LongAdder progress;
   private final Findings faults = new Findings();
   private final Findings notes = new Findings();
@@ -20,35 +20,46 @@ final class FileCheck implements OfficeFiles.Listener {
    */
   private final LongIntHashMap firstLines = new LongIntHashMap();
 
+  private final ValueSurvey survey = new ValueSurvey();
   private long records;
   private long deletions;
 
   /** What the pass found. */
-  record Result(long records, long deletions, Findings faults, Findings notes) {}
+  record Result(
+      long records, long deletions, Findings faults, Findings notes, ValueSurvey survey) {}
 
-  FileCheck(OfficeFiles files, boolean lastRepeatWins, LongAdder progress) {
+  FileCheck(OfficeFiles files, FileOptions options, LongAdder progress) {
     this.files = files;
-    this.lastRepeatWins = lastRepeatWins;
+    this.options = options;
     this.progress = progress;
   }
 
   Result result() {
-    return new Result(records, deletions, faults, notes);
+    return new Result(records, deletions, faults, notes, survey);
   }
 
   @Override
   public void record(ValidRecord record, long line) {
     records++;
+    survey.add(record);
     progress.increment();
     long hash = Hashing.komihash5_0().hashCharsToLong(record.id());
     if (!firstLines.putIfAbsent(hash, (int) line)) {
       String repeat =
           "%s:%d: The id '%s' is on line %d too."
               .formatted(files.records(), line, record.id(), firstLines.get(hash));
-      if (lastRepeatWins) {
+      if (record.id().matches(".*[0-9][.,][0-9]+E\\+[0-9]+")) {
+        faults.add(repeat + " A spreadsheet has rounded the ids. Export them again, as text.");
+      } else if (options.lastRepeatWins()) {
         notes.add(repeat + " The later one is kept.");
+      } else if (options.rows().id().keys().size() > 1) {
+        faults.add(
+            repeat
+                + " Each --id-column is an alternative. For a key of several columns, use --key A,B.");
       } else {
-        faults.add(repeat + " To keep the later one, add --last-wins.");
+        faults.add(
+            repeat
+                + " If the key has several columns, name them with --key A,B. To keep only the later row, add --last-wins.");
       }
     }
   }

@@ -3,19 +3,20 @@ package nearjoin.client.ingest;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A file with one entry a line: JSON Lines, or ids to delete. */
 final class LineEntryReader<T> implements EntryReader<T> {
   private final TextFile file;
   private final BufferedReader lines;
-  private final Function<String, T> parser;
+  private final Function<String, Supplier<T>> parserOf;
   private long line;
 
-  LineEntryReader(TextFile file, Function<String, T> parser) {
+  LineEntryReader(TextFile file, Function<String, Supplier<T>> parserOf) {
     this.file = file;
-    this.lines = new BufferedReader(file);
-    this.parser = parser;
+    this.lines = new BufferedReader(new LineFeed(file));
+    this.parserOf = parserOf;
   }
 
   @Override
@@ -27,8 +28,8 @@ final class LineEntryReader<T> implements EntryReader<T> {
       if (text == null) {
         return null;
       }
-      if (!text.isBlank()) {
-        return new Entry<>(line, text.length(), () -> parser.apply(file.requireValid(text)));
+      if (!TextFile.withoutPadding(text).isEmpty()) {
+        return new Entry<>(line, text.length(), parserOf.apply(text));
       }
     }
   }

@@ -20,12 +20,26 @@ public final class Loader {
 
   private final ClusterClient cluster;
   private final FileOptions options;
+  private final boolean forced;
+  private final SpellingNotes spellings;
   private final LongAdder checked = new LongAdder();
   private final LongAdder saved = new LongAdder();
 
   public Loader(ClusterClient cluster, FileOptions options) {
+    this(cluster, options, false);
+  }
+
+  /** A forced load may undo later changes, and overwrite another table. */
+  public Loader(ClusterClient cluster, FileOptions options, boolean forced) {
     this.cluster = cluster;
     this.options = options;
+    this.forced = forced;
+    spellings = new SpellingNotes(options.rows().cells());
+  }
+
+  /** About the values of all offices that have been read. */
+  public List<String> notes() {
+    return spellings.lines();
   }
 
   /** How many records and deletions have been read and found valid so far. */
@@ -74,21 +88,50 @@ public final class Loader {
     if (found.faults().count() > 0) {
       return OfficeLoad.refused(office, found);
     }
-    try (Uploader uploader = new Uploader(client, saved::add)) {
-      try {
-        files.read(options, uploader);
-        uploader.finish();
-        return OfficeLoad.complete(office, found, uploader.acknowledged());
-      } catch (NearjoinException e) {
-        return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), e);
-      } catch (IOException e) {
-        return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), unreadable(e));
+    spellings.add(office, found.survey());
+    if (found.records() + found.deletions() == 0) {
+      return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());
+    }
+    try {
+      LoadGuard guard = new LoadGuard(client, files, options);
+      List<String> notes = new ArrayList<>(forced ? List.of() : guard.check());
+      try (Uploader uploader = new Uploader(client, saved::add)) {
+        try {
+          send(files, uploader);
+        } catch (NearjoinException e) {
+          return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), e);
+        }
+        remember(guard, notes);
+        return OfficeLoad.complete(office, found, uploader.acknowledged(), notes);
       }
+    } catch (NearjoinException e) {
+      return OfficeLoad.notBegun(office, e);
+    } catch (IOException e) {
+      return OfficeLoad.notBegun(office, unreadable(e));
+    }
+  }
+
+  private void send(OfficeFiles files, Uploader uploader) throws InterruptedException {
+    try {
+      files.read(options, uploader);
+      uploader.finish();
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  private static void remember(LoadGuard guard, List<String> notes) throws InterruptedException {
+    try {
+      guard.remember();
+    } catch (NearjoinException e) {
+      notes.add(
+          "All is saved, but the office could not note which files it came from. "
+              + e.getMessage());
     }
   }
 
   private FileCheck.Result check(OfficeFiles files) throws InterruptedException {
-    FileCheck check = new FileCheck(files, options.lastRepeatWins(), checked);
+    FileCheck check = new FileCheck(files, options, checked);
     try {
       files.visit(options, check);
     } catch (IOException e) {

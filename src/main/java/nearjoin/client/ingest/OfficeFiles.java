@@ -1,10 +1,11 @@
 package nearjoin.client.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
@@ -23,6 +24,11 @@ public record OfficeFiles(@Nullable Path records, @Nullable Path deletions) {
     void fault(NearjoinException fault);
 
     default void note(String note) {}
+  }
+
+  private interface Opener<T> {
+    /** Null for a CSV file that is empty, and so has no header. */
+    @Nullable EntryReader<T> open(EncodedFile file) throws IOException;
   }
 
   private interface Taker<T> {
@@ -54,15 +60,21 @@ public record OfficeFiles(@Nullable Path records, @Nullable Path deletions) {
   /** Goes on after a fault, as far as the file can still be read. */
   void visit(FileOptions options, Listener listener) throws IOException, InterruptedException {
     if (records != null) {
-      visitRecords(records, options, listener);
+      visitFile(records, options, file -> openRecords(file, options), listener::record, listener);
     }
     if (deletions != null) {
-      try (var ids =
-          new LineEntryReader<>(
-              new TextFile(deletions, options.encoding()), ValidRecord::checkId)) {
-        visitEntries(deletions, ids, (id, _) -> listener.deletion(id), listener);
-      }
+      String prefix = options.rows().id().prefix();
+      visitFile(
+          deletions,
+          options,
+          OfficeFiles::openIds,
+          (id, _) -> listener.deletion(prefix + id),
+          listener);
     }
+  }
+
+  List<Path> paths() {
+    return Stream.of(records, deletions).filter(Objects::nonNull).toList();
   }
 
   OfficeFiles withRecords(Path file) {
@@ -73,31 +85,42 @@ public record OfficeFiles(@Nullable Path records, @Nullable Path deletions) {
     return new OfficeFiles(records, only(deletions, file));
   }
 
-  private static void visitRecords(Path file, FileOptions options, Listener listener)
+  private static <T> void visitFile(
+      Path file, FileOptions options, Opener<T> opener, Taker<T> taker, Listener listener)
       throws IOException, InterruptedException {
-    EntryReader<ValidRecord> opened;
+    EntryReader<T> opened;
     try {
-      opened = openRecords(file, options);
+      opened = opener.open(EncodedFile.of(file, options.encoding()));
     } catch (NearjoinException e) {
       listener.fault(placed(file.toString(), e));
       return;
     }
     try (opened) {
       if (opened != null) {
-        visitEntries(file, opened, listener::record, listener);
+        visitEntries(file, opened, taker, listener);
       }
     }
   }
 
-  /** Null for a CSV file that is empty, and so has no header. */
-  private static @Nullable EntryReader<ValidRecord> openRecords(Path file, FileOptions options)
-      throws IOException {
-    if (RecordFolder.extension(file).contains("json")) {
-      return new LineEntryReader<>(
-          new TextFile(file, options.encoding()), line -> ValidRecord.parse(line.getBytes(UTF_8)));
+  private static EntryReader<String> openIds(EncodedFile file) throws IOException {
+    TextFile text = file.open();
+    return new LineEntryReader<>(text, line -> () -> ValidRecord.checkId(text.requireValid(line)));
+  }
+
+  private static @Nullable EntryReader<ValidRecord> openRecords(
+      EncodedFile file, FileOptions options) throws IOException {
+    if (!RecordFolder.extension(file.path()).contains("json")) {
+      Optional<CsvHeader> header = CsvHeader.find(file, options);
+      return header.isEmpty() ? null : new CsvReader(file, header.get(), options);
     }
-    Optional<CsvHeader> header = CsvHeader.find(file, options);
-    return header.isEmpty() ? null : new CsvReader(file, header.get(), options);
+    JsonRecords records = new JsonRecords(options.rows());
+    boolean document =
+        RecordFolder.extension(file.path()).matches("(geo)?json")
+            || JsonDocumentReader.isNeededFor(file);
+    TextFile text = file.open();
+    return document
+        ? new JsonDocumentReader(text, records)
+        : new LineEntryReader<>(text, line -> records.parserOf(line, text));
   }
 
   private static <T> void visitEntries(

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record OfficeLoad(
     String office, Totals saved, @Nullable ErrorCode error, List<String> messages) {
-  static OfficeLoad complete(String office, FileCheck.Result found, Totals saved) {
+  static OfficeLoad complete(
+      String office, FileCheck.Result found, Totals saved, List<String> notes) {
     List<String> messages = new ArrayList<>(found.notes().lines());
+    notes.forEach(note -> messages.add(office + ": " + note));
     if (saved.deleted() < saved.deletions()) {
       messages.add(
           "%s: no record was found for %d of the %d ids to delete. Spaces around an id count."
@@ -29,6 +31,12 @@ public record OfficeLoad(
     List<String> messages = new ArrayList<>(found.faults().lines());
     messages.add(office + ": nothing was saved. Correct its files and load again.");
     return new OfficeLoad(office, Totals.NOTHING, ErrorCode.BAD_INPUT, messages);
+  }
+
+  static OfficeLoad notBegun(String office, NearjoinException cause) {
+    List<String> messages =
+        List.of(office + ": " + cause.getMessage(), office + ": nothing was saved.");
+    return new OfficeLoad(office, Totals.NOTHING, cause.code(), messages);
   }
 
   static OfficeLoad brokenOff(

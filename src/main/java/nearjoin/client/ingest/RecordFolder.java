@@ -1,6 +1,7 @@
 package nearjoin.client.ingest;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,13 +24,19 @@ import org.jspecify.annotations.Nullable;
  * @param others what else the folder holds, apart from hidden files
  */
 public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> others) {
-  private static final Set<String> RECORD_EXTENSIONS = Set.of("jsonl", "ndjson", "csv", "tsv");
+  private static final Set<String> RECORD_EXTENSIONS =
+      Set.of("jsonl", "ndjson", "json", "geojson", "csv", "tsv");
   private static final String EXPECTED = "OFFICE.jsonl, OFFICE.csv or OFFICE.deletes";
 
   public static RecordFolder scan(Path folder) throws IOException {
     SortedMap<String, OfficeFiles> offices = new TreeMap<>();
     List<Path> others = new ArrayList<>();
-    for (Path file : visibleFiles(folder)) {
+    List<Path> visible = visibleFiles(folder);
+    for (Path file : visible) {
+      if (isJsonAside(file, visible)) {
+        others.add(file);
+        continue;
+      }
       OfficeFiles known = offices.getOrDefault(stem(file), OfficeFiles.NONE);
       with(known, file)
           .ifPresentOrElse(files -> offices.put(stem(file), files), () -> others.add(file));
@@ -56,10 +63,18 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
         new TreeMap<>(Map.of(office == null ? stem(file) : office, files)), List.of());
   }
 
-  /** Refuses a file that is named for an office but would not be read, unless another is. */
+  /**
+   * Refuses a file that is named for an office but would not be read, unless it has records in
+   * another.
+   */
   void requireNoneLeftOut(List<String> knownOffices) {
     for (Path file : others) {
-      if (knownOffices.contains(stem(file)) && !offices.containsKey(stem(file))) {
+      String name = file.getFileName().toString().toLowerCase(Locale.ROOT);
+      if (!Files.isDirectory(file)
+          && knownOffices.stream()
+              .filter(office -> (name + ".").startsWith(office.toLowerCase(Locale.ROOT) + "."))
+              .anyMatch(
+                  office -> offices.getOrDefault(office, OfficeFiles.NONE).records() == null)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
             "%s is named for an office, but only %s can be loaded. Nothing was saved."
@@ -69,7 +84,15 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
   }
 
   static String extension(Path file) {
-    return FilenameUtils.getExtension(file.getFileName().toString()).toLowerCase(Locale.ROOT);
+    return FilenameUtils.getExtension(unpackedName(file)).toLowerCase(Locale.ROOT);
+  }
+
+  /** A folder of records often has a manifest too. A JSON file with no ids is taken for one. */
+  private static boolean isJsonAside(Path file, List<Path> all) throws IOException {
+    return extension(file).equals("json")
+        && Files.isRegularFile(file)
+        && all.stream().anyMatch(other -> extension(other).matches("jsonl|ndjson|csv|tsv"))
+        && !JsonDocumentReader.showsRecords(EncodedFile.of(file, StandardCharsets.UTF_8));
   }
 
   /** Empty if the file is of no kind that can be loaded. */
@@ -86,7 +109,11 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
   }
 
   private static String stem(Path file) {
-    return FilenameUtils.getBaseName(file.getFileName().toString());
+    return FilenameUtils.getBaseName(unpackedName(file));
+  }
+
+  private static String unpackedName(Path file) {
+    return file.getFileName().toString().replaceFirst("(?i)\\.gz$", "");
   }
 
   private static List<Path> visibleFiles(Path folder) throws IOException {

@@ -1,21 +1,16 @@
 package nearjoin.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
-import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 
 /** A file's text, for a parser that takes one entry at a time. */
 final class TextFile extends Reader {
@@ -32,13 +27,8 @@ final class TextFile extends Reader {
   private final Reader text;
   private long entryChars;
 
-  TextFile(Path file, Charset encodingUnlessMarked) throws IOException {
-    BOMInputStream bytes =
-        BOMInputStream.builder()
-            .setInputStream(Files.newInputStream(file))
-            .setByteOrderMarks(ByteOrderMark.UTF_8, UTF_16LE, UTF_16BE)
-            .get();
-    encoding = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encodingUnlessMarked;
+  TextFile(InputStream bytes, Charset encoding) {
+    this.encoding = encoding;
     text =
         new InputStreamReader(
             bytes,
@@ -47,6 +37,15 @@ final class TextFile extends Reader {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(NOT_TEXT));
+  }
+
+  /** Without spaces around it, nor the zeros and the end mark, Ctrl-Z, of old systems after it. */
+  static String withoutPadding(String piece) {
+    int end = piece.length();
+    while (end > 0 && "\0\u001a ".indexOf(piece.charAt(end - 1)) >= 0) {
+      end--;
+    }
+    return piece.substring(0, end).strip();
   }
 
   void beginEntry() {
@@ -58,7 +57,7 @@ final class TextFile extends Reader {
     if (piece.indexOf('\0') >= 0) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "There is a zero byte in the text. If the file is UTF-16, add --encoding UTF-16LE.");
+          "There is a zero byte within a value. If the whole file is UTF-16, add --encoding UTF-16LE.");
     }
     if (piece.contains(NOT_TEXT) && !UTF_8.newEncoder().canEncode(piece)) {
       throw new NearjoinException(

@@ -105,7 +105,7 @@ public final class Pass {
     String id = null;
     ValidRecord record = null;
     try {
-      id = source.idPrefix() + columns.id(row);
+      id = source.idPrefix() + columns.id(row, rowsRead.sum());
       record = columns.toRecord(id, row);
     } catch (NearjoinException e) {
       String name = id == null ? "Row " + rowsRead.sum() : "The row '" + id + "'";

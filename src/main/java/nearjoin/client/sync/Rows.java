@@ -7,7 +7,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import nearjoin.client.ingest.CellRules;
 import nearjoin.client.ingest.Columns;
+import nearjoin.client.ingest.IdRule;
+import nearjoin.client.ingest.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,10 @@ final class Rows {
       converters.add(converter(names.getLast(), metadata.getColumnTypeName(column)));
     }
     this.results = results;
-    this.columns = new Columns(names, idColumn);
+    this.columns =
+        new Columns(
+            names,
+            new RowOptions(new IdRule(List.of(List.of(idColumn)), ""), List.of(), CellRules.NONE));
   }
 
   Columns columns() {

@@ -108,7 +108,7 @@ paths:
               properties:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
       responses:
-        "200": {description: "The live records of those ids whose digest differs, one a line."}
+        "200": {description: "`records`, the live ones whose digest differs, and `absent`, the ids that have none."}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:

@@ -19,6 +19,7 @@ class FileFuzzTest {
     return Stream.of(
         Arguments.of("a.csv", "Title\nid;owner\n007;\"Díaz;\n\"\"Ren\"\"\"\r\n7;Ada\n"),
         Arguments.of("a.jsonl", "{\"id\":7,\"owner\":\"Díaz\"}\r\n{\"id\":\"8\",\"lots\":[1,{}]}"),
+        Arguments.of("a.json", "[{\"id\":7},\n{\"type\":\"Feature\",\"properties\":{\"id\":8}}]"),
         Arguments.of("a.deletes", "007\r\nDíaz\n"));
   }
 
@@ -30,7 +31,7 @@ class FileFuzzTest {
         bytes -> {
           Files.write(folder.resolve(name), bytes);
           OfficeFiles files = RecordFolder.scan(folder).offices().get("a");
-          FileCheck check = new FileCheck(files, false, new LongAdder());
+          FileCheck check = new FileCheck(files, FileOptions.DEFAULT, new LongAdder());
           files.visit(FileOptions.DEFAULT, check);
           if (check.result().faults().count() > 0) {
             assertThat(check.result().faults().lines().getFirst()).contains(name);

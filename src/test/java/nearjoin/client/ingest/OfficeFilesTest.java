@@ -50,14 +50,16 @@ class OfficeFilesTest {
 
   @Test
   void takesTheEncodingFromTheMarkOrTheOption() throws Exception {
-    var latin = new FileOptions(DEFAULT.idColumns(), DEFAULT.delimiters(), ISO_8859_1, false);
+    var latin = new FileOptions(DEFAULT.rows(), DEFAULT.csv(), ISO_8859_1, false);
     assertThat(read("a.csv", CSV.getBytes(ISO_8859_1), latin)).isEqualTo(TWO_RECORDS);
     assertThat(read("a.csv", ("\ufeff" + CSV).getBytes(UTF_16LE), latin)).isEqualTo(TWO_RECORDS);
   }
 
   @Test
   void keepsEveryColumnWhenNamesAreMissingOrTaken() throws Exception {
-    var byPin = new FileOptions(List.of("parcel", "PIN #"), List.of('|'), UTF_8, false);
+    var id = new IdRule(List.of(List.of("parcel"), List.of("PIN #")), "");
+    var byPin =
+        new FileOptions(new RowOptions(id, List.of(), CellRules.NONE), DEFAULT.csv(), UTF_8, false);
     assertThat(read("a.CSV", "id|Pin #||x|x\n1|2|3|4|5\n".getBytes(UTF_8), byPin))
         .containsExactly(
             "{\"id\":\"2\",\"id (2)\":\"1\",\"column 3\":\"3\",\"x\":\"4\",\"x (2)\":\"5\"}");
@@ -84,11 +86,11 @@ class OfficeFilesTest {
         Arguments.of("a.csv", "Año,id\n", "a.csv: Line 1: These bytes are not UTF-8"),
         Arguments.of("a.csv", "id,a\n1,\"x\ny\"\n2,b,c\n", "a.csv:4: The row has 3 cells"),
         Arguments.of("a.csv", "id,a\n1\n", "a.csv:2: The row has 1 cells"),
-        Arguments.of("a.csv", "id,a\n,total\n", "a.csv:2: The id is empty"),
+        Arguments.of("a.csv", "id,a\n,Ada\n", "a.csv:2: The id is empty"),
         Arguments.of("a.csv", "id,a\n1,b\n2,\"open\n3,c\n", "a.csv:3: A quoted cell has no"),
         Arguments.of("a.csv", "id,a\n1,\"" + "x\n".repeat(2_000_000), "a.csv:2: The record is far"),
         Arguments.of("a.csv", "Title\nParcel;Owner\n", "--id-column. Line 2 has 'Parcel', 'Owner'"),
-        Arguments.of("a.csv", "id|a\n1|b\n", "--delimiter"),
+        Arguments.of("a.csv", "id^a\n1^b\n", "--delimiter"),
         Arguments.of("a.csv", "id,a;id\n", "under two delimiters"),
         Arguments.of("a.csv", "pin,state\n1,ID\n2,WI\n", "line 1 is as wide"),
         Arguments.of("a.csv", "id,ID\n1,2\n", "Exactly one column"),
@@ -119,7 +121,7 @@ class OfficeFilesTest {
     assertThat(check("a.csv", "id,a\n1,2\nTotal,2\n".getBytes(UTF_8)).notes().lines())
         .singleElement()
         .asString()
-        .contains("looks like a total");
+        .contains("Line 3 is a footer");
   }
 
   @Test
@@ -139,7 +141,7 @@ class OfficeFilesTest {
     Files.createDirectory(folder.resolve("day-0"));
     assertThatThrownBy(() -> RecordFolder.scan(folder)).hasMessageContaining("day-0");
 
-    for (String name : List.of("a.csv", "b.xlsx", ".hidden.csv", "~$a.csv")) {
+    for (String name : List.of("a.csv", "b.xlsx", "manifest.json", ".hidden.csv", "~$a.csv")) {
       Files.createFile(folder.resolve(name));
     }
     RecordFolder found = RecordFolder.scan(folder);
@@ -158,7 +160,7 @@ class OfficeFilesTest {
 
   private FileCheck.Result check(String name, byte[] bytes) throws Exception {
     OfficeFiles files = write(name, bytes);
-    FileCheck check = new FileCheck(files, false, new LongAdder());
+    FileCheck check = new FileCheck(files, DEFAULT, new LongAdder());
     files.visit(DEFAULT, check);
     return check.result();
   }

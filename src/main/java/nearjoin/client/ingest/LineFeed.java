@@ -1,0 +1,83 @@
+package nearjoin.client.ingest;
+
+import java.io.IOException;
+import java.io.Reader;
+
+/**
+ * Hands a parser no more than one line at a time. A parser that gives up has then taken nothing of
+ * the next line, so a new one can go on from there.
+ */
+final class LineFeed extends Reader {
+  private final Reader text;
+  private final char[] ahead = new char[1 << 14];
+  private int aheadFrom;
+  private int aheadTo;
+  private final StringBuilder line = new StringBuilder();
+  private int handedOut;
+  private long lines;
+
+  LineFeed(Reader text) {
+    this.text = text;
+  }
+
+  /** How many lines have been begun. */
+  long lines() {
+    return lines;
+  }
+
+  /** Returns the whole of the latest line, and hands out no more of it. */
+  String dropLine() {
+    handedOut = line.length();
+    return line.toString();
+  }
+
+  @Override
+  public int read(char[] buffer, int offset, int length) throws IOException {
+    if (handedOut == line.length() && !nextLine()) {
+      return -1;
+    }
+    int count = Math.min(length, line.length() - handedOut);
+    line.getChars(handedOut, handedOut + count, buffer, offset);
+    handedOut += count;
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+
+  private boolean nextLine() throws IOException {
+    // Files that were joined end to end have a byte order mark at each seam.
+    while (fill() && ahead[aheadFrom] == '\uFEFF') {
+      aheadFrom++;
+    }
+    if (!fill()) {
+      return false;
+    }
+    line.setLength(0);
+    handedOut = 0;
+    lines++;
+    char last = 0;
+    while (last != '\n' && last != '\r' && fill()) {
+      int end = aheadFrom;
+      do {
+        last = ahead[end++];
+      } while (last != '\n' && last != '\r' && end < aheadTo);
+      line.append(ahead, aheadFrom, end - aheadFrom);
+      aheadFrom = end;
+    }
+    if (last == '\r' && fill() && ahead[aheadFrom] == '\n') {
+      line.append(ahead[aheadFrom++]);
+    }
+    return true;
+  }
+
+  private boolean fill() throws IOException {
+    if (aheadFrom == aheadTo) {
+      aheadFrom = 0;
+      aheadTo = Math.max(0, text.read(ahead));
+    }
+    return aheadFrom < aheadTo;
+  }
+}

@@ -1,0 +1,13 @@
+package nearjoin.client.ingest;
+
+import java.util.List;
+
+/**
+ * What a user can say about the rows of a file or a database.
+ *
+ * @param excluded the columns to leave out, in any letter case
+ */
+public record RowOptions(IdRule id, List<String> excluded, CellRules cells) {
+  public static final RowOptions DEFAULT =
+      new RowOptions(IdRule.DEFAULT, List.of(), CellRules.NONE);
+}
