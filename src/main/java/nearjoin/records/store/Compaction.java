@@ -1,16 +1,23 @@
 package nearjoin.records.store;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import nearjoin.records.tokens.Fields;
 
 /**
  * Writes a log's next generation: the versions live at the horizon, tightly packed and under their
- * old numbers, then every later block as it is. Writes go on meanwhile, to the old generation.
+ * old numbers, then every later block as it is. Writes go on meanwhile, to the old generation. An
+ * {@link Erasure} skips the first part, and copies every block.
  */
 final class Compaction implements AutoCloseable {
   /** Waiting for one version in sixteen to be droppable bounds both the waste and the rewriting. */
   private static final int WORTHWHILE_ONE_IN = 16;
+
+  /** In a quiet office that could take for ever, and a deleted record must not stay so long. */
+  private static final Duration LONGEST_WAIT = Duration.ofDays(30);
 
   /** Syncing in steps keeps a commit's own sync from waiting behind a gigabyte. */
   private static final long SYNC_EVERY_BYTES = 4 << 20;
@@ -18,13 +25,16 @@ final class Compaction implements AutoCloseable {
   private final LogReader old;
   private final StoreFolders folders;
   private final BooleanSupplier cancelled;
+  private final UnaryOperator<Version> change;
   private final LogIndex next = new LogIndex();
   private final LogEncoder encoder;
   private Position packed = Positions.START;
+  private boolean metErased;
   private int nextBlock;
   private long syncedBytes;
 
-  Compaction(LogReader old, BooleanSupplier cancelled) {
+  Compaction(LogReader old, UnaryOperator<Version> change, BooleanSupplier cancelled) {
+    this.change = change;
     this.old = old;
     this.folders = old.log().folders();
     this.cancelled = cancelled;
@@ -32,19 +42,21 @@ final class Compaction implements AutoCloseable {
     encoder = new LogEncoder(folders.office(), next, old.index());
   }
 
-  static boolean isWorthwhile(LogIndex index, Position horizon) {
-    long droppable = index.deathsUpTo(horizon.sequence());
-    return droppable > 0 && droppable * WORTHWHILE_ONE_IN >= index.versionCount();
+  static boolean isWorthwhile(Log log, Position horizon, Instant now) {
+    long droppable = log.index().deathsUpTo(horizon.sequence());
+    return droppable > 0
+        && (droppable * WORTHWHILE_ONE_IN >= log.index().versionCount()
+            || log.begunAt().plus(LONGEST_WAIT).isBefore(now));
   }
 
   void copyLiveAt(Position horizon) {
     packed = Positions.inIncarnation(packed, horizon.incarnation());
-    new StoreSnapshot(() -> new LogReader(old.log()), horizon.sequence())
-        .scanAfter(0, sequence -> true, this::pack);
-    if (packed.records() != horizon.records() || packed.dataBytes() != horizon.dataBytes()) {
+    old.scan(0, horizon.sequence(), _ -> true, this::pack);
+    if (packed.records() != horizon.records()
+        || (!metErased && packed.dataBytes() != horizon.dataBytes())) {
       throw new IllegalStateException("Expected " + horizon + ", but copied " + packed);
     }
-    encoder.endBlockAsHorizon(horizon);
+    encoder.endBlock(horizon, true);
     save();
     nextBlock = old.index().blocksUpTo(horizon.sequence());
   }
@@ -55,9 +67,9 @@ final class Compaction implements AutoCloseable {
       Block block = old.block(nextBlock);
       List<Version> versions = old.versions(nextBlock);
       for (int i = 0; i < versions.size(); i++) {
-        encoder.add(block.entries().get(i), versions.get(i));
+        encoder.add(block.entries().get(i), change.apply(versions.get(i)));
       }
-      encoder.endBlock(block.end());
+      encoder.endBlock(block.end(), block.horizon());
       save();
     }
     sync();
@@ -70,9 +82,11 @@ final class Compaction implements AutoCloseable {
   }
 
   /** Positions before the horizon are made up, but their counts are true, which a salvage needs. */
-  private void pack(Version version) {
-    packed = Positions.after(packed, version, 1, Fields.valueBytes(version.fields()));
-    encoder.add(new Block.Entry(version.sequence(), 0, false, IdTable.hash(version.id())), version);
+  private void pack(Block.Entry entry, Version version) {
+    boolean erased = Erasure.isErased(version);
+    metErased |= erased;
+    packed = Positions.after(packed, version, 1, erased ? 0 : Fields.valueBytes(version.fields()));
+    encoder.add(new Block.Entry(version.sequence(), 0, false, entry.idHash()), version);
     if (encoder.isBlockFull()) {
       encoder.endBlock(packed);
       save();

@@ -64,23 +64,7 @@ final class LogEncoder implements AutoCloseable {
     endBlock(end, false);
   }
 
-  void endBlockAsHorizon(Position end) {
-    endBlock(end, true);
-  }
-
-  /** The frames made since the last call. If they are not saved, this encoder is of no more use. */
-  List<Frame> takeFrames() {
-    List<Frame> taken = List.copyOf(frames);
-    frames.clear();
-    return taken;
-  }
-
-  @Override
-  public void close() {
-    compressor.close();
-  }
-
-  private void endBlock(Position end, boolean horizon) {
+  void endBlock(Position end, boolean horizon) {
     // Not before the first write: until then, any backup must still be able to continue this log.
     if (!lineageLogged) {
       emit(Frame.LINEAGE, new ByteWriter().fixed(lineage, Long.BYTES).toBytes());
@@ -97,6 +81,18 @@ final class LogEncoder implements AutoCloseable {
       useDictionary(offset, dictionary);
       emit(Frame.DICTIONARY, dictionary);
     }
+  }
+
+  /** The frames made since the last call. If they are not saved, this encoder is of no more use. */
+  List<Frame> takeFrames() {
+    List<Frame> taken = List.copyOf(frames);
+    frames.clear();
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    compressor.close();
   }
 
   private void useDictionary(long dictionaryOffset, byte[] dictionary) {

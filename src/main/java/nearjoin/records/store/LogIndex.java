@@ -92,18 +92,17 @@ final class LogIndex {
 
   /** The versions that were live after the write of this number, and whose ids hash as this one. */
   synchronized long[] candidatesFor(String id, long sequence) {
-    int idHash = IdTable.hash(id);
-    LongStream diedSince =
-        IntStream.range(deathsUpTo(sequence), deadIdHashes.size())
-            .filter(death -> deadIdHashes.get(death) == idHash)
-            .mapToLong(deadInOrderOfDeath::get);
-    return LongStream.concat(LongStream.of(liveIds.candidates(idHash)), diedSince)
+    return LongStream.concat(LongStream.of(liveCandidatesFor(id)), diedAfter(sequence, id))
         .filter(version -> version <= sequence)
         .toArray();
   }
 
   synchronized long[] liveCandidatesFor(String id) {
     return liveIds.candidates(IdTable.hash(id));
+  }
+
+  synchronized long[] deadCandidatesFor(String id) {
+    return diedAfter(0, id).toArray();
   }
 
   synchronized boolean hasDied(long version, long bySequence) {
@@ -124,6 +123,13 @@ final class LogIndex {
   /** Live and dead together. */
   synchronized long versionCount() {
     return position.records() + diedAt.size();
+  }
+
+  private LongStream diedAfter(long sequence, String id) {
+    int idHash = IdTable.hash(id);
+    return IntStream.range(deathsUpTo(sequence), deadIdHashes.size())
+        .filter(death -> deadIdHashes.get(death) == idHash)
+        .mapToLong(deadInOrderOfDeath::get);
   }
 
   private void addBlock(Block block) {

@@ -5,6 +5,8 @@ import com.github.luben.zstd.ZstdException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import nearjoin.common.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -60,14 +62,14 @@ final class LogReader implements AutoCloseable {
     return currentVersions;
   }
 
-  /** The version of this number, live or dead. */
+  /** The version of this number, live or dead, unless it was erased. */
   Optional<Version> version(long sequence) {
     int number = index().blocksUpTo(sequence - 1);
     if (number < index().blockCount()) {
       List<Block.Entry> entries = block(number).entries();
       for (int i = 0; i < entries.size(); i++) {
         if (entries.get(i).sequence() == sequence && !entries.get(i).deletion()) {
-          return Optional.of(versions(number).get(i));
+          return Optional.of(versions(number).get(i)).filter(found -> !Erasure.isErased(found));
         }
       }
     }
@@ -91,6 +93,24 @@ final class LogReader implements AutoCloseable {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Streams, in order, the wanted versions after one write that are live at another, erased or not.
+   */
+  void scan(
+      long after, long cutoff, LongPredicate wanted, BiConsumer<Block.Entry, Version> consumer) {
+    int endBlock = index().blocksUpTo(cutoff);
+    for (int block = index().blocksUpTo(after); block < endBlock; block++) {
+      List<Block.Entry> entries = block(block).entries();
+      for (int i = 0; i < entries.size(); i++) {
+        long version = entries.get(i).sequence();
+        boolean live = !entries.get(i).deletion() && !index().hasDied(version, cutoff);
+        if (live && version > after && wanted.test(version)) {
+          consumer.accept(entries.get(i), versions(block).get(i));
+        }
+      }
+    }
   }
 
   /** The last position logged at or before the sequence number. */

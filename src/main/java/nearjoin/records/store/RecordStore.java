@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -141,12 +142,28 @@ public final class RecordStore implements Snapshots, AutoCloseable {
    * @return whether anything was dropped
    */
   public boolean retainFrom(Position oldestNeeded) {
+    return retainFrom(oldestNeeded, Instant.now());
+  }
+
+  boolean retainFrom(Position oldestNeeded, Instant now) {
     if (oldestNeeded.incarnation() < position().incarnation()
         || oldestNeeded.sequence() <= writer.log().index().horizon().sequence()) {
       return false;
     }
     requireHistory(oldestNeeded);
-    return retention.compactIfWorthwhile(oldestNeeded);
+    return retention.compactIfWorthwhile(oldestNeeded, now);
+  }
+
+  /**
+   * Deletes a record, and rewrites the log without the id and fields of any of its versions, while
+   * writes go on. Once it returns, no copy and no later backup holds them. After a failure or a
+   * crash, call it again.
+   *
+   * @return how many versions it erased
+   */
+  public long erase(String id) {
+    long deletedBy = write(List.of(Change.delete(id))).getFirst().sequence();
+    return retention.erase(new Erasure(id, deletedBy));
   }
 
   /** Streams all that is acknowledged at the call, for {@link Backup#save}. Writes go on. */

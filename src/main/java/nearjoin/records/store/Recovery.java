@@ -28,8 +28,9 @@ final class Recovery {
 
   /**
    * Picks the generation that reads furthest. A crash in mid-swap leaves two, and the newer may be
-   * on one disk only, and damaged. On a tie the older wins: the newer may lack its horizon block.
-   * Throws unless the winner may take the place of the others.
+   * on one disk only, and damaged. On a tie the newer wins, which may lack erased text, but only at
+   * the very same position: it may have been cut before its horizon block. Throws unless the winner
+   * may take the place of the others.
    */
   static Recovery survey(StoreFolders folders, List<Spare> spares) {
     List<Recovery> generations =
@@ -40,7 +41,7 @@ final class Recovery {
             .toList();
     Recovery best =
         generations.stream()
-            .reduce((older, newer) -> Positions.precedes(older.end(), newer.end()) ? newer : older)
+            .reduce((older, newer) -> newer.reaches(older) ? newer : older)
             .orElseGet(() -> new Recovery(folders, 0, spares));
     Ancestry ancestry = new Ancestry(best.log, best.sources);
     generations.stream()
@@ -127,6 +128,10 @@ final class Recovery {
   private void fillGaps(MirrorScan.Finding finding) {
     List<Path> targets = finding.lacking().stream().filter(incomplete::contains).toList();
     folders.edit(targets, file -> finding.frame().write(file, finding.offset()));
+  }
+
+  private boolean reaches(Recovery older) {
+    return Positions.precedes(older.end(), end()) || older.end().equals(end());
   }
 
   private Position end() {

@@ -1,6 +1,10 @@
 package nearjoin.records.store;
 
+import java.time.Instant;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Runs one {@link Compaction} at a time, and holds writes up only for its last few blocks. */
 final class Retention implements AutoCloseable {
@@ -14,13 +18,32 @@ final class Retention implements AutoCloseable {
     this.writer = writer;
   }
 
-  boolean compactIfWorthwhile(Position horizon) {
-    turn.acquireUninterruptibly();
-    try {
-      return !closed && compact(horizon);
-    } finally {
-      turn.release();
-    }
+  boolean compactIfWorthwhile(Position horizon, Instant now) {
+    return inTurn(
+        () -> {
+          boolean worthwhile = !closed && Compaction.isWorthwhile(writer.log(), horizon, now);
+          if (worthwhile) {
+            rewrite(UnaryOperator.identity(), compaction -> compaction.copyLiveAt(horizon));
+          }
+          return worthwhile;
+        });
+  }
+
+  /** Returns how many versions it blanked. */
+  long erase(Erasure erasure) {
+    return inTurn(
+        () -> {
+          long versions;
+          try (LogReader reader = writer.openReader()) {
+            versions = erasure.countIn(reader);
+          }
+          if (versions > 0) {
+            rewrite(erasure, _ -> {});
+          }
+          // A power cut must not bring back the files that were deleted.
+          writer.log().folders().syncFolders();
+          return versions;
+        });
   }
 
   /** Cancels a compaction, and waits until it has let go of the files. */
@@ -31,18 +54,25 @@ final class Retention implements AutoCloseable {
     turn.release();
   }
 
-  private boolean compact(Position horizon) {
-    // An unfinished swap still needs the pending files, which a new compaction would overwrite.
-    Worker.await(writerThread.start(writer::settle));
-    if (!Compaction.isWorthwhile(writer.log().index(), horizon)) {
-      return false;
+  private <T> T inTurn(Supplier<T> work) {
+    turn.acquireUninterruptibly();
+    try {
+      if (!closed) {
+        // An unfinished swap still needs the pending files, which a new compaction would overwrite.
+        Worker.await(writerThread.start(writer::settle));
+      }
+      return work.get();
+    } finally {
+      turn.release();
     }
+  }
+
+  private void rewrite(UnaryOperator<Version> change, Consumer<Compaction> beginning) {
     try (LogReader old = writer.openReader();
-        Compaction compaction = new Compaction(old, () -> closed)) {
-      compaction.copyLiveAt(horizon);
+        Compaction compaction = new Compaction(old, change, () -> closed)) {
+      beginning.accept(compaction);
       compaction.catchUp();
       Worker.await(writerThread.start(() -> writer.swapIn(compaction.catchUp())));
-      return true;
     } catch (RuntimeException e) {
       Worker.await(writerThread.start(this::freeDiskSpace));
       throw e;

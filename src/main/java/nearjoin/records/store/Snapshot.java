@@ -4,7 +4,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
-/** An office's records as they were at one position. Later writes never show. Thread-safe. */
+/**
+ * An office's records as they were at one position. Later writes never show, but an erased record
+ * is missing from every snapshot, however old. Thread-safe.
+ */
 public interface Snapshot {
   /** Streams, in order, the live versions written after {@code sequence} that are wanted. */
   void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer);

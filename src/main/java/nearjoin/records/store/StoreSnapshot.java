@@ -1,7 +1,6 @@
 package nearjoin.records.store;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -14,18 +13,15 @@ record StoreSnapshot(Supplier<LogReader> readers, long cutoff) implements Snapsh
   @Override
   public void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer) {
     try (LogReader reader = open()) {
-      LogIndex index = reader.index();
-      int endBlock = index.blocksUpTo(cutoff);
-      for (int block = index.blocksUpTo(sequence); block < endBlock; block++) {
-        List<Block.Entry> entries = reader.block(block).entries();
-        for (int i = 0; i < entries.size(); i++) {
-          long version = entries.get(i).sequence();
-          boolean live = !entries.get(i).deletion() && !index.hasDied(version, cutoff);
-          if (live && version > sequence && wanted.test(version)) {
-            consumer.accept(reader.versions(block).get(i));
-          }
-        }
-      }
+      reader.scan(
+          sequence,
+          cutoff,
+          wanted,
+          (_, version) -> {
+            if (!Erasure.isErased(version)) {
+              consumer.accept(version);
+            }
+          });
     }
   }
 
