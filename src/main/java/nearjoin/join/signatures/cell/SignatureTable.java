@@ -1,233 +1,192 @@
 package nearjoin.join.signatures.cell;
 
-import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongLongHashMap;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.DoubleConsumer;
-import nearjoin.common.codec.ByteReader;
-import nearjoin.common.codec.ByteWriter;
-import nearjoin.common.disk.Disk;
-import nearjoin.common.disk.DiskErrors;
-import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.Folders;
-import nearjoin.common.disk.SealedFile;
-import nearjoin.join.signatures.signature.PairFilter;
+import java.util.stream.IntStream;
+import nearjoin.join.signatures.cell.search.BlockJoin;
+import nearjoin.join.signatures.cell.search.Tuning;
+import nearjoin.join.signatures.cell.storage.Chunk;
+import nearjoin.join.signatures.cell.storage.Compaction;
+import nearjoin.join.signatures.cell.storage.RowStore;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.tokens.Threshold;
 
-/** The signatures of one cell. One thread calls it. */
+/**
+ * The signatures of one cell, by {@link SignatureId}. One thread calls it, and it computes on many.
+ * A call that reads a changed file throws {@code DAMAGED}, and one that cannot write throws {@code
+ * DISK_FAILED}. A call that fails or is interrupted leaves the table as it was.
+ */
 public final class SignatureTable implements AutoCloseable {
-  private static final FileFormat FORMAT = new FileFormat("signature table", 1);
+  private final Threshold threshold;
+  private final Tuning tuning;
+  private RowStore store;
+  private long checkpointedGeneration;
 
-  private static final class Row {
-    long id;
-    int index;
-    boolean isNew;
-    boolean crowded;
-    int candidates;
-  }
-
-  private final Path folder;
-  private final PairFilter filter;
-  private final SignatureList signatures = new SignatureList();
-  private final TreeMap<Long, Row> rows = new TreeMap<>();
-  private long generation;
-
-  private SignatureTable(Path folder, Threshold threshold) {
-    this.folder = folder;
-    filter = new PairFilter(threshold);
+  SignatureTable(Path folder, Threshold threshold, byte[] checkpoint, Tuning tuning) {
+    this.threshold = threshold;
+    this.tuning = tuning;
+    store = RowStore.open(folder, checkpoint);
+    checkpointedGeneration = store.generation();
   }
 
   /** An empty checkpoint makes an empty table. */
   public static SignatureTable open(Path folder, Threshold threshold, byte[] checkpoint) {
-    SignatureTable table = new SignatureTable(folder, threshold);
-    if (checkpoint.length > 0) {
-      table.generation = new ByteReader(checkpoint).number();
-      if (!table.file().exists()) {
-        throw DiskErrors.damaged(table.file().path(), "it is missing");
-      }
-      ByteReader in = new ByteReader(table.file().read());
-      while (in.remaining() > 0) {
-        Row row = table.put(in.number());
-        row.isNew = in.flag();
-        row.crowded = in.flag();
-        int size = in.smallNumber();
-        char[] ranks = new char[in.count()];
-        for (int i = 0; i < ranks.length; i++) {
-          ranks[i] = (char) in.number();
-        }
-        table.signatures.add(size, ranks, 0, ranks.length);
-      }
-    }
-    return table;
+    return new SignatureTable(folder, threshold, checkpoint, Tuning.DEFAULT);
   }
 
-  /** The signatures are new until the next {@link #joinNew}. */
-  public void add(long[] ids, SignatureList added) {
+  /**
+   * The signatures are new until the next {@link #joinNew}.
+   *
+   * @param ids ascending, one for each signature. One that is in the table is replaced.
+   */
+  public void add(long[] ids, SignatureList signatures) {
+    if (ids.length != signatures.count()) {
+      throw new IllegalArgumentException(ids.length + " ids for " + signatures.count() + " rows.");
+    }
     for (int i = 0; i < ids.length; i++) {
-      put(ids[i]).isNew = true;
-      signatures.add(added, i);
+      if (i > 0 && ids[i] <= ids[i - 1]) {
+        throw new IllegalArgumentException("The ids do not ascend at " + ids[i] + ".");
+      } else if (signatures.length(i) < 1 || signatures.length(i) > signatures.size(i)) {
+        throw new IllegalArgumentException("A signature has from one rank to one for each token.");
+      }
     }
+    long[] replaced = rowsOf(ids);
+    store.add(ids, signatures);
+    store.remove(replaced);
   }
 
+  /** Unknown ids are ignored. */
   public void remove(long[] ids) {
-    for (long id : ids) {
-      rows.remove(id);
-    }
+    store.remove(rowsOf(ids));
   }
 
   public void removeOffice(int office) {
-    rows.subMap(SignatureId.of(office, 0), SignatureId.of(office + 1, 0)).clear();
+    for (Chunk chunk : store.chunks()) {
+      if (SignatureId.office(chunk.firstId()) == office) {
+        IntStream rows = IntStream.range(chunk.firstRow(), chunk.endRow());
+        store.remove(rows.filter(store.live()::get).asLongStream().toArray());
+      }
+    }
   }
 
+  /** In the order of the ids, which may repeat. All of them must be in the table. */
   public SignatureList get(long[] ids) {
+    long[] rows = rowsOf(ids);
+    SignatureList byRow = store.get(rows);
     SignatureList found = new SignatureList();
     for (long id : ids) {
-      found.add(signatures, row(id).index);
+      int index = Arrays.binarySearch(rows, store.rowOf(id));
+      if (index < 0) {
+        throw new IllegalArgumentException("The table has no signature " + id + ".");
+      }
+      found.add(byRow, index);
     }
     return found;
   }
 
   public boolean contains(long id) {
-    return rows.containsKey(id);
+    return store.rowOf(id) >= 0;
   }
 
   public boolean isCrowded(long id) {
-    return contains(id) && row(id).crowded;
+    int row = store.rowOf(id);
+    return row >= 0 && store.crowded().get(row);
   }
 
   public long count() {
-    return rows.size();
+    return store.liveCount();
   }
 
   public long newCount() {
-    return rows.values().stream().filter(row -> row.isNew).count();
+    return store.live().get(store.firstNewRow(), store.endRow()).cardinality();
   }
 
-  /** Returns every cross-office pair in doubt with a new end, unless both ends are crowded. */
+  /**
+   * Returns every pair in doubt that has two offices and a new end, unless both ends are crowded
+   * when the call returns. A signature with {@code crowdLimit} such pairs becomes crowded for good.
+   *
+   * @param progress is told the share that is done, on the calling thread
+   */
   public JoinOutput joinNew(int crowdLimit, DoubleConsumer progress) throws InterruptedException {
-    List<Row> all = new ArrayList<>(rows.values());
-    List<Row[]> found = new ArrayList<>();
-    all.forEach(row -> row.candidates = 0);
-    for (Row a : all.stream().filter(row -> row.isNew).toList()) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-      for (Row b : all) {
-        if ((!b.isNew || b.id < a.id) && !(a.crowded && b.crowded) && inDoubt(a, b)) {
-          a.candidates++;
-          b.candidates++;
-          if (Math.min(a.candidates, b.candidates) <= crowdLimit) {
-            found.add(new Row[] {a, b});
-          }
-        }
-      }
-    }
-    LongArrayList crowded = new LongArrayList();
-    for (Row row : all) {
-      row.isNew = false;
-      if (!row.crowded && row.candidates >= crowdLimit) {
-        row.crowded = true;
-        crowded.add(row.id);
-      }
-    }
-    LongArrayList pairs = new LongArrayList();
-    for (Row[] pair : found) {
-      if (!pair[0].crowded || !pair[1].crowded) {
-        pairs.add(Math.min(pair[0].id, pair[1].id), Math.max(pair[0].id, pair[1].id));
-      }
-    }
+    BitSet fresh = (BitSet) store.live().clone();
+    fresh.clear(0, store.firstNewRow());
+    BitSet old = store.live().get(0, store.firstNewRow());
+    Candidates candidates = new Candidates(store.crowded(), store.endRow(), crowdLimit);
+    new BlockJoin(store, fresh, old, threshold, candidates, tuning).run(progress);
+    BitSet crowded = candidates.crowded();
+    crowded.andNot(store.crowded());
+    long[] pairs = RowPairs.toIds(candidates.pairs(), store);
+    long[] crowdedIds = crowded.stream().mapToLong(store::idOf).sorted().toArray();
     progress.accept(1);
-    return new JoinOutput(pairs.toArray(), crowded.toArray());
+    store.markCrowded(crowded.stream().asLongStream().toArray());
+    store.markJoined();
+    return new JoinOutput(pairs, crowdedIds);
   }
 
-  /** Edges that, with the known ones, connect every crowded pair in doubt with a fresh end. */
+  /**
+   * Returns pairs in doubt that, with the known edges, connect the ends of every pair in doubt that
+   * has two offices, two crowded ends and one of them in {@code fresh}. There are fewer of them
+   * than crowded signatures. A known edge with a removed end connects nothing.
+   */
   public long[] connectCrowded(long[] fresh, long[] knownEdges) throws InterruptedException {
-    LongLongHashMap parents = new LongLongHashMap();
+    SpanningEdges edges = new SpanningEdges(store.endRow());
     for (int i = 0; i < knownEdges.length; i += 2) {
-      if (contains(knownEdges[i]) && contains(knownEdges[i + 1])) {
-        parents.put(root(parents, knownEdges[i]), root(parents, knownEdges[i + 1]));
+      int a = store.rowOf(knownEdges[i]);
+      int b = store.rowOf(knownEdges[i + 1]);
+      if (a >= 0 && b >= 0) {
+        edges.connect(a, b);
       }
     }
-    List<Row> crowded = rows.values().stream().filter(row -> row.crowded).toList();
-    LongArrayList edges = new LongArrayList();
-    for (long id : fresh) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-      for (Row other : isCrowded(id) ? crowded : List.<Row>of()) {
-        if (root(parents, id) != root(parents, other.id) && inDoubt(row(id), other)) {
-          parents.put(root(parents, id), root(parents, other.id));
-          edges.add(Math.min(id, other.id), Math.max(id, other.id));
-        }
-      }
-    }
-    return edges.toArray();
+    BitSet members = new BitSet();
+    Arrays.stream(rowsOf(fresh)).forEach(row -> members.set((int) row));
+    members.and(store.crowded());
+    BitSet others = (BitSet) store.crowded().clone();
+    others.andNot(members);
+    new BlockJoin(store, members, others, threshold, edges, tuning).run(_ -> {});
+    return RowPairs.toIds(edges.edges(), store);
   }
 
-  /** What {@link #open} needs to restore the table as it is now. */
+  /**
+   * A few bytes with which {@link #open} restores the table as it is now. Earlier ones stay valid
+   * until {@link #prune}. If a third of the rows on disk were removed, it compacts them first.
+   */
   public byte[] checkpoint() {
-    ByteWriter out = new ByteWriter();
-    for (Row row : rows.values()) {
-      out.number(row.id).flag(row.isNew).flag(row.crowded).number(signatures.size(row.index));
-      out.number(signatures.length(row.index));
-      for (int i = 0; i < signatures.length(row.index); i++) {
-        out.number(signatures.rank(row.index, i));
-      }
+    if (store.endRow() - store.liveCount() > store.liveCount() / 2) {
+      compact();
     }
-    generation++;
-    file().write(out.toBytes());
-    return new ByteWriter().number(generation).toBytes();
+    byte[] checkpoint = store.checkpoint();
+    checkpointedGeneration = store.generation();
+    return checkpoint;
   }
 
-  /** Deletes what only older checkpoints needed. */
+  /** Rewrites the files without removed rows. The next checkpoint and prune delete the old ones. */
+  public void compact() {
+    if (store.liveCount() < store.endRow()) {
+      store = Compaction.of(store);
+    }
+  }
+
+  /** Deletes what only checkpoints before the last one needed. */
   public void prune() {
-    try {
-      Folders.sweep(folder, name -> !name.equals("table-" + generation));
-    } catch (IOException e) {
-      throw DiskErrors.cannotWrite(folder, e);
-    }
+    store.deleteOtherGenerations(checkpointedGeneration);
   }
 
+  /** Changes since the last checkpoint are lost. No file is open between calls. */
   @Override
   public void close() {}
 
-  private static long root(LongLongHashMap parents, long id) {
-    long root = id;
-    while (parents.getOrDefault(root, root) != root) {
-      root = parents.get(root);
+  /** Ascending and distinct, without the ids that are unknown. */
+  private long[] rowsOf(long[] ids) {
+    long[] rows = Arrays.stream(ids).map(store::rowOf).filter(row -> row >= 0).sorted().toArray();
+    int count = 0;
+    for (long row : rows) {
+      if (count == 0 || row != rows[count - 1]) {
+        rows[count++] = row;
+      }
     }
-    parents.put(id, root);
-    return root;
-  }
-
-  private boolean inDoubt(Row a, Row b) {
-    return SignatureId.office(a.id) != SignatureId.office(b.id)
-        && filter.inDoubt(signatures, a.index, signatures, b.index);
-  }
-
-  private Row put(long id) {
-    Row row = new Row();
-    row.id = id;
-    row.index = signatures.count();
-    rows.put(id, row);
-    return row;
-  }
-
-  private Row row(long id) {
-    Row row = rows.get(id);
-    if (row == null) {
-      throw new IllegalArgumentException("The table has no signature " + id + ".");
-    }
-    return row;
-  }
-
-  private SealedFile file() {
-    return new SealedFile(Disk.REAL, folder.resolve("table-" + generation), FORMAT);
+    return Arrays.copyOf(rows, count);
   }
 }

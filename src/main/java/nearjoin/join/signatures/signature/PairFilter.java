@@ -23,17 +23,7 @@ public final class PairFilter {
   }
 
   public boolean inDoubt(SignatureList x, int i, SignatureList y, int j) {
-    return leastDistance(x, i, y, j) <= greatestDistance(x.size(i), y.size(j));
-  }
-
-  /** The greatest distance at which records of these sizes match. */
-  public long greatestDistance(int sizeX, int sizeY) {
-    return (q - p) * ((long) sizeX + sizeY) / (q + p);
-  }
-
-  /** A lower bound on the number of tokens that only one of the two records has. */
-  public static int leastDistance(SignatureList x, int i, SignatureList y, int j) {
-    return leastDistance(
+    return inDoubt(
         x.size(i),
         x.ranks(),
         x.start(i),
@@ -45,26 +35,67 @@ public final class PairFilter {
   }
 
   /** The same, for signatures that lie in arrays. Each has at least one rank. */
-  public static int leastDistance(
+  public boolean inDoubt(
       int sizeX, char[] x, int fromX, int lengthX, int sizeY, char[] y, int fromY, int lengthY) {
+    int limit = greatestDistance(sizeX, sizeY);
+    return walk(sizeX, x, fromX, lengthX, sizeY, y, fromY, lengthY, limit) <= limit;
+  }
+
+  /** The greatest distance at which records of these sizes match. */
+  public int greatestDistance(int sizeX, int sizeY) {
+    return Math.clamp((q - p) * ((long) sizeX + sizeY) / (q + p), 0, Integer.MAX_VALUE);
+  }
+
+  /** A lower bound on the number of tokens that only one of the two records has. */
+  public static int leastDistance(SignatureList x, int i, SignatureList y, int j) {
+    return walk(
+        x.size(i),
+        x.ranks(),
+        x.start(i),
+        x.length(i),
+        y.size(j),
+        y.ranks(),
+        y.start(j),
+        y.length(j),
+        Integer.MAX_VALUE);
+  }
+
+  /** The lower bound, or some number above the limit as soon as the bound is sure to be. */
+  private static int walk(
+      int sizeX,
+      char[] x,
+      int fromX,
+      int lengthX,
+      int sizeY,
+      char[] y,
+      int fromY,
+      int lengthY,
+      int limit) {
     int i = 0;
     int j = 0;
-    int common = 0;
+    int apart = 0;
+    int bound = Math.abs(sizeX - sizeY);
     while (i < lengthX && j < lengthY) {
-      int a = x[fromX + i];
-      int b = y[fromY + j];
-      common += a == b ? 1 : 0;
-      i += a <= b ? 1 : 0;
-      j += b <= a ? 1 : 0;
+      if (bound > limit) {
+        return bound;
+      }
+      // In arithmetic, since no branch on these could be predicted.
+      int difference = x[fromX + i] - y[fromY + j];
+      int xIsLower = difference >>> 31;
+      int yIsLower = -difference >>> 31;
+      i += 1 - yIsLower;
+      j += 1 - xIsLower;
+      apart += xIsLower + yIsLower;
+      bound = apart + Math.abs((sizeX - i) - (sizeY - j));
     }
     // The one that has not ended may hold the other's last rank more often.
     int last = Math.min(x[fromX + lengthX - 1], y[fromY + lengthY - 1]);
-    while (i < lengthX && x[fromX + i] == last) {
-      i++;
+    for (; i < lengthX && x[fromX + i] == last; i++) {
+      apart++;
     }
-    while (j < lengthY && y[fromY + j] == last) {
-      j++;
+    for (; j < lengthY && y[fromY + j] == last; j++) {
+      apart++;
     }
-    return i + j - 2 * common + Math.abs((sizeX - i) - (sizeY - j));
+    return apart + Math.abs((sizeX - i) - (sizeY - j));
   }
 }

@@ -1,0 +1,100 @@
+package nearjoin.join.signatures.cell;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.BitSet;
+import nearjoin.common.codec.Hashes;
+import nearjoin.join.signatures.cell.search.PairSink;
+
+/**
+ * Collects one join's pairs, and marks a row as crowded when it has too many. A row that is not
+ * crowded gets all its pairs, so the outcome does not depend on the order in which they come.
+ */
+final class Candidates implements PairSink {
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int CROWDED = 0;
+
+  /** A share of the pairs and of the counts, with a lock of its own. */
+  private static final class Stripe {
+    final LongHashSet pairs = new LongHashSet();
+    final IntIntHashMap counts = new IntIntHashMap();
+    int purgeAt = 1 << 8;
+  }
+
+  private final int crowdLimit;
+  private final long[] crowded;
+  private final Stripe[] stripes;
+
+  Candidates(BitSet alreadyCrowded, int rows, int crowdLimit) {
+    this.crowdLimit = crowdLimit;
+    crowded = Arrays.copyOf(alreadyCrowded.toLongArray(), Math.ceilDiv(rows, Long.SIZE));
+    stripes = new Stripe[Integer.highestOneBit(Math.clamp(rows / 512, 1, 1024))];
+    Arrays.setAll(stripes, _ -> new Stripe());
+  }
+
+  @Override
+  public int label(int row) {
+    return isCrowded(row) ? CROWDED : NO_LABEL;
+  }
+
+  @Override
+  public void accept(int row, int other) {
+    long pair = RowPairs.of(row, other);
+    Stripe stripe = stripe(pair);
+    synchronized (stripe) {
+      // Checked under the lock, or a pair that was just purged could be counted again.
+      if (isPassedOver(pair) || !stripe.pairs.add(pair)) {
+        return;
+      }
+      if (stripe.pairs.size() >= stripe.purgeAt) {
+        stripe.pairs.removeAll(this::isPassedOver);
+        stripe.purgeAt = Math.max(stripe.purgeAt, 2 * stripe.pairs.size());
+      }
+    }
+    count(row);
+    count(other);
+  }
+
+  /** Those with an end that is not crowded, as {@link RowPairs}. */
+  long[] pairs() {
+    LongArrayList all = new LongArrayList();
+    for (Stripe stripe : stripes) {
+      stripe.pairs.removeAll(this::isPassedOver);
+      all.addAll(stripe.pairs);
+    }
+    return all.toArray();
+  }
+
+  BitSet crowded() {
+    return BitSet.valueOf(crowded);
+  }
+
+  private void count(int row) {
+    if (isCrowded(row)) {
+      return;
+    }
+    Stripe stripe = stripe(row);
+    synchronized (stripe) {
+      if (stripe.counts.addTo(row, 1) >= crowdLimit) {
+        WORDS.getAndBitwiseOr(crowded, row >>> 6, 1L << row);
+        stripe.counts.remove(row);
+      }
+    }
+  }
+
+  private boolean isPassedOver(long pair) {
+    return isCrowded(RowPairs.low(pair)) && isCrowded(RowPairs.high(pair));
+  }
+
+  private boolean isCrowded(int row) {
+    return ((long) WORDS.getOpaque(crowded, row >>> 6) >>> row & 1) != 0;
+  }
+
+  private Stripe stripe(long key) {
+    return stripes[(int) (Hashes.mix(key) >>> 40) & (stripes.length - 1)];
+  }
+}

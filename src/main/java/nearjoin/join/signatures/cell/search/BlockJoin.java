@@ -1,0 +1,117 @@
+package nearjoin.join.signatures.cell.search;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.DoubleConsumer;
+import nearjoin.join.signatures.cell.storage.Chunk;
+import nearjoin.join.signatures.cell.storage.RowStore;
+import nearjoin.join.signatures.signature.SignatureId;
+import nearjoin.records.tokens.Threshold;
+
+/**
+ * Joins new rows with each other and with old ones, two blocks at a time, so a table may be larger
+ * than memory. Each block of new rows is held while the later ones and all old ones stream past it.
+ */
+public final class BlockJoin {
+  /** Joins in one process take turns if together they would need more than one may use. */
+  private static final int MEMORY_SHARES = 64;
+
+  private static final Semaphore MEMORY = new Semaphore(MEMORY_SHARES, true);
+
+  private static final long MOST_BLOCK_CHARS = 15L << 27;
+
+  /** Old rows come in blocks of so many times the new ones, which are grouped anew for each. */
+  private static final int OLD_PER_NEW = 8;
+
+  private static final long LEAST_OLD_BLOCK_CHARS = 1 << 24;
+
+  /** Less work than this is not worth waking another thread. */
+  private static final long CALLERS_CHARS = 1 << 14;
+
+  private final RowStore store;
+  private final Workspace workspace;
+  private final IntIntHashMap offices = new IntIntHashMap();
+  private final List<Block> newBlocks;
+  private final List<Block> oldBlocks;
+  private final long chars;
+
+  public BlockJoin(
+      RowStore store, BitSet fresh, BitSet old, Threshold threshold, PairSink sink, Tuning tuning) {
+    this.store = store;
+    List<Chunk> newChunks = Block.chunksOf(store, fresh);
+    List<Chunk> oldChunks = newChunks.isEmpty() ? List.of() : Block.chunksOf(store, old);
+    long newChars = register(newChunks);
+    chars = newChars + register(oldChunks);
+    workspace = new Workspace(threshold, sink, tuning, offices.size());
+    // Half of the memory is for two blocks, and the rest for their entries.
+    long room = Math.max(2, tuning.memoryBytes() / 2 / Character.BYTES);
+    long heldChars =
+        Math.min(newChars == chars && chars <= room ? room : room / 2, MOST_BLOCK_CHARS);
+    newBlocks = Block.deal(newChunks, fresh, heldChars);
+    long streamed = Math.max(LEAST_OLD_BLOCK_CHARS, OLD_PER_NEW * newChars);
+    streamed = Math.min(streamed, Math.min(room - Math.min(newChars, room / 2), MOST_BLOCK_CHARS));
+    oldBlocks = Block.deal(oldChunks, old, streamed);
+  }
+
+  /** Gives the sink every pair in doubt that has a new end and that it has not labelled alike. */
+  public void run(DoubleConsumer progress) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    } else if (offices.size() < 2) {
+      return;
+    } else if (chars <= CALLERS_CHARS) {
+      workspace.workers.runHere(this::joinBlocks);
+      return;
+    }
+    double fresh = newBlocks.stream().mapToLong(Block::rows).sum();
+    double pairs = fresh * (fresh / 2 + oldBlocks.stream().mapToLong(Block::rows).sum());
+    // With its entries, a row takes up to six times its own room.
+    long needed = 6 * Character.BYTES * chars * MEMORY_SHARES / Tuning.DEFAULT.memoryBytes();
+    int shares = Math.clamp(needed, 0, MEMORY_SHARES);
+    if (shares > 0) {
+      MEMORY.acquire(shares);
+    }
+    try {
+      workspace.workers.run(
+          this::joinBlocks, () -> progress.accept(Math.min(1, workspace.pairsDone.sum() / pairs)));
+    } finally {
+      MEMORY.release(shares);
+    }
+  }
+
+  private void joinBlocks() {
+    List<Block> streamed = new ArrayList<>(newBlocks.subList(1, newBlocks.size()));
+    streamed.addAll(oldBlocks);
+    Block.Buffer heldBuffer = new Block.Buffer(newBlocks);
+    Block.Buffer streamBuffer = new Block.Buffer(streamed);
+    for (int i = 0; i < newBlocks.size(); i++) {
+      Rows held = newBlocks.get(i).load(store, offices, heldBuffer, workspace.workers);
+      search(Group.within(held));
+      for (Block block : streamed.subList(i, streamed.size())) {
+        search(Group.between(held, block.load(store, offices, streamBuffer, workspace.workers)));
+      }
+    }
+  }
+
+  private void search(Group group) {
+    double done = workspace.pairsDone.sum() + group.pairs();
+    new SizeBands(workspace).visit(group);
+    workspace.pairsDone.add(Math.max(0, done - workspace.pairsDone.sum()));
+  }
+
+  /** Numbers the chunks' offices, and returns the room that their rows need. */
+  private long register(List<Chunk> chunks) {
+    long total = 0;
+    for (Chunk chunk : chunks) {
+      offices.putIfAbsent(SignatureId.office(chunk.firstId()), offices.size());
+      total += Block.charsOf(chunk);
+    }
+    if (offices.size() > Character.MAX_VALUE) {
+      throw new IllegalStateException("A cell has signatures of over 65,535 offices.");
+    }
+    return total;
+  }
+}

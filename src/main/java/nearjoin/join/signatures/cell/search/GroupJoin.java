@@ -1,0 +1,150 @@
+package nearjoin.join.signatures.cell.search;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Searches a group in whichever way a sample of its pairs suggests. Every way is exact. */
+final class GroupJoin {
+  /** Bounds the depth of the stack. */
+  private static final int MOST_COMMON_RANKS = 64;
+
+  private static final int SEED_ROWS = BitMatrix.ROWS;
+
+  /** How many ranks a tile's rows are expected to have. Longer ones make a smaller tile. */
+  private static final int USUAL_LENGTH = 32;
+
+  private final Workspace workspace;
+  private final Workers workers;
+  private final Tuning tuning;
+
+  /** No row of this search is longer. */
+  private final int longest;
+
+  GroupJoin(Workspace workspace, int longest) {
+    this.workspace = workspace;
+    this.longest = longest;
+    workers = workspace.workers;
+    tuning = workspace.tuning;
+  }
+
+  void visit(Group group) {
+    visit(group, true);
+  }
+
+  private void visit(Group group, boolean maySeed) {
+    if (group.pairs() == 0) {
+      return;
+    } else if (group.pairs() <= tuning.scanPairs()) {
+      scan(group, longest);
+      return;
+    }
+    GroupSample sample = new GroupSample(workspace, group);
+    if (dropsSharedMark(group, sample)) {
+      return;
+    }
+    if (maySeed && sample.isDense() && seeds(group)) {
+      visit(group, false);
+    } else if (!splits(group, sample)) {
+      scan(group, sample.costs.longest());
+    }
+  }
+
+  /** Two rows of one office, or with one label, need not meet. */
+  private boolean dropsSharedMark(Group group, GroupSample sample) {
+    int office = sample.sharedOffice();
+    int label = sample.sharedLabel();
+    if (office == GroupSample.NONE && label == GroupSample.NONE) {
+      return false;
+    }
+    Rows.Test marked =
+        label != GroupSample.NONE
+            ? (data, at) -> workspace.sink.label(Row.number(data, at)) == label
+            : (data, at) -> Row.office(data, at) == office;
+    workers.forEach(group.split(marked, workers).rest(), this::visit);
+    return true;
+  }
+
+  /** Lets a few rows meet all others first, which gives most of a crowd its label. */
+  private boolean seeds(Group group) {
+    if (Math.min(group.left().count(), group.right().count()) < 4 * SEED_ROWS) {
+      return false;
+    }
+    scan(group.across(group.left().spread(SEED_ROWS), group.right()), longest);
+    if (!group.self()) {
+      scan(group.across(group.left(), group.right().spread(SEED_ROWS)), longest);
+    }
+    return true;
+  }
+
+  private boolean splits(Group group, GroupSample sample) {
+    if (group.exhausted()
+        || group.common().count() >= MOST_COMMON_RANKS
+        || longest >= Row.MOST_PASSED) {
+      return false;
+    }
+    CostEstimate costs = sample.costs;
+    int shared = sample.sharedRank();
+    boolean hasParts = group.common().count() == 0 && costs.parts() >= 2;
+    if (hasParts
+        && (tuning.eager() || costs.byParts() < Math.min(costs.scan() / 2, costs.byNextRank()))) {
+      descendByParts(group, costs);
+    } else if (shared != GroupSample.NONE && (tuning.eager() || repaysSplit(group, costs))) {
+      splitOnRank(group, shared);
+    } else if (tuning.eager() || costs.byNextRank() < costs.scan()) {
+      ExhaustedPairs.search(workspace, group, this::visit);
+      new NextRankKeys(workspace, group, costs.nextRankEntries()).run(this::visit);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static boolean repaysSplit(Group group, CostEstimate costs) {
+    return costs.scan() > 100.0 * group.rows();
+  }
+
+  private void descendByParts(Group group, CostEstimate costs) {
+    int parts = costs.parts();
+    Group.Split sure =
+        group.split(
+            (data, at) ->
+                workspace.bounds.fewestCommon(Row.size(data, at), Row.length(data, at)) > parts,
+            workers);
+    new PartKeys(workspace, sure.both(), costs.partEntries(), parts).run(this::visit);
+    sure.rest().forEach(this::visit);
+  }
+
+  /**
+   * A rank that most rows have, such as a word of a shared passage, tells nothing about them. For
+   * the pairs that share it, it becomes known, and so is neither a key nor counted in a scan.
+   */
+  private void splitOnRank(Group group, int rank) {
+    CommonRanks common = group.common();
+    Group.Split split = group.split((data, at) -> common.hasAnother(data, at, rank), workers);
+    List<Group> groups = new ArrayList<>(split.rest());
+    if (!common.rulesOut(rank)) {
+      groups.addFirst(split.both().knowing(common.and(rank)));
+    }
+    groups.forEach(this::visit);
+  }
+
+  /** Tiles are sampled afresh, since earlier ones may have labelled their rows. */
+  private void scan(Group group, int length) {
+    int tileRows = Math.max(2, tuning.tileRows() / Math.ceilDiv(length, 2 * USUAL_LENGTH));
+    if (Math.max(group.left().count(), group.right().count()) <= tileRows) {
+      workspace.scan().run(group);
+    } else {
+      workers.forEach(group.halves(), half -> visitTile(half, length));
+    }
+  }
+
+  private void visitTile(Group tile, int length) {
+    if (tile.pairs() > tuning.scanPairs()
+        && dropsSharedMark(tile, new GroupSample(workspace, tile))) {
+      return;
+    }
+    if (tile.pairs() > 0) {
+      scan(tile, length);
+    }
+  }
+}

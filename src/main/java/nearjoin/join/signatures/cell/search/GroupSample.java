@@ -1,0 +1,113 @@
+package nearjoin.join.signatures.cell.search;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import nearjoin.common.codec.Hashes;
+
+/** What a few of a group's pairs have in common. It steers the search, and cannot lose a pair. */
+final class GroupSample {
+  static final int NONE = -1;
+
+  /** Below this share of the pairs, a split costs more rows than it saves pairs. */
+  private static final double SPLIT_SHARE = 0.3;
+
+  private final Workspace workspace;
+  private final Group group;
+  private final int count;
+  private final IntArrayList offices = new IntArrayList();
+  private final IntArrayList labels = new IntArrayList();
+  private final IntArrayList ranks = new IntArrayList();
+  private int inDoubt;
+  final CostEstimate costs;
+
+  GroupSample(Workspace workspace, Group group) {
+    this.workspace = workspace;
+    this.group = group;
+    count = Math.clamp(Math.min(group.rows() / 512, group.pairs() >> 16), 12, 1024);
+    costs = new CostEstimate(workspace.bounds, group, count);
+    for (int i = 0; i < count; i++) {
+      long random = Hashes.mix(group.rows() * 4096 + i);
+      int a = (int) (((random >>> 32) * group.left().count()) >>> 32);
+      int b = (int) (((random & 0xffffffffL) * group.right().count()) >>> 32);
+      // A row shares everything with itself.
+      b = group.self() && a == b ? (b + 1) % group.right().count() : b;
+      add(group.left().entry(a), group.right().entry(b));
+    }
+  }
+
+  /** The office that both rows of many pairs belong to, or {@link #NONE}. */
+  int sharedOffice() {
+    return mostFrequent(offices);
+  }
+
+  int sharedLabel() {
+    return mostFrequent(labels);
+  }
+
+  /** A rank that many pairs share early, beyond those known. */
+  int sharedRank() {
+    return mostFrequent(ranks);
+  }
+
+  /** Whether so many pairs are in doubt that a few rows would label most others. */
+  boolean isDense() {
+    return inDoubt * 32 >= count;
+  }
+
+  private void add(long left, long right) {
+    char[] x = group.left().data();
+    char[] y = group.right().data();
+    int atX = Row.address(left);
+    int atY = Row.address(right);
+    int label = workspace.sink.label(Row.number(x, atX));
+    boolean wanted = false;
+    if (Row.office(x, atX) == Row.office(y, atY)) {
+      offices.add(Row.office(x, atX));
+    } else if (label != PairSink.NO_LABEL && label == workspace.sink.label(Row.number(y, atY))) {
+      labels.add(label);
+    } else {
+      wanted = true;
+    }
+    costs.beginPair(left, right);
+    char[] known = group.common().ranks();
+    int window = workspace.bounds.mostSkips(Row.size(x, atX), 0) + PartKeys.MOST_PARTS;
+    int knownSoFar = 0;
+    int previous = NONE;
+    for (int i = 0, j = 0; i < Row.length(x, atX) && j < Row.length(y, atY); ) {
+      int rank = x[atX + i];
+      int difference = rank - y[atY + j];
+      if (difference == 0 && knownSoFar < known.length && known[knownSoFar] == rank) {
+        knownSoFar++;
+      } else if (difference == 0) {
+        costs.addCommonRank(i - knownSoFar, j - knownSoFar);
+        if (rank != previous && Math.max(i, j) - knownSoFar <= window) {
+          ranks.add(rank);
+        }
+        previous = rank;
+      }
+      i += 1 - (-difference >>> 31);
+      j += 1 - (difference >>> 31);
+    }
+    if (costs.endPair(wanted) && Scan.inDoubt(workspace.filter, x, atX, y, atY)) {
+      inDoubt++;
+    }
+  }
+
+  private int mostFrequent(IntArrayList list) {
+    int[] values = list.buffer;
+    Arrays.sort(values, 0, list.size());
+    int best = NONE;
+    // A small sample must be clearer.
+    double bestTimes = SPLIT_SHARE * count + 2;
+    for (int from = 0, to = 0; from < list.size(); from = to) {
+      while (to < list.size() && values[to] == values[from]) {
+        to++;
+      }
+      if (to - from > bestTimes) {
+        best = values[from];
+        bestTimes = to - from;
+      }
+    }
+    return best;
+  }
+}

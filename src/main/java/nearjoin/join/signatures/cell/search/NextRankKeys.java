@@ -1,0 +1,44 @@
+package nearjoin.join.signatures.cell.search;
+
+import java.util.function.Consumer;
+
+/**
+ * Groups rows by their next common rank: the prefix filter, applied to what is left of them. A row
+ * enters the group of each rank that it can reach with the skips it has left. Pairs that have no
+ * next common rank are left to {@link ExhaustedPairs}.
+ */
+final class NextRankKeys extends Descent {
+  NextRankKeys(Workspace workspace, Group group, double entries) {
+    super(workspace, group, entries);
+  }
+
+  @Override
+  void write(Rows rows, int leastPartnerSize, int pass, Buckets.Writer out) {
+    char[] data = rows.data();
+    char[] known = group.common().ranks();
+    for (int i = 0; i < rows.count(); i++) {
+      long entry = rows.entry(i);
+      int at = Row.address(entry);
+      int length = Row.length(data, at);
+      int mostSkips = workspace.bounds.mostSkips(Row.size(data, at), leastPartnerSize);
+      int common = group.common().passed();
+      int previous = -1;
+      for (int next = Row.passed(entry); next < length && next - common <= mostSkips; next++) {
+        int rank = data[at + next];
+        if (common < known.length && known[common] == rank) {
+          common++;
+        } else if (rank != previous) {
+          previous = rank;
+          if (isInPass(rank, pass)) {
+            out.add(rank, Row.entry(at, next + 1, Math.max(next - common, Row.leastSkips(entry))));
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  void visitBucket(int key, Rows left, Rows right, Consumer<Group> visit) {
+    visit.accept(group.with(left, right).knowing(group.common().step(key)));
+  }
+}

@@ -1,0 +1,76 @@
+package nearjoin.join.signatures.cell.search;
+
+import java.util.Arrays;
+
+/**
+ * One side of a group: a slice of entries, and the array that their rows lie in. See {@link Row}.
+ *
+ * @param leastSize no row is smaller, though none need be so small
+ */
+record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
+  /** A property of the row at an address. */
+  interface Test {
+    boolean holds(char[] data, int at);
+  }
+
+  record Split(Rows with, Rows without) {}
+
+  /** A multiple of 64, so that no two tasks write to one word of flags. */
+  static final int TASK_ROWS = 1 << 15;
+
+  int count() {
+    return to - from;
+  }
+
+  long entry(int index) {
+    return entries[from + index];
+  }
+
+  int address(int index) {
+    return Row.address(entry(index));
+  }
+
+  Rows slice(int start, int end) {
+    return new Rows(data, entries, from + start, from + end, leastSize);
+  }
+
+  Rows withEntries(long[] others, int start, int end) {
+    return new Rows(data, others, start, end, leastSize);
+  }
+
+  Rows withLeastSize(int size) {
+    return new Rows(data, entries, from, to, Math.max(size, leastSize));
+  }
+
+  /** So many rows, at even distances. */
+  Rows spread(int count) {
+    long[] some = new long[count];
+    Arrays.setAll(some, i -> entry((int) ((long) count() * i / count)));
+    return withEntries(some, 0, count);
+  }
+
+  /** Tests each row once, so the property may change meanwhile. */
+  Split split(Test test, Workers workers) {
+    int count = count();
+    long[] flags = new long[Math.ceilDiv(count, Long.SIZE)];
+    workers.forEach(
+        Math.ceilDiv(count, TASK_ROWS),
+        task -> {
+          for (int i = task * TASK_ROWS, end = Math.min(count, i + TASK_ROWS); i < end; i++) {
+            flags[i >>> 6] |= test.holds(data, address(i)) ? 1L << i : 0;
+          }
+        });
+    int with = 0;
+    for (long word : flags) {
+      with += Long.bitCount(word);
+    }
+    if (with == 0 || with == count) {
+      return new Split(slice(0, with), slice(with, count));
+    }
+    long[] sorted = new long[count];
+    for (int i = 0, yes = 0, no = with; i < count; i++) {
+      sorted[(flags[i >>> 6] >>> i & 1) != 0 ? yes++ : no++] = entry(i);
+    }
+    return new Split(withEntries(sorted, 0, with), withEntries(sorted, with, count));
+  }
+}

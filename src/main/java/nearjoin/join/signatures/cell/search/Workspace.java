@@ -1,0 +1,73 @@
+package nearjoin.join.signatures.cell.search;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.DoubleAdder;
+import nearjoin.join.signatures.signature.PairFilter;
+import nearjoin.records.tokens.Threshold;
+
+/** What the steps of one join share. It lends buffers, since fresh memory is slow to touch. */
+final class Workspace {
+  /** Room for an array's header, so that it fills the collector's regions and spills into none. */
+  private static final int SPARE_LONGS = 4;
+
+  private static final int SMALLEST_LENT = 1 << 10;
+
+  final SizeBounds bounds;
+  final PairFilter filter;
+  final PairSink sink;
+  final Tuning tuning;
+  final int offices;
+  final Workers workers = new Workers();
+
+  /** Roughly how many of all pairs have been dealt with. */
+  final DoubleAdder pairsDone = new DoubleAdder();
+
+  private final ConcurrentHashMap<Integer, Queue<long[]>> buffers = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<Thread, Scan> scans = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<Thread, Buckets.Writer> writers = new ConcurrentHashMap<>();
+
+  Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices) {
+    bounds = new SizeBounds(threshold);
+    filter = new PairFilter(threshold);
+    this.sink = sink;
+    this.tuning = tuning;
+    this.offices = offices;
+  }
+
+  /** This thread's. Its user must not wait for other steps, which the thread might then run. */
+  Scan scan() {
+    Scan own = scans.get(Thread.currentThread());
+    return own != null ? own : scans.computeIfAbsent(Thread.currentThread(), _ -> new Scan(this));
+  }
+
+  /** This thread's, on the same terms. */
+  Buckets.Writer writer() {
+    int entries = Math.clamp(tuning.memoryBytes() / Workers.threads() / 256, 1 << 6, 1 << 16);
+    return writers.computeIfAbsent(
+        Thread.currentThread(),
+        _ -> new Buckets.Writer(this, Integer.highestOneBit(entries) - SPARE_LONGS));
+  }
+
+  /** At least so long, with any content. */
+  long[] borrow(int length) {
+    if (length < SMALLEST_LENT) {
+      return new long[length];
+    }
+    long power = Long.highestOneBit(length + SPARE_LONGS - 1L) * 2;
+    int rounded = (int) (power - SPARE_LONGS);
+    long[] free = free(rounded).poll();
+    return free != null ? free : new long[rounded];
+  }
+
+  void giveBack(long[] buffer) {
+    if (buffer.length >= SMALLEST_LENT) {
+      free(buffer.length).add(buffer);
+    }
+  }
+
+  private Queue<long[]> free(int length) {
+    return buffers.computeIfAbsent(length, _ -> new ConcurrentLinkedQueue<>());
+  }
+}

@@ -1,0 +1,87 @@
+package nearjoin.join.signatures.cell.storage;
+
+import java.util.Arrays;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+
+/**
+ * The index entry of a few consecutive rows, whose ids ascend and share one {@link #window}.
+ *
+ * @param offsets each id minus the first; empty if the ids are consecutive
+ * @param ranks how many ranks the rows have in all
+ * @param position where the chunk's bytes begin in the data file
+ */
+public record Chunk(
+    int firstRow,
+    int rows,
+    long firstId,
+    char[] offsets,
+    int ranks,
+    long position,
+    int bytes,
+    int checksum) {
+  static final int MOST_ROWS = 256;
+  private static final int WINDOW_BITS = 14;
+  private static final char[] CONSECUTIVE = {};
+
+  /** Ids are looked up by window, so that chunks may arrive in any order and interleave. */
+  static long window(long id) {
+    return id >>> WINDOW_BITS;
+  }
+
+  static char[] offsetsOf(long[] ids, int from, int to) {
+    if (ids[to - 1] - ids[from] == to - 1 - from) {
+      return CONSECUTIVE;
+    }
+    char[] offsets = new char[to - from];
+    for (int i = from; i < to; i++) {
+      offsets[i - from] = (char) (ids[i] - ids[from]);
+    }
+    return offsets;
+  }
+
+  public int endRow() {
+    return firstRow + rows;
+  }
+
+  long endPosition() {
+    return position + bytes;
+  }
+
+  long idOf(int row) {
+    return firstId + (offsets.length == 0 ? row - firstRow : offsets[row - firstRow]);
+  }
+
+  /** Negative if the id, which must be of this chunk's window, is not here. */
+  int rowOf(long id) {
+    int offset = (int) (id - firstId);
+    if (offset < 0) {
+      return -1;
+    }
+    int index = offsets.length == 0 ? offset : Arrays.binarySearch(offsets, (char) offset);
+    return index >= 0 && index < rows ? firstRow + index : -1;
+  }
+
+  /** Leaves out the first row and the position, which follow from the chunk before. */
+  void write(ByteWriter out) {
+    out.number(rows).number(firstId).number(offsets.length);
+    for (char offset : offsets) {
+      out.number(offset);
+    }
+    out.number(ranks).number(bytes).fixed(checksum, Integer.BYTES);
+  }
+
+  static Chunk read(ByteReader in, int firstRow, long position) {
+    int rows = in.smallNumber();
+    long firstId = in.number();
+    int count = in.count();
+    char[] offsets = count == 0 ? CONSECUTIVE : new char[count];
+    for (int i = 0; i < count; i++) {
+      offsets[i] = (char) in.number();
+    }
+    int ranks = in.smallNumber();
+    int bytes = in.smallNumber();
+    int checksum = (int) in.fixed(Integer.BYTES);
+    return new Chunk(firstRow, rows, firstId, offsets, ranks, position, bytes, checksum);
+  }
+}

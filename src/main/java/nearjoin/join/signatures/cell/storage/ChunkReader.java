@@ -1,0 +1,127 @@
+package nearjoin.join.signatures.cell.storage;
+
+import java.util.List;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.disk.DiskErrors;
+import nearjoin.join.signatures.signature.SignatureList;
+
+/**
+ * Reads chunks from the data file, and checks each one every time. For one thread.
+ *
+ * <p>A row is its size, its length and the gaps between its ranks, all as LEB128 numbers. Size 9
+ * with the ranks 3, 3 and 200 is {@code 09 03 03 00 c5 01}.
+ */
+public final class ChunkReader {
+  private static final int READ_AHEAD_BYTES = 1 << 16;
+
+  private final AppendFile file;
+  private byte[] buffer = {};
+  private long bufferStart;
+  private long bufferEnd;
+  private int at;
+  private int size;
+  private int length;
+
+  ChunkReader(AppendFile file) {
+    this.file = file;
+  }
+
+  static void encode(SignatureList signatures, int index, ByteWriter out) {
+    out.number(signatures.size(index)).number(signatures.length(index));
+    char[] ranks = signatures.ranks();
+    int previous = 0;
+    for (int i = signatures.start(index); i < signatures.start(index + 1); i++) {
+      if (ranks[i] < previous) {
+        throw new IllegalArgumentException("A signature's ranks must not fall.");
+      }
+      out.number(ranks[i] - previous);
+      previous = ranks[i];
+    }
+  }
+
+  /** Moves to the start of a chunk. Those after it in the list may be read along with it. */
+  public void seek(List<Chunk> chunks, int index) {
+    Chunk chunk = chunks.get(index);
+    if (chunk.position() < bufferStart || chunk.endPosition() > bufferEnd) {
+      long end = chunk.endPosition();
+      for (int i = index + 1; i < chunks.size() && chunks.get(i).position() == end; i++) {
+        if (end - chunk.position() > READ_AHEAD_BYTES) {
+          break;
+        }
+        end = chunks.get(i).endPosition();
+      }
+      fill(chunk.position(), end);
+    }
+    at = (int) (chunk.position() - bufferStart);
+    if (AppendFile.checksum(buffer, at, chunk.bytes()) != chunk.checksum()) {
+      throw DiskErrors.damaged(file.path(), "the chunk at byte " + chunk.position() + " changed");
+    }
+  }
+
+  /** Reads the next row's size and length. {@link #readRanks} must follow. */
+  public void nextRow() {
+    size = number();
+    length = number();
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  public void readRanks(char[] into, int from) {
+    byte[] bytes = buffer;
+    int position = at;
+    int rank = 0;
+    for (int i = from, end = from + length; i < end; i++) {
+      int gap = bytes[position++];
+      if (gap < 0) {
+        gap = (gap & 0x7f) | bytes[position++] << 7;
+        if (gap < 0) {
+          gap = (gap & 0x3fff) | bytes[position++] << 14;
+        }
+      }
+      rank += gap;
+      into[i] = (char) rank;
+    }
+    at = position;
+  }
+
+  /** All rows of one chunk. */
+  SignatureList read(Chunk chunk) {
+    seek(List.of(chunk), 0);
+    SignatureList rows = new SignatureList();
+    char[] ranks = new char[chunk.ranks()];
+    for (int i = 0; i < chunk.rows(); i++) {
+      nextRow();
+      readRanks(ranks, 0);
+      rows.add(size, ranks, 0, length);
+    }
+    return rows;
+  }
+
+  private void fill(long start, long end) {
+    int bytes = (int) (end - start);
+    if (buffer.length < bytes) {
+      buffer = new byte[bytes + bytes / 4];
+    }
+    bufferEnd = bufferStart;
+    file.read(start, buffer, bytes);
+    bufferStart = start;
+    bufferEnd = end;
+  }
+
+  private int number() {
+    int value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int next = buffer[at++];
+      value |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+}

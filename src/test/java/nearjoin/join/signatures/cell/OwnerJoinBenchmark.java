@@ -1,0 +1,140 @@
+package nearjoin.join.signatures.cell;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import nearjoin.join.signatures.cell.storage.RowStore;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.plan.Registry;
+import nearjoin.join.signatures.plan.Signer;
+import nearjoin.join.signatures.signature.SignatureId;
+import nearjoin.join.signatures.signature.SignatureList;
+import nearjoin.lab.workload.DayKind;
+import nearjoin.lab.workload.Profile;
+import nearjoin.lab.workload.Workload;
+import nearjoin.lab.workload.WorkloadSpec;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Tokeniser;
+
+/**
+ * Times the owner's join on one cell that holds a whole generated registry.
+ *
+ * <pre>
+ * build FOLDER PROFILE RECORDS [NOTICE_WORDS [STEP]]   signs day 0 and day 1
+ * first FOLDER [TIMES]                                 joins day 0 with itself
+ * night FOLDER [TIMES]                                 joins day 1 with both
+ * connect FOLDER [TIMES]                               connects the crowds of day 0
+ * </pre>
+ */
+public final class OwnerJoinBenchmark {
+  private static final int OFFICES = 100;
+  private static final int BATCH = 1 << 11;
+  private static final int CROWD_LIMIT = Integer.getInteger("crowdLimit", 3);
+
+  private OwnerJoinBenchmark() {}
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Path folder = Path.of(args[1]);
+    if (args[0].equals("build")) {
+      Profile profile = Profile.valueOf(args[2].toUpperCase(Locale.ROOT));
+      int notice = args.length > 4 ? Integer.parseInt(args[4]) : 0;
+      WorkloadSpec spec = WorkloadSpec.of(Long.parseLong(args[3]), OFFICES, profile, 1);
+      spec = spec.withDays(List.of(notice > 0 ? DayKind.NOTICE : DayKind.ORDINARY));
+      Workload workload = new Workload(notice > 0 ? spec.withNoticeWords(notice) : spec);
+      build(folder, workload, args.length > 5 ? Integer.parseInt(args[5]) : 0);
+    } else {
+      for (int left = args.length > 2 ? Integer.parseInt(args[2]) : 1; left > 0; left--) {
+        time(folder, args[0]);
+      }
+    }
+  }
+
+  private static void build(Path folder, Workload workload, int step)
+      throws IOException, InterruptedException {
+    Plan plan = learn(workload);
+    RowStore store = RowStore.open(Files.createDirectories(folder), new byte[0]);
+    for (int day = 0; day <= 1; day++) {
+      for (int office = 0; office < OFFICES; office++) {
+        add(store, workload, plan, office, day, step);
+      }
+      Files.write(folder.resolve(day == 0 ? "first" : "night"), store.checkpoint());
+      store.markJoined();
+    }
+    long ranks = store.chunks().stream().mapToLong(chunk -> chunk.ranks()).sum();
+    System.out.printf(
+        "%,d signatures of %.1f ranks%n", store.endRow(), (double) ranks / store.endRow());
+  }
+
+  private static Plan learn(Workload workload) throws InterruptedException {
+    SortedMap<String, List<byte[]>> some = new TreeMap<>();
+    long oneIn = Math.max(1, workload.spec().records() / 1_000_000);
+    for (int i = 0; i < OFFICES; i++) {
+      int office = i;
+      IntStream indexes = workload.writtenIndexes(office, 0).filter(index -> index % oneIn == 0);
+      some.put(
+          workload.offices().get(office),
+          indexes.parallel().mapToObj(it -> workload.record(office, it, 0).fieldsJson()).toList());
+    }
+    Registry registry = new Registry(MatchSettings.DEFAULT, some);
+    return registry.learn(registry.candidates(10_000_000).subList(0, 1));
+  }
+
+  private static void add(
+      RowStore store, Workload workload, Plan plan, int office, int day, int step) {
+    int[] indexes = workload.writtenIndexes(office, day).toArray();
+    long[] next = {SignatureId.of(office, (long) day << 32)};
+    IntStream.range(0, Math.ceilDiv(indexes.length, BATCH))
+        .parallel()
+        .mapToObj(
+            batch -> {
+              Tokeniser tokeniser = new Tokeniser(plan.settings());
+              Signer signer = plan.signer();
+              SignatureList signatures = new SignatureList();
+              int from = batch * BATCH;
+              for (int i = from; i < Math.min(indexes.length, from + BATCH); i++) {
+                byte[] fields = workload.record(office, indexes[i], day).fieldsJson();
+                signer.sign(tokeniser.tokenise(fields), 0, step, signatures);
+              }
+              return signatures;
+            })
+        .forEachOrdered(
+            batch ->
+                store.add(LongStream.range(next[0], next[0] += batch.count()).toArray(), batch));
+  }
+
+  private static void time(Path folder, String what) throws IOException, InterruptedException {
+    byte[] checkpoint = Files.readAllBytes(folder.resolve(what.equals("night") ? what : "first"));
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    try (SignatureTable table = SignatureTable.open(folder, Threshold.DEFAULT, checkpoint)) {
+      long fresh = table.newCount();
+      long[] crowded =
+          what.equals("connect") ? table.joinNew(CROWD_LIMIT, _ -> {}).newlyCrowded() : null;
+      long began = System.nanoTime();
+      long cpu = system.getProcessCpuTime();
+      JoinOutput output =
+          crowded == null
+              ? table.joinNew(CROWD_LIMIT, _ -> {})
+              : new JoinOutput(table.connectCrowded(crowded, new long[0]), crowded);
+      System.out.printf(
+          "%s: %,d new of %,d: %.2f s, %.2f us of CPU each; %,d pairs (hash %08x), %,d crowded%n",
+          what,
+          fresh,
+          table.count(),
+          (System.nanoTime() - began) / 1e9,
+          (system.getProcessCpuTime() - cpu) / 1e3 / table.count(),
+          output.pairs().length / 2,
+          Arrays.hashCode(output.pairs()),
+          output.newlyCrowded().length);
+    }
+  }
+}
