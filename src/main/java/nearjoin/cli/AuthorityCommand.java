@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
@@ -182,14 +184,24 @@ final class AuthorityCommand {
             ErrorCode.NOT_FOUND,
             "No such certificate was issued. See: nearjoin authority list " + folder);
       }
+      Set<String> notTold = new TreeSet<>();
       try (ClusterClient client = cluster.client()) {
         for (Issued one : chosen) {
           client
               .voters()
-              .send("POST", Target.of("revocations"), Json.object().put("serial", one.serial()));
+              .send("POST", Target.of("revocations"), Json.object().put("serial", one.serial()))
+              .path("not_told")
+              .forEach(member -> notTold.add(member.asText()));
         }
       }
       print(terminal, "revoked", chosen);
+      notTold.remove(office);
+      if (!notTold.isEmpty()) {
+        terminal.progress(
+            "Not told yet: "
+                + String.join(", ", notTold)
+                + ". The leader keeps trying; see `nearjoin status`.");
+      }
     }
   }
 }

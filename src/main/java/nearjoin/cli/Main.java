@@ -20,7 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "nearjoin",
     description = "Finds every near-identical pair of records across offices.",
-    versionProvider = Release.class,
+    versionProvider = VersionText.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nNew here? Try `nearjoin demo`. Each command has --help; the manual is in docs/.")
 public final class Main {

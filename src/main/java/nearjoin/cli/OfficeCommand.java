@@ -78,11 +78,14 @@ final class OfficeCommand {
           description = "Where clients reach it.")
       URI api;
 
-      @Option(names = "--owner-fit", description = "Its link and machine are fit to own a shard.")
-      boolean ownerFit;
+      @Option(
+          names = "--owner-fit",
+          negatable = true,
+          description = "Its link and machine are fit to own a shard. Default: as before, or not.")
+      @Nullable Boolean ownerFit;
     }
 
-    private record Joining(String address, URI api, boolean ownerFit) {}
+    private record Joining(String address, URI api, @Nullable Boolean ownerFit) {}
 
     @Override
     void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {

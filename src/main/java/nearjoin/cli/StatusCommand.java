@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.lab.local.LocalCluster;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand extends ClusterCall {
   @Option(
       names = "--check",
-      description = "Exit 10 unless there is a leader and no node has a problem.")
+      description = "Exit 10 unless there is a leader and no node has a problem or a warning.")
   boolean check;
 
   @Override
@@ -43,7 +44,14 @@ final class StatusCommand extends ClusterCall {
         && status
             .path("nodes")
             .valueStream()
-            .allMatch(node -> node.path("up").asBoolean() && !node.hasNonNull("problem"));
+            .allMatch(node -> node.path("up").asBoolean() && concerns(node).isEmpty());
+  }
+
+  private static String concerns(JsonNode node) {
+    return Stream.concat(Stream.of(node.path("problem")), node.path("warnings").valueStream())
+        .filter(JsonNode::isTextual)
+        .map(JsonNode::asText)
+        .collect(Collectors.joining(" "));
   }
 
   private static void print(Terminal terminal, JsonNode status) {
@@ -71,7 +79,8 @@ final class StatusCommand extends ClusterCall {
   }
 
   private static void printNodes(Terminal terminal, JsonNode nodes) {
-    Table table = new Table("OFFICE", "STATE", "ROLES", "RECORDS", "DATA", "PID", "PROBLEM");
+    Table table =
+        new Table("OFFICE", "STATE", "ROLES", "RECORDS", "DATA", "RELEASE", "PID", "PROBLEM");
     for (JsonNode node : nodes) {
       boolean up = node.path("up").asBoolean();
       table.row(
@@ -80,8 +89,9 @@ final class StatusCommand extends ClusterCall {
           node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining(",")),
           up ? Units.count(node.path("records").asLong()) : "-",
           up ? Units.bytes(node.path("data_bytes").asLong()) : "-",
+          node.path("release").asText("-"),
           node.path("pid").asText("-"),
-          node.path("problem").asText(""));
+          concerns(node));
     }
     table.print(terminal);
   }

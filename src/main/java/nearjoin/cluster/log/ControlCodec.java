@@ -88,6 +88,8 @@ public final class ControlCodec {
     return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(limits).build())
         // Reading on to the end of the stream is what checks its checksum.
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        // A later release may add a field that an earlier one can do without; see Release.
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .registerSubtypes(Entry.class.getPermittedSubclasses())
         .defaultPropertyInclusion(
             JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))

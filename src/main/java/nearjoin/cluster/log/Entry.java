@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "entry")
 public sealed interface Entry {
+
+  /** The {@link Roster#clusterVersion} from which it may be logged: older voters would halt. */
+  default int sinceVersion() {
+    return Release.FIRST_VERSION;
+  }
 
   /** Changes nothing. That it commits proves that its leader still had a quorum. */
   @JsonTypeName("Barrier")
@@ -56,6 +62,16 @@ public sealed interface Entry {
 
   @JsonTypeName("Retire")
   record Retire(@JsonProperty("office") String office, @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
+
+  @JsonTypeName("NoteRelease")
+  record NoteRelease(
+      @JsonProperty("office") String office, @JsonProperty("release") Release release)
+      implements Entry {}
+
+  @JsonTypeName("RosterDelivered")
+  record RosterDelivered(
+      @JsonProperty("offices") Set<String> offices, @JsonProperty("version") long version)
       implements Entry {}
 
   @JsonTypeName("Revoke")

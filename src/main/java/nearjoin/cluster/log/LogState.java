@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogState {
   @JsonProperty("roster")
   private Roster roster = Roster.UNFOUNDED;
+
+  @JsonProperty("members")
+  private final MemberNotes members = new MemberNotes();
 
   @JsonProperty("settings")
   private Settings settings = Settings.DEFAULT;
@@ -56,6 +60,10 @@ public final class LogState {
 
   public Roster roster() {
     return roster;
+  }
+
+  public MemberNotes members() {
+    return members;
   }
 
   public Settings settings() {
@@ -122,11 +130,14 @@ public final class LogState {
         changeSettings(change.settings(), change.atMillis());
       }
       case Entry.PutMember(Member member) ->
-          roster = roster.with(member.withVoter(roster.hasVoter(member.office())));
+          put(member.withVoter(roster.hasVoter(member.office())));
       case Entry.SetVoter(String office, boolean voter) ->
           roster = roster.with(roster.member(office).withVoter(voter));
       case Entry.Retire(String office, long at) -> retire(office, at);
-      case Entry.Revoke(String serial) -> roster = roster.revoking(serial);
+      case Entry.Revoke(String serial) -> announce(roster.revoking(serial));
+      case Entry.NoteRelease(String office, Release release) -> noteRelease(office, release);
+      case Entry.RosterDelivered(Set<String> offices, long version) ->
+          members.told(offices, version);
       case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
       case Entry.RevokeCredential(String name) -> credentials.revoke(name);
       case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
@@ -175,12 +186,40 @@ public final class LogState {
     settings = changed;
   }
 
+  private void put(Member member) {
+    if (member.voter()) {
+      // An office that does not know where the voters are cannot ask them.
+      announce(roster.with(member));
+    } else {
+      roster = roster.with(member);
+    }
+  }
+
+  /** For a change that must not wait for the next run. */
+  private void announce(Roster changed) {
+    if (!changed.equals(roster)) {
+      roster = changed;
+      members.mustAllLearn(changed);
+    }
+  }
+
+  private void noteRelease(String office, Release release) {
+    if (roster.hasMember(office)) {
+      members.note(office, release);
+      // Only a later release can raise the version, which spares a large founding this search.
+      if (release.version() > roster.clusterVersion()) {
+        roster = roster.at(members.clusterVersion(roster));
+      }
+    }
+  }
+
   private void retire(String office, long atMillis) {
     if (roster.hasVoter(office)) {
       throw new NearjoinException(
           ErrorCode.NOT_ALLOWED, office + " is a voter. Replace it as a voter, then retire it.");
     }
-    roster = roster.without(office);
+    announce(roster.without(office));
+    roster = roster.at(members.clusterVersion(roster));
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
     runs.leaveOut(office);
   }

@@ -16,12 +16,14 @@ import nearjoin.common.error.NearjoinException;
  *
  * @param version 0 for the founding members, whom every node knows from its configuration
  * @param revoked the serial numbers of refused certificates
+ * @param clusterVersion the highest {@link Release#version} that every member has had
  */
 public record Roster(
     @JsonProperty("version") long version,
     @JsonProperty("members") SortedMap<String, Member> members,
-    @JsonProperty("revoked") Set<String> revoked) {
-  static final Roster UNFOUNDED = new Roster(-1, new TreeMap<>(), Set.of());
+    @JsonProperty("revoked") Set<String> revoked,
+    @JsonProperty("clusterVersion") int clusterVersion) {
+  static final Roster UNFOUNDED = new Roster(-1, new TreeMap<>(), Set.of(), Release.FIRST_VERSION);
   private static final int MAX_MEMBERS = 10_000;
 
   public Roster {
@@ -29,13 +31,15 @@ public record Roster(
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT, "A cluster has at most " + MAX_MEMBERS + " offices.");
     }
+    // Rosters that 0.3.0 stored have none.
+    clusterVersion = Math.max(clusterVersion, Release.FIRST_VERSION);
     members = Collections.unmodifiableSortedMap(members);
   }
 
   public static Roster founding(Collection<Member> founders) {
     SortedMap<String, Member> members = new TreeMap<>();
     founders.forEach(member -> members.put(member.office(), member));
-    return new Roster(0, members, Set.of());
+    return new Roster(0, members, Set.of(), Release.FIRST_VERSION);
   }
 
   public Member member(String office) {
@@ -70,27 +74,35 @@ public record Roster(
     }
     SortedMap<String, Member> voters = new TreeMap<>(members);
     voters.values().removeIf(member -> !member.voter());
-    return new Roster(version, voters, revoked);
+    return new Roster(version, voters, revoked, clusterVersion);
+  }
+
+  Roster at(int newClusterVersion) {
+    return newClusterVersion == clusterVersion
+        ? this
+        : new Roster(version + 1, members, revoked, newClusterVersion);
   }
 
   Roster renumbered(long atLeast) {
-    return new Roster(Math.max(version + 1, atLeast), members, revoked);
+    return new Roster(Math.max(version + 1, atLeast), members, revoked, clusterVersion);
   }
 
   Roster with(Member member) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return member.equals(changed.put(member.office(), member))
         ? this
-        : new Roster(version + 1, changed, revoked);
+        : new Roster(version + 1, changed, revoked, clusterVersion);
   }
 
   Roster without(String office) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
-    return changed.remove(office) == null ? this : new Roster(version + 1, changed, revoked);
+    return changed.remove(office) == null
+        ? this
+        : new Roster(version + 1, changed, revoked, clusterVersion);
   }
 
   Roster revoking(String serial) {
     Set<String> changed = new TreeSet<>(revoked);
-    return changed.add(serial) ? new Roster(version + 1, members, changed) : this;
+    return changed.add(serial) ? new Roster(version + 1, members, changed, clusterVersion) : this;
   }
 }

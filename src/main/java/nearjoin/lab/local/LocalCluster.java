@@ -141,7 +141,10 @@ public final class LocalCluster {
   public synchronized BootstrapConfig.Member add(String office) {
     if (!offices().contains(office)) {
       LocalPlan.checkNames(Stream.concat(offices().stream(), Stream.of(office)).toList());
-      ClusterWriter.requireNoData(layout, office);
+      // A retired office returns with the records that it left.
+      if (Files.notExists(configFile(office))) {
+        ClusterWriter.requireNoData(layout, office);
+      }
       LocalNode last = manifest.nodes().getLast();
       if (last.place() + 1 == manifest.ports().places()) {
         throw new NearjoinException(

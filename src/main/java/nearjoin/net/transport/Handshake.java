@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a TCP socket into a {@link Channel} to an office that has proved its name. */
 final class Handshake {
   /** The version of the frames. It is agreed by ALPN, inside the TLS hello. */
-  static final String VERSION = "nj/1";
+  static final String VERSION = "nj/2";
 
   /** Whose bytes they are, when a handshake fails before the peer has a name. */
   private static final String STRANGER = "(unknown)";

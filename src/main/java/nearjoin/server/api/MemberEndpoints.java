@@ -3,7 +3,6 @@ package nearjoin.server.api;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
-import java.util.Objects;
 import nearjoin.cluster.log.Member;
 import nearjoin.config.OfficeName;
 import nearjoin.net.transport.Address;
@@ -44,14 +43,20 @@ final class MemberEndpoints {
 
   private Response join(Request request) throws IOException, InterruptedException {
     Joining joining = request.json(Joining.class);
+    String office = OfficeName.check(request.path("office"));
     control.putMember(
         new Member(
-            OfficeName.check(request.path("office")),
+            office,
             Address.parse(joining.address).toString(),
             joining.api.toString(),
             false,
-            Objects.requireNonNullElse(joining.ownerFit, false)));
+            joining.ownerFit == null ? isFitToOwn(office) : joining.ownerFit));
     return members();
+  }
+
+  private boolean isFitToOwn(String office) throws InterruptedException {
+    return control.members().stream()
+        .anyMatch(one -> one.office().equals(office) && one.ownerFit());
   }
 
   private Response retire(Request request) throws InterruptedException {
@@ -78,7 +83,7 @@ final class MemberEndpoints {
 
   private Response revoke(Request request) throws IOException, InterruptedException {
     Revocation revocation = request.json(Revocation.class);
-    control.revoke(revocation.serial);
-    return Response.json(revocation);
+    return Response.json(
+        Map.of("serial", revocation.serial, "not_told", control.revoke(revocation.serial)));
   }
 }

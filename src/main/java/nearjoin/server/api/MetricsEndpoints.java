@@ -1,11 +1,18 @@
 package nearjoin.server.api;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.coordinator.Progress.Awaited;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.Node;
+import nearjoin.server.node.Vitals;
+import nearjoin.server.node.Vitals.DiskSpace;
 
 /** Prometheus metrics. Those of runs are apart, since they cost a call to the leader. */
 final class MetricsEndpoints {
@@ -26,7 +33,7 @@ final class MetricsEndpoints {
     Position position = node.store().position();
     Map<String, Traffic.Bytes> traffic = node.traffic().byPhase();
     Runtime runtime = Runtime.getRuntime();
-    return new MetricsText()
+    return ofMachine(node.vitals().read())
         .gauge("ready", "1 if this node can do its part.", node.isReady() ? 1 : 0)
         .gauge("records", "Live records of this office.", position.records())
         .gauge("data_bytes", "Size of their values.", position.dataBytes())
@@ -49,9 +56,43 @@ final class MetricsEndpoints {
         .toResponse();
   }
 
+  private static MetricsText ofMachine(Vitals vitals) {
+    MetricsText metrics =
+        new MetricsText()
+            .gaugeBy(
+                "release_version",
+                "The highest cluster version that this release can take part in.",
+                "release",
+                List.of(vitals.release()),
+                Release::name,
+                Release::version)
+            .gaugeBy(
+                "disk_free_bytes",
+                "Room left.",
+                "disk",
+                vitals.disks(),
+                DiskSpace::use,
+                DiskSpace::freeBytes)
+            .gaugeBy(
+                "disk_size_bytes",
+                "Size of the file system.",
+                "disk",
+                vitals.disks(),
+                DiskSpace::use,
+                DiskSpace::totalBytes);
+    Long end = vitals.certificatesEndMillis();
+    return end == null
+        ? metrics
+        : metrics.gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When its first certificate expires.",
+            end / 1000);
+  }
+
   private Response ofRuns() throws InterruptedException {
+    List<RunReport> recent = node.control().runs(RECENT_RUNS);
     long failures =
-        node.control().runs(RECENT_RUNS).stream()
+        recent.stream()
             .filter(RunReport::finished)
             .takeWhile(run -> run.published() == null)
             .count();
@@ -59,7 +100,29 @@ final class MetricsEndpoints {
         new MetricsText()
             .gauge("failed_runs", "Failures since the last complete run, up to 10.", failures);
     node.control().latestComplete().ifPresent(run -> addLatest(metrics, run));
+    addUnderWay(metrics, recent.stream().filter(run -> !run.finished()).toList());
     return metrics.toResponse();
+  }
+
+  private void addUnderWay(MetricsText metrics, List<RunReport> newestFirst)
+      throws InterruptedException {
+    long now = node.vitals().read().clockMillis();
+    Progress progress =
+        newestFirst.isEmpty()
+            ? null
+            : node.control().watchRun(newestFirst.getLast().run(), Duration.ZERO).progress();
+    metrics
+        .gauge(
+            "unfinished_run_seconds",
+            "Since the oldest unfinished run was asked for, or 0.",
+            newestFirst.isEmpty() ? 0 : (now - newestFirst.getLast().requestedAtMillis()) / 1000)
+        .gaugeBy(
+            "awaited_seconds",
+            "How long the run has waited for the office.",
+            "office",
+            progress == null ? List.<Awaited>of() : progress.awaited(),
+            Awaited::office,
+            awaited -> (now - awaited.sinceMillis()) / 1000);
   }
 
   private static void addLatest(MetricsText metrics, RunReport run) {
@@ -68,6 +131,10 @@ final class MetricsEndpoints {
         .gauge("latest_run", "Number of the latest complete run.", run.run())
         .gauge(
             "latest_run_timestamp_seconds", "When it was published.", run.finishedAtMillis() / 1000)
+        .gauge(
+            "latest_run_duration_seconds",
+            "From its request to its publication.",
+            (run.finishedAtMillis() - run.requestedAtMillis()) / 1000)
         .gauge("latest_run_pairs", "Its pairs.", found.pairs())
         .gauge("latest_run_data_bytes", "Size of the data that it covers.", found.dataBytes())
         .gauge(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import nearjoin.records.sources.Source;
 
@@ -29,16 +30,26 @@ final class MetricsText {
     return this;
   }
 
-  /** The office takes only names that need no escapes. */
-  MetricsText gaugeBySource(
-      String name, String help, List<Source> sources, ToLongFunction<Source> value) {
+  /** Labels are names of offices, sources, disks or releases, none of which needs escapes. */
+  <T> MetricsText gaugeBy(
+      String name,
+      String help,
+      String label,
+      List<T> things,
+      Function<T, String> labelOf,
+      ToLongFunction<T> value) {
     describe(name, "gauge", help);
-    for (Source source : sources) {
-      text.append("nearjoin_" + name + "{source=\"" + source.name() + "\"} ")
-          .append(value.applyAsLong(source))
+    for (T thing : things) {
+      text.append("nearjoin_" + name + "{" + label + "=\"" + labelOf.apply(thing) + "\"} ")
+          .append(value.applyAsLong(thing))
           .append('\n');
     }
     return this;
+  }
+
+  MetricsText gaugeBySource(
+      String name, String help, List<Source> sources, ToLongFunction<Source> value) {
+    return gaugeBy(name, help, "source", sources, Source::name, value);
   }
 
   Response toResponse() {

@@ -3,6 +3,7 @@ package nearjoin.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import nearjoin.cluster.log.RunReport;
@@ -40,6 +41,7 @@ final class StatusEndpoint {
             : RunJson.of(status.progress()).put("bytes_moved", status.bytesSoFar()));
     return json.put("data_bytes", dataBytes)
         .put("budget_bytes", dataBytes * BUDGET_PERCENT / 100)
+        .put("cluster_version", status.clusterVersion())
         .putPOJO("next_steps", nextSteps(status))
         .putPOJO("nodes", status.nodes());
   }
@@ -58,8 +60,28 @@ final class StatusEndpoint {
     named(status, node -> !node.up())
         .ifPresent(
             down -> steps.add("Start or reconnect " + down + ". Runs wait for every office."));
-    named(status, node -> node.up() && node.problem() != null)
+    named(status, node -> node.up() && (node.problem() != null || !node.warnings().isEmpty()))
         .ifPresent(troubled -> steps.add("See to the problem shown for " + troubled + "."));
+    named(status, node -> !node.told())
+        .ifPresent(
+            offices ->
+                steps.add(
+                    "Not yet told of the last revocation, retirement or move of a voter: "
+                        + offices
+                        + ". The leader keeps trying."));
+    List<String> releases =
+        status.nodes().stream()
+            .map(ClusterStatus.NodeStatus::release)
+            .filter(Objects::nonNull)
+            .distinct()
+            .sorted()
+            .toList();
+    if (releases.size() > 1) {
+      steps.add(
+          "Nodes run releases "
+              + String.join(" and ", releases)
+              + ". Upgrade the rest; nights go on meanwhile.");
+    }
     RunReport newest = status.newestRun();
     if (newest != null && newest.state() == RunReport.State.FAILED) {
       steps.add("Run " + newest.run() + " failed. Once its cause is gone, `nearjoin run` again.");

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader null if none could be reached; the rest is then what the asked node can see
  * @param newestRun the last one asked for, in any state
  * @param bytesSoFar what the nodes that answered have sent for the run under way
+ * @param clusterVersion the highest that every member's release has reached
  */
 public record ClusterStatus(
     @Nullable String leader,
@@ -20,7 +21,8 @@ public record ClusterStatus(
     @Nullable RunReport latestComplete,
     @Nullable RunReport newestRun,
     @Nullable Progress progress,
-    long bytesSoFar) {
+    long bytesSoFar,
+    int clusterVersion) {
 
   /**
    * One member, dead or alive. The counts are 0 for a node that is down.
@@ -28,6 +30,9 @@ public record ClusterStatus(
    * @param roles any of {@code owner}, {@code voter} and {@code leader}
    * @param sources when each one's last good pass began
    * @param problem why it is down or cannot do its part, and what to do about it
+   * @param warnings what will become a problem unless someone acts
+   * @param release null if it is down
+   * @param told false while it may not know of a revocation, retirement or voter's new address
    */
   public record NodeStatus(
       String office,
@@ -37,5 +42,8 @@ public record ClusterStatus(
       long records,
       long dataBytes,
       Map<String, Instant> sources,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      List<String> warnings,
+      @Nullable String release,
+      boolean told) {}
 }

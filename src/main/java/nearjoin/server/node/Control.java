@@ -3,6 +3,7 @@ package nearjoin.server.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.AcceptedLoss;
@@ -64,8 +65,8 @@ public interface Control {
   /** Lets an office that is behind its logged position go on with the records that it has. */
   AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException;
 
-  /** Refuses a certificate: voters at once, and other offices from the next run at the latest. */
-  void revoke(String serial) throws InterruptedException;
+  /** Refuses a certificate, and returns the members not told yet. The leader keeps trying those. */
+  Set<String> revoke(String serial) throws InterruptedException;
 
   /**
    * The operator's way out when the asked voter can neither find a leader nor hear from every other

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.FileFormat;
@@ -21,6 +22,7 @@ final class KnownRoster implements Supplier<Roster> {
 
   private final NodeContext parts;
   private final SealedFile file;
+  private final AddressEdits edits;
   private volatile Roster roster;
   private volatile Runnable onChange = () -> {};
 
@@ -28,8 +30,10 @@ final class KnownRoster implements Supplier<Roster> {
     this.parts = parts;
     file = new SealedFile(parts.disk(), parts.rosterFile(), new FileFormat("roster", 1));
     roster = Roster.founding(parts.founders());
+    Optional<Roster> saved = saved();
+    edits = new AddressEdits(parts, saved);
     tellTransport();
-    saved().ifPresent(this::use);
+    saved.ifPresent(this::use);
     NodeCalls.NEWER_ROSTER.serve(parts.transport(), this::tell);
   }
 
@@ -40,6 +44,23 @@ final class KnownRoster implements Supplier<Roster> {
   @Override
   public Roster get() {
     return roster;
+  }
+
+  NodeCalls.Hello hello() {
+    return new NodeCalls.Hello(roster.version(), Release.THIS);
+  }
+
+  AddressEdits edits() {
+    return edits;
+  }
+
+  /** Present if this node was put back on a release that the cluster has left behind. */
+  Optional<String> whyOutdated() {
+    return roster.clusterVersion() > Release.THIS.version()
+        ? Optional.of(
+            "%s runs release %s, and every node has had a later one. Upgrade it."
+                .formatted(parts.office(), Release.THIS.name()))
+        : Optional.empty();
   }
 
   void onChange(Runnable listener) {
@@ -92,7 +113,10 @@ final class KnownRoster implements Supplier<Roster> {
 
   /** The refusal may pass: the office may have joined while this node was cut off. */
   void requireMember(String office) throws InterruptedException {
-    if (!holdsNowOrAfterRefresh(known -> known.hasMember(office))) {
+    Optional<String> outdated = whyOutdated();
+    if (outdated.isPresent()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, outdated.get());
+    } else if (!holdsNowOrAfterRefresh(known -> known.hasMember(office))) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, parts.office() + " does not know " + office + " as a member.");
     }
@@ -127,6 +151,7 @@ final class KnownRoster implements Supplier<Roster> {
   /** Version 0 always comes from the configuration, where an operator may have mended it. */
   private void use(Roster newer) {
     if (newer.version() > 0) {
+      edits.settle(roster, newer);
       roster = newer;
       tellTransport();
     }
@@ -135,7 +160,11 @@ final class KnownRoster implements Supplier<Roster> {
   private void tellTransport() {
     roster
         .members()
-        .forEach((office, member) -> parts.peers().put(office, Address.parse(member.address())));
+        .forEach(
+            (office, member) ->
+                parts
+                    .peers()
+                    .put(office, Address.parse(edits.editOf(member).orElse(member).address())));
     parts.peers().revoke(roster.revoked());
   }
 }

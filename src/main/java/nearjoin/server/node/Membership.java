@@ -2,8 +2,6 @@ package nearjoin.server.node;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
-import java.lang.System.Logger.Level;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,7 +17,6 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
-import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.OfficeName;
@@ -29,13 +26,14 @@ import nearjoin.server.node.NodeCalls.Replacement;
 
 /** An operator's changes to who belongs. Each can be repeated after a failure at any step. */
 final class Membership {
-  private static final System.Logger LOG = System.getLogger(Membership.class.getName());
   private static final int MAX_TEXT_CHARACTERS = 1000;
 
   private final VoterContext seat;
+  private final RosterDelivery delivery;
   private final Lock replacing = new ReentrantLock();
 
-  Membership(VoterContext seat) {
+  Membership(VoterContext seat, RosterDelivery delivery) {
+    this.delivery = delivery;
     this.seat = seat;
     NodeCalls.REPLACE_VOTER.serve(seat.transport(), (_, change) -> replaceInTurn(change));
   }
@@ -45,7 +43,7 @@ final class Membership {
     Address.parse(member.address());
     requireShort("An API's address", member.api());
     seat.log().submit(new Entry.PutMember(member));
-    tell(List.of(member.office()));
+    delivery.tell(List.of(member.office()));
   }
 
   /**
@@ -55,16 +53,18 @@ final class Membership {
     seat.log().submit(new Entry.Retire(office, seat.clock().millis()));
     Set<String> offices = new TreeSet<>(seat.log().read(LogState::roster).members().keySet());
     offices.add(office);
-    tell(offices);
+    delivery.tell(offices);
   }
 
-  void revoke(String serial) throws InterruptedException {
+  /** Returns the members that could not be told. */
+  Set<String> revoke(String serial) throws InterruptedException {
     if (!serial.matches("[0-9a-f]{1,40}")) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "A serial number is 1 to 40 lower-case hexadecimal digits.");
     }
     seat.log().submit(new Entry.Revoke(serial));
-    tell(seat.log().read(LogState::roster).members().keySet());
+    delivery.tell(delivery.notTold());
+    return delivery.notTold();
   }
 
   /** The office begins its new incarnation first, and takes no write until that is logged. */
@@ -96,7 +96,7 @@ final class Membership {
             reason,
             seat.clock().millis());
     seat.log().submit(new Entry.AcceptLoss(loss, left));
-    tell(List.of(office));
+    delivery.tell(List.of(office));
     return loss;
   }
 
@@ -131,7 +131,7 @@ final class Membership {
     // The joining office must answer before the log counts on it.
     OfficeCalls.ROSTER.ask(seat.transport(), change.joining(), roster, seat.timing().patience());
     seat.log().append(new Entry.SetVoter(change.joining(), true));
-    tell(List.of(change.joining()));
+    delivery.tell(List.of(change.joining()));
     Set<String> voters = new TreeSet<>(seat.voters());
     Set<String> staying = new TreeSet<>(voters);
     staying.remove(change.leaving());
@@ -146,7 +146,7 @@ final class Membership {
     }
     seat.log().setVoters(staying);
     seat.log().append(new Entry.SetVoter(change.leaving(), false));
-    tell(List.of(change.leaving()));
+    delivery.tell(List.of(change.leaving()));
     return NOTHING;
   }
 
@@ -191,25 +191,6 @@ final class Membership {
         .filter(loss -> loss.incarnation() == logged.incarnation())
         .filter(loss -> loss.survivingSequence() == logged.sequence())
         .findFirst();
-  }
-
-  /** An office that is absent learns the news when it checks in, or at its next cutoff. */
-  private void tell(Collection<String> offices) throws InterruptedException {
-    Roster roster = seat.log().read(LogState::roster);
-    // This node first, for it needs the address of an office that has just joined.
-    for (Collection<String> round : List.of(List.of(seat.self()), offices)) {
-      Parallel.askEach(
-              round,
-              office ->
-                  OfficeCalls.ROSTER.ask(
-                      seat.transport(),
-                      office,
-                      roster.shownTo(office),
-                      seat.timing().briefPatience()))
-          .failures()
-          .forEach(
-              (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
-    }
   }
 
   private static void requireShort(String what, String text) {

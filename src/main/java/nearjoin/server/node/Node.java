@@ -1,12 +1,15 @@
 package nearjoin.server.node;
 
 import java.lang.System.Logger.Level;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.LogSizes;
@@ -15,6 +18,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
+import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
@@ -35,6 +40,7 @@ public final class Node implements AutoCloseable {
   private final VoterLifecycle post;
   private final Control control;
   private final ClusterCredentials credentials;
+  private final VitalsProbe vitals;
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext parts) {
@@ -69,6 +75,7 @@ public final class Node implements AutoCloseable {
     control = new NodeControl(parts, roster, voters, post);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
+    vitals = new VitalsProbe(parts);
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 
@@ -95,6 +102,11 @@ public final class Node implements AutoCloseable {
                   InstantSource.system(),
                   JoinFactory.of(config)));
       node.own(transport);
+      for (KeyFiles shown :
+          Stream.of(config.identity(), config.https()).filter(Objects::nonNull).toList()) {
+        Instant end = Certificates.read(shown.certificate()).getNotAfter().toInstant();
+        node.vitals.watchCertificate(() -> end);
+      }
       return node;
     } catch (RuntimeException e) {
       transport.close();
@@ -121,6 +133,10 @@ public final class Node implements AutoCloseable {
 
   public SourceRegister sources() {
     return inputs.sources();
+  }
+
+  public VitalsProbe vitals() {
+    return vitals;
   }
 
   public Traffic traffic() {
@@ -180,13 +196,20 @@ public final class Node implements AutoCloseable {
 
   private Health health() {
     long run = meter.markedRun();
+    Vitals machine = vitals.read();
     return new Health(
         store.position(),
         // A full disk is no obstacle: the node still serves reads, and must be sent the next write.
-        problem().or(store::diskProblem).or(sources()::problem).orElse(null),
+        machine
+            .fullDisk()
+            .or(this::problem)
+            .or(store::diskProblem)
+            .or(sources()::problem)
+            .orElse(null),
         run,
         meter.sentIn(run),
         sources().readAtMillis(),
+        machine,
         post.current().map(Voter::overview).orElse(null));
   }
 }

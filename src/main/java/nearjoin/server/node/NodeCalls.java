@@ -3,9 +3,11 @@ package nearjoin.server.node;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
@@ -28,7 +30,7 @@ final class NodeCalls {
       new Call<>(33, MEMBERS, Position.class, Position.class);
 
   // Answered by any voter.
-  static final Call<Long, CheckIn> CHECK_IN = new Call<>(40, MEMBERS, Long.class, CheckIn.class);
+  static final Call<Hello, CheckIn> CHECK_IN = new Call<>(40, MEMBERS, Hello.class, CheckIn.class);
   static final Call<Start, RunReport> START = new Call<>(41, CLIENTS, Start.class, RunReport.class);
   static final Call<Watch, RunView> WATCH = new Call<>(42, CLIENTS, Watch.class, RunView.class);
   static final Call<Long, RunReport> CANCEL = new Call<>(43, CLIENTS, Long.class, RunReport.class);
@@ -59,6 +61,7 @@ final class NodeCalls {
       @JsonProperty("run") long run,
       @JsonProperty("sentInRun") long sentInRun,
       @JsonProperty("sources") Map<String, Long> sources,
+      @JsonProperty("vitals") Vitals vitals,
       @JsonProperty("overview") @Nullable Overview overview) {}
 
   /** The runs as one voter sees them, unconfirmed. */
@@ -68,13 +71,19 @@ final class NodeCalls {
       @JsonProperty("latestComplete") @Nullable RunReport latestComplete,
       @JsonProperty("newestRun") @Nullable RunReport newestRun,
       @JsonProperty("progress") @Nullable Progress progress,
-      @JsonProperty("owners") List<String> owners) {}
+      @JsonProperty("owners") List<String> owners,
+      @JsonProperty("notTold") Set<String> notTold) {}
 
   /** Holds a roster only if it is newer than the asker's. */
   record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
 
   record VersionName(
       @JsonProperty("incarnation") int incarnation, @JsonProperty("sequence") long sequence) {}
+
+  /** What an office says of itself as it checks in. */
+  record Hello(
+      @JsonProperty("rosterVersion") long rosterVersion,
+      @JsonProperty("release") Release release) {}
 
   /** What the run log, confirmed by a quorum, says of the office that asks. */
   record CheckIn(

@@ -5,6 +5,7 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.AcceptedLoss;
@@ -86,7 +87,7 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
 
   @Override
   public List<Member> members() throws InterruptedException {
-    roster.adopt(voters.ask(NodeCalls.CHECK_IN, roster.get().version()).news());
+    roster.adopt(voters.ask(NodeCalls.CHECK_IN, roster.hello()).news());
     return List.copyOf(roster.get().members().values());
   }
 
@@ -111,8 +112,8 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   }
 
   @Override
-  public void revoke(String serial) throws InterruptedException {
-    post.require().membership().revoke(serial);
+  public Set<String> revoke(String serial) throws InterruptedException {
+    return post.require().membership().revoke(serial);
   }
 
   @Override

@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
@@ -23,10 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One question to every member, and the status that the answers add up to. It needs no quorum. */
 record StatusRound(Roster roster, Replies<Health> health) {
-  private static final Overview UNKNOWN = new Overview(false, 0, null, null, null, List.of());
+  private static final Overview UNKNOWN =
+      new Overview(false, 0, null, null, null, List.of(), Set.of());
 
   /** Enough for a first handshake over a satellite link, and short enough to wait for. */
   private static final Duration QUIET = Duration.ofSeconds(4);
+
+  /** Well above the time that a thousand answers take. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(5);
+
+  private static final Duration LONG_WAIT = Duration.ofMinutes(30);
 
   static StatusRound ask(NodeContext parts, Roster roster) throws InterruptedException {
     return new StatusRound(
@@ -58,15 +66,17 @@ record StatusRound(Roster roster, Replies<Health> health) {
             .orElse(Map.entry("", UNKNOWN));
     Overview overview = best.getValue();
     String leader = overview.leads() ? best.getKey() : null;
+    long usualClock = medianClockMillis();
     return new ClusterStatus(
         leader,
         roster.members().values().stream()
-            .map(member -> row(member, roles(member, leader, overview)))
+            .map(member -> row(member, roles(member, leader, overview), overview, usualClock))
             .toList(),
         overview.latestComplete(),
         overview.newestRun(),
         overview.progress(),
-        overview.progress() == null ? 0 : sentIn(overview.progress().run()));
+        overview.progress() == null ? 0 : sentIn(overview.progress().run()),
+        roster.clusterVersion());
   }
 
   private boolean isUnreachable(String office) {
@@ -74,11 +84,23 @@ record StatusRound(Roster roster, Replies<Health> health) {
     return failure != null && failure.code() == ErrorCode.UNREACHABLE;
   }
 
-  private NodeStatus row(Member member, List<String> roles) {
+  private NodeStatus row(Member member, List<String> roles, Overview overview, long usualClock) {
+    boolean told = !overview.notTold().contains(member.office());
     Health answer = health.answers().get(member.office());
     if (answer == null) {
       NearjoinException failure = Objects.requireNonNull(health.failures().get(member.office()));
-      return new NodeStatus(member.office(), false, roles, 0, 0, 0, Map.of(), failure.getMessage());
+      return new NodeStatus(
+          member.office(),
+          false,
+          roles,
+          0,
+          0,
+          0,
+          Map.of(),
+          failure.getMessage(),
+          List.of(),
+          null,
+          told);
     }
     Map<String, Instant> sources = new TreeMap<>();
     answer.sources().forEach((name, millis) -> sources.put(name, Instant.ofEpochMilli(millis)));
@@ -90,7 +112,42 @@ record StatusRound(Roster roster, Replies<Health> health) {
         answer.position().records(),
         answer.position().dataBytes(),
         sources,
-        answer.problem());
+        answer.problem(),
+        warnings(member.office(), answer.vitals(), overview, usualClock),
+        answer.vitals().release().name(),
+        told);
+  }
+
+  private static List<String> warnings(
+      String office, Vitals vitals, Overview overview, long usualClock) {
+    List<String> warnings = new ArrayList<>(vitals.warnings());
+    if (Math.abs(vitals.clockMillis() - usualClock) > CLOCK_TOLERANCE.toMillis()) {
+      warnings.add(
+          "Its clock says %s, and most say %s."
+              .formatted(
+                  Instant.ofEpochMilli(vitals.clockMillis()), Instant.ofEpochMilli(usualClock)));
+    }
+    Progress progress = overview.progress();
+    if (progress != null
+        && progress.awaited().stream()
+            .anyMatch(
+                one ->
+                    one.office().equals(office)
+                        && usualClock - one.sinceMillis() > LONG_WAIT.toMillis())) {
+      warnings.add(
+          "Run %d has waited for it for over %d minutes."
+              .formatted(progress.run(), LONG_WAIT.toMinutes()));
+    }
+    return warnings;
+  }
+
+  private long medianClockMillis() {
+    long[] clocks =
+        health.answers().values().stream()
+            .mapToLong(one -> one.vitals().clockMillis())
+            .sorted()
+            .toArray();
+    return clocks.length == 0 ? 0 : clocks[(clocks.length - 1) / 2];
   }
 
   private static List<String> roles(Member member, @Nullable String leader, Overview overview) {

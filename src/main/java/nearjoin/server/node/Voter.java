@@ -24,15 +24,17 @@ final class Voter implements AutoCloseable {
   private final ResultStore archive;
   private final ResultRepairer archivist;
   private final Coordinator coordinator;
+  private final RosterDelivery delivery;
   private final Membership membership;
 
-  Voter(NodeContext parts, VoterContext seat, Joins joins) {
+  Voter(NodeContext parts, VoterContext seat, Joins joins, AddressEdits edits) {
     this.seat = seat;
     StoreContext stores = new StoreContext(seat.transport(), seat.log(), seat.timing());
     archive = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     archivist = new ResultRepairer(stores, archive);
     coordinator = new Coordinator(seat, archive, joins);
-    membership = new Membership(seat);
+    delivery = new RosterDelivery(seat, edits);
+    membership = new Membership(seat, delivery);
     NodeCalls.OVERVIEW.serve(seat.transport(), (_, _) -> overview());
   }
 
@@ -63,7 +65,8 @@ final class Voter implements AutoCloseable {
                     progress,
                     progress == null || progress.owners().isEmpty()
                         ? state.runs().owners()
-                        : progress.owners()));
+                        : progress.owners(),
+                    state.members().notTold()));
   }
 
   PinnedResult openResult(OptionalLong run) throws InterruptedException {
@@ -98,6 +101,7 @@ final class Voter implements AutoCloseable {
 
   @Override
   public void close() {
+    delivery.close();
     coordinator.close();
     archivist.close();
     log().close();

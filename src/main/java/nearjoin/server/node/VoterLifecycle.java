@@ -83,11 +83,12 @@ final class VoterLifecycle implements AutoCloseable {
   private boolean tend() throws InterruptedException {
     Voter running = voter;
     if (running == null) {
+      whyHalted = roster.whyOutdated().orElse(whyHalted);
       if (hasSeat() && whyHalted == null) {
         undisturbed(this::start);
       }
-    } else if (!hasSeat() || !running.log().alive()) {
-      whyHalted = running.log().whyHalted().orElse(null);
+    } else if (!hasSeat() || !running.log().alive() || roster.whyOutdated().isPresent()) {
+      whyHalted = running.log().whyHalted().or(roster::whyOutdated).orElse(null);
       if (hasSeat() && whyHalted == null) {
         LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());
       }
@@ -138,7 +139,7 @@ final class VoterLifecycle implements AutoCloseable {
             parts.clock().millis());
     RunLog log = new RatisRunLog(setup, amongVoters, roster, unlogged::keepIfForgotten);
     VoterContext seat = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
-    voter = new Voter(parts, seat, joins);
+    voter = new Voter(parts, seat, joins, roster.edits());
     new VoterRpcHandlers(seat).serve(forMembers, forAnyone);
   }
 

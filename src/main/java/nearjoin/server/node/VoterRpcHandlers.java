@@ -4,6 +4,7 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Entry;
@@ -39,14 +40,23 @@ record VoterRpcHandlers(VoterContext seat) {
                     state -> new Reports(state.runs().latestComplete().stream().toList())));
   }
 
-  private CheckIn checkIn(String office, long rosterVersion) throws InterruptedException {
+  private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
+    boolean isNews =
+        seat.log()
+            .read(
+                state ->
+                    state.roster().hasMember(office)
+                        && !state.members().release(office).equals(Optional.of(hello.release())));
+    // Either entry confirms the read that follows.
+    seat.log()
+        .submit(isNews ? new Entry.NoteRelease(office, hello.release()) : new Entry.Barrier());
     return seat.log()
-        .readConfirmed(
+        .read(
             state ->
                 new CheckIn(
                     state.roster().hasMember(office),
                     state.position(office).orElse(null),
-                    KnownRoster.news(state.roster(), office, rosterVersion)));
+                    KnownRoster.news(state.roster(), office, hello.rosterVersion())));
   }
 
   private RunReport start(Start start) throws InterruptedException {

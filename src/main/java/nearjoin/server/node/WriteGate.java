@@ -85,7 +85,7 @@ final class WriteGate implements AutoCloseable {
 
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
   void checkIn() throws InterruptedException {
-    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.get().version());
+    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.hello());
     roster.adopt(answer.news());
     refusal = answer.member() ? lossAgainst(answer.logged()) : outsider();
     unchecked.countDown();

@@ -488,7 +488,7 @@ paths:
           description: It is logged.
           content:
             application/json:
-              schema: {type: object, properties: {serial: {type: string}}}
+              schema: {type: object, properties: {serial: {type: string}, not_told: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/me:
     get:
@@ -924,6 +924,7 @@ components:
         progress: {$ref: "#/components/schemas/Progress"}
         data_bytes: {type: integer, description: Of the nodes that are up.}
         budget_bytes: {type: integer, description: A tenth of data_bytes.}
+        cluster_version: {type: integer, description: The highest that every member has reached.}
         next_steps: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -938,6 +939,9 @@ components:
               data_bytes: {type: integer}
               sources: {type: object, additionalProperties: {type: string, format: date-time}}
               problem: {type: [string, "null"]}
+              warnings: {type: array, items: {type: string}}
+              release: {type: [string, "null"]}
+              told: {type: boolean, description: "False while it may not know of a revocation, a retirement or a voter's new address."}
     Settings:
       type: object
       properties:

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.MemoryNetwork;
@@ -33,7 +34,9 @@ class OutsidersTest {
       assertShutOut(stranger, "a");
       assertShutOut(stranger, "b");
 
-      NodeCalls.CheckIn checkIn = NodeCalls.CHECK_IN.ask(stranger, "a", -1L, TIMING.patience());
+      NodeCalls.CheckIn checkIn =
+          NodeCalls.CHECK_IN.ask(
+              stranger, "a", new NodeCalls.Hello(-1, Release.THIS), TIMING.patience());
       assertThat(checkIn.member()).isFalse();
       assertThat(checkIn.news().roster().members()).containsOnlyKeys("a");
       assertThat(

@@ -170,6 +170,10 @@ public final class RatisRunLog implements RunLog {
   }
 
   private LogPosition commit(Entry entry) throws InterruptedException {
+    if (entry.sinceVersion() > read(state -> state.roster().clusterVersion())) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION, "This needs a later release on every node first.");
+    }
     byte[] bytes = ControlCodec.encode(entry);
     if (bytes.length > RatisSettings.MAX_ENTRY_BYTES) {
       throw new NearjoinException(

@@ -54,6 +54,17 @@ class UnreadableEntryTest extends ScriptedLeader {
   }
 
   @Test
+  void anEntryWithAFieldMoreIsApplied() throws Exception {
+    LogStateMachine machine = new LogStateMachine(disk);
+    byte[] entry = ControlCodec.encode(Map.of("entry", "Revoke", "serial", "abc", "why", "lost"));
+    try (RatisServer _ = server("b", List.of("a", "b", "c"), link(network.join("b")), machine)) {
+      leader.appendEntries(appendAt(0).addEntries(holding(0, entry)).setLeaderCommit(0).build());
+      assertThat(machine.awaitApplied(0, TIMING.patience())).isTrue();
+    }
+    assertThat(machine.read(LogState::roster).revoked()).containsExactly("abc");
+  }
+
+  @Test
   void aNodeNamesItAndKeepsItsLog() throws Exception {
     try (TestCluster cluster = new TestCluster(folder.resolve("b"), 1, 1).up()) {
       String office = cluster.leader();

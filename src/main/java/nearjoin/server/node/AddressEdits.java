@@ -1,0 +1,101 @@
+package nearjoin.server.node;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.lang.System.Logger.Level;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * The addresses that an operator has changed in the founding file. When most voters move at once,
+ * no quorum is left to log where they went. So an edited address outranks the roster's until the
+ * roster has caught up. An address that is merely old does not.
+ */
+final class AddressEdits {
+  private static final System.Logger LOG = System.getLogger(AddressEdits.class.getName());
+
+  private final Roster inFile;
+  private final SealedFile file;
+  private final Map<String, String> settled;
+
+  /** The file's addresses as they were when last accounted for. */
+  private record Settled(@JsonProperty("addresses") Map<String, String> addresses) {}
+
+  /**
+   * @param saved the roster on this node's disk. If unchanged since the founding, it shows the file
+   *     as it was then
+   */
+  AddressEdits(NodeContext parts, Optional<Roster> saved) {
+    inFile = Roster.founding(parts.founders());
+    FileFormat format = new FileFormat("founding-addresses", 1);
+    file = new SealedFile(parts.disk(), parts.data().resolve("founding-addresses"), format);
+    Optional<Settled> earlier = read();
+    settled = new TreeMap<>(earlier.map(Settled::addresses).orElse(Map.of()));
+    if (earlier.isEmpty()) {
+      saved
+          .filter(roster -> roster.version() == 0)
+          .orElse(inFile)
+          .members()
+          .forEach((office, member) -> settled.put(office, member.address()));
+      save();
+    }
+  }
+
+  /** The member with the file's addresses, if they are an edit. */
+  synchronized Optional<Member> editOf(Member logged) {
+    return Optional.ofNullable(inFile.members().get(logged.office()))
+        .filter(edited -> !edited.address().equals(settled.get(edited.office())))
+        .map(
+            edited ->
+                new Member(
+                    logged.office(),
+                    edited.address(),
+                    edited.api(),
+                    logged.voter(),
+                    logged.ownerFit()));
+  }
+
+  /** Ends each edit that the run log has taken over, or has overtaken by a later move. */
+  synchronized void settle(Roster before, Roster now) {
+    boolean changed = false;
+    for (Member logged : now.members().values()) {
+      Member earlier = before.version() > 0 ? before.members().get(logged.office()) : null;
+      boolean moved = earlier != null && !earlier.address().equals(logged.address());
+      Optional<Member> edit = editOf(logged);
+      if (edit.isPresent() && (moved || edit.get().address().equals(logged.address()))) {
+        settled.put(logged.office(), edit.get().address());
+        changed = true;
+      }
+    }
+    if (changed) {
+      save();
+    }
+  }
+
+  private Optional<Settled> read() {
+    try {
+      return Optional.of(ControlCodec.decode(file.read(), Settled.class));
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.DAMAGED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** A node must start on a full disk too. */
+  private void save() {
+    try {
+      file.write(ControlCodec.encode(new Settled(settled)));
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} The next start tries again.", e.getMessage());
+    }
+  }
+}

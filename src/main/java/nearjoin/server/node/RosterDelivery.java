@@ -1,0 +1,90 @@
+package nearjoin.server.node;
+
+import java.lang.System.Logger.Level;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
+
+/**
+ * Sends members the roster. The run log lists those that still lack an urgent change, such as a
+ * revocation, and whichever voter leads keeps trying them.
+ */
+final class RosterDelivery implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(RosterDelivery.class.getName());
+
+  private final VoterContext voter;
+  private final AddressEdits edits;
+  private final BackgroundTask task;
+
+  RosterDelivery(VoterContext voter, AddressEdits edits) {
+    this.voter = voter;
+    this.edits = edits;
+    task = new BackgroundTask(voter.self() + " delivers the roster", voter.timing(), this::step);
+    task.start();
+  }
+
+  /** An office that is absent learns the news when it checks in, or at its next cutoff. */
+  void tell(Collection<String> offices) throws InterruptedException {
+    send(offices)
+        .failures()
+        .forEach(
+            (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
+  }
+
+  Set<String> notTold() {
+    return voter.log().read(state -> state.members().notTold());
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private Replies<Nothing> send(Collection<String> offices) throws InterruptedException {
+    Roster roster = voter.log().read(LogState::roster);
+    Parallel.Asker<Nothing> sending =
+        office ->
+            OfficeCalls.ROSTER.ask(
+                voter.transport(), office, roster.shownTo(office), voter.timing().briefPatience());
+    // This node first, for it needs the address of an office that has just joined.
+    Parallel.askEach(List.of(voter.self()), sending);
+    Replies<Nothing> replies = Parallel.askEach(offices, sending);
+    Set<String> told = notTold();
+    told.retainAll(replies.answers().keySet());
+    if (!told.isEmpty()) {
+      voter.log().submit(new Entry.RosterDelivered(told, roster.version()));
+    }
+    return replies;
+  }
+
+  private boolean step() throws InterruptedException {
+    if (voter.log().obstacle().isEmpty()) {
+      logOwnMove();
+      if (voter.log().leads() && !notTold().isEmpty()) {
+        // The voter that took the change is telling them, and an absent one needs time.
+        Thread.sleep(voter.timing().briefPatience());
+        send(notTold());
+      }
+    }
+    return false;
+  }
+
+  private void logOwnMove() throws InterruptedException {
+    Member logged = voter.log().read(state -> state.roster().member(voter.self()));
+    Optional<Member> moved = edits.editOf(logged).filter(edit -> !edit.equals(logged));
+    if (moved.isPresent()) {
+      voter.log().submit(new Entry.PutMember(moved.get()));
+    }
+  }
+}

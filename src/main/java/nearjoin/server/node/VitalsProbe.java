@@ -1,0 +1,55 @@
+package nearjoin.server.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.Release;
+import nearjoin.server.node.Vitals.DiskSpace;
+
+/** Measures a node's {@link Vitals}. */
+public final class VitalsProbe {
+  private final NodeContext parts;
+  private final List<Supplier<Instant>> certificateEnds = new CopyOnWriteArrayList<>();
+
+  VitalsProbe(NodeContext parts) {
+    this.parts = parts;
+  }
+
+  /** Adds a certificate that the node shows, by its expiry. */
+  public void watchCertificate(Supplier<Instant> end) {
+    certificateEnds.add(end);
+  }
+
+  public Vitals read() {
+    return new Vitals(
+        Release.THIS,
+        parts.clock().millis(),
+        Stream.of(
+                spaceOf("store", parts.storeFolder()),
+                spaceOf("mirror", parts.mirror()),
+                spaceOf("run-log", parts.runLogFolder()))
+            .flatMap(Optional::stream)
+            .toList(),
+        certificateEnds.stream()
+            .map(end -> end.get().toEpochMilli())
+            .min(Long::compare)
+            .orElse(null));
+  }
+
+  /** Empty for a folder that this node lacks, or a disk that fails, which its writer reports. */
+  private Optional<DiskSpace> spaceOf(String use, Path folder) {
+    try {
+      long total = Files.getFileStore(folder).getTotalSpace();
+      return Optional.of(
+          new DiskSpace(use, folder.toString(), parts.disk().freeBytes(folder), total));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package nearjoin.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import nearjoin.cluster.log.Release;
+import org.junit.jupiter.api.Test;
+
+class VitalsTest {
+  private static final long GIB = 1 << 30;
+
+  @Test
+  void aDiskIsNamedWhenItRunsLowAndWhenItIsFull() {
+    assertThat(vitals(2 * GIB, 365).warnings()).isEmpty();
+    assertThat(vitals(GIB / 2, 365).warnings())
+        .containsExactly("The disk of /data has only 512 MiB free.");
+    assertThat(vitals(GIB / 2, 365).fullDisk()).isEmpty();
+    assertThat(vitals(4096, 365).fullDisk().orElseThrow()).startsWith("The disk of /data is full.");
+  }
+
+  @Test
+  void aCertificateIsNamedAMonthBeforeItExpires() {
+    assertThat(vitals(2 * GIB, 31).warnings()).isEmpty();
+    assertThat(vitals(2 * GIB, 29).warnings())
+        .containsExactly("Its certificate expires at 1970-01-30T00:00:00Z. Renew it.");
+  }
+
+  private static Vitals vitals(long freeBytes, int certificateDays) {
+    Vitals.DiskSpace disk = new Vitals.DiskSpace("data", "/data", freeBytes, 100 * GIB);
+    return new Vitals(Release.THIS, 0, List.of(disk), Duration.ofDays(certificateDays).toMillis());
+  }
+}
