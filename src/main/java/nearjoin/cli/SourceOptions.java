@@ -3,22 +3,29 @@ package nearjoin.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import nearjoin.client.sync.Database;
-import nearjoin.client.sync.Source;
+import nearjoin.client.sync.SourceTable;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The rows that {@code sync} follows. */
 final class SourceOptions {
   @Option(
       names = "--database",
-      required = true,
       paramLabel = "URL",
-      description = "jdbc:postgresql://HOST:PORT/NAME or jdbc:sqlite:FILE.")
-  String url;
+      description = "jdbc:postgresql://HOST:PORT/NAME, jdbc:sqlite:FILE, or one for --driver.")
+  @Nullable String url;
+
+  @Option(
+      names = "--driver",
+      paramLabel = "JAR",
+      description = "The JDBC driver for another kind of database.")
+  List<Path> drivers = List.of();
 
   @Option(names = "--user", paramLabel = "NAME", description = "The database user.")
   @Nullable String user;
@@ -36,29 +43,43 @@ final class SourceOptions {
   @Nullable String query;
 
   @Option(
-      names = "--id-column",
-      paramLabel = "NAME",
-      description = "The column that holds each row's unique id. Default: id.")
-  String idColumn = ValidRecord.ID;
+      names = "--max-age",
+      paramLabel = "TIME",
+      description = "Runs wait while the last good pass is older. With --every: 3 pauses and 1h.")
+  @Nullable Duration maxAge;
 
   @Option(
-      names = "--id-prefix",
-      paramLabel = "TEXT",
-      description = "Put this before each id, and leave records with other ids alone.")
-  String idPrefix = "";
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "PostgreSQL: write instants in this zone, not the database's.")
+  @Nullable String zone;
 
-  Source source() throws IOException {
+  @Option(
+      names = "--row-security",
+      description = "PostgreSQL: follow only the rows that policies show.")
+  boolean rowSecurity;
+
+  @Mixin RowOptionsMixin rows;
+
+  SourceTable source(@Nullable Duration pause) throws IOException {
+    if (url == null) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
+    }
     String password =
         passwordFile == null ? null : Files.readString(passwordFile).lines().findFirst().orElse("");
-    return new Source(new Database(url, user, password), relation(), idColumn, idPrefix);
+    return new SourceTable(
+        new Database(url, user, password, new Database.Options(drivers, zone, rowSecurity)),
+        relation(),
+        rows.options(false),
+        maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge);
   }
 
-  private Source.Relation relation() {
+  private SourceTable.Relation relation() {
     if (table != null && query == null) {
-      return new Source.Table(table);
+      return new SourceTable.Table(table);
     }
     if (query != null && table == null) {
-      return new Source.Query(query);
+      return new SourceTable.Query(query);
     }
     throw new NearjoinException(ErrorCode.BAD_INPUT, "Give either --table or --query.");
   }

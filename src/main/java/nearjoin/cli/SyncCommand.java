@@ -1,11 +1,16 @@
 package nearjoin.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.sync.Pass;
-import nearjoin.client.sync.Source;
+import nearjoin.client.sync.SourceClient;
+import nearjoin.client.sync.SourceTable;
 import nearjoin.client.sync.SyncPlan;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -34,29 +39,74 @@ final class SyncCommand extends Subcommand {
   @Option(names = "--force", description = "Allow one pass to delete or replace most records.")
   boolean force;
 
+  @Option(
+      names = "--adopt",
+      description = "Take all records under the prefix for this source's own, whoever wrote them.")
+  boolean adopt;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Follow all the sources in this JSON file.")
+  @Nullable Path config;
+
+  @Option(
+      names = "--forget",
+      paramLabel = "SOURCE",
+      description = "Have runs wait for this source no more. Its records stay.")
+  @Nullable String forgotten;
+
   @Mixin SourceOptions rows;
   @Mixin ClusterOptions cluster;
   @Mixin JsonOption json;
 
   @Override
   void execute(Terminal terminal) throws IOException, InterruptedException {
-    if (force && pause != null) {
-      // In a service's command line it would lift the guard at every restart.
-      throw new NearjoinException(ErrorCode.BAD_INPUT, "--force is for one pass, without --every.");
+    // In a service's command line they would lift the guards at every restart.
+    require(
+        pause == null || !(force || adopt),
+        "--force and --adopt are for one pass, without --every.");
+    require(config == null || !adopt, "--adopt is for one source, without --config.");
+    require(
+        Stream.of(rows.url, config, forgotten).filter(Objects::nonNull).count() == 1,
+        "Give one of --database, --config and --forget.");
+    if (forgotten != null) {
+      try (ClusterClient client = cluster.client()) {
+        new SourceClient(office, client.office(office).connection()).forget(forgotten);
+      }
+      terminal.line(office + " has forgotten " + forgotten + ", and keeps its records.");
+      return;
     }
-    Source source = rows.source();
+    List<SourceTable> sources =
+        config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, pause);
     try (ClusterClient client = cluster.client()) {
       OfficeClient target = client.office(office);
-      runPass(new Pass(source, target), terminal);
-      // Only the first pass may end the command: its failure is most likely a mistake in the
+      // Only the first round may end the command: its failure is most likely a mistake in the
       // options.
+      runRound(sources, target, terminal, true);
       while (pause != null) {
         Thread.sleep(pause);
-        try {
-          runPass(new Pass(source, target), terminal);
-        } catch (NearjoinException e) {
-          ("This pass failed. " + e.getMessage()).lines().forEach(terminal::progress);
+        runRound(sources, target, terminal, false);
+      }
+    }
+  }
+
+  /** One source's failure does not hold up the others. */
+  private void runRound(
+      List<SourceTable> sources, OfficeClient target, Terminal terminal, boolean first)
+      throws IOException, InterruptedException {
+    int failures = 0;
+    for (SourceTable source : sources) {
+      try {
+        runPass(new Pass(source, target, new SourceClient(office, target.connection())), terminal);
+      } catch (NearjoinException e) {
+        if (++failures == sources.size() && first) {
+          throw e;
         }
+        ("The pass of " + source.name() + " failed. " + e.getMessage())
+            .lines()
+            .forEach(terminal::progress);
+        exitWith(ExitCode.of(e.code()));
       }
     }
   }
@@ -64,12 +114,20 @@ final class SyncCommand extends Subcommand {
   private void runPass(Pass pass, Terminal terminal) throws IOException, InterruptedException {
     Pass.Outcome outcome;
     try (var _ = new Ticker(terminal, () -> describe(pass.progress()))) {
-      outcome = pass.run(dryRun ? Pass.Mode.DRY_RUN : force ? Pass.Mode.FORCED : Pass.Mode.GUARDED);
+      outcome = pass.run(new Pass.Mode(dryRun, force, adopt));
     }
     outcome.messages().forEach(terminal::progress);
     json.print(terminal, outcome, () -> terminal.line(describe(outcome)));
     terminal.flush();
-    exitWith(outcome.skipped() == 0 ? ExitCode.OK : ExitCode.BAD_INPUT);
+    if (outcome.skipped() > 0) {
+      exitWith(ExitCode.BAD_INPUT);
+    }
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, otherwise);
+    }
   }
 
   private static String describe(Pass.Progress progress) {
@@ -83,7 +141,7 @@ final class SyncCommand extends Subcommand {
   private String describe(Pass.Outcome outcome) {
     return "%s: %s read, %s added, %s changed, %s deleted, %s skipped.%s"
         .formatted(
-            office,
+            config == null ? office : office + ", " + outcome.source(),
             Units.count(outcome.rows()),
             Units.count(outcome.plan().added()),
             Units.count(outcome.plan().changed()),

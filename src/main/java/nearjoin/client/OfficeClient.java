@@ -11,7 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -48,6 +48,9 @@ public final class OfficeClient {
    * @param absent the ids that have no record
    */
   public record Differences(List<JsonNode> records, List<String> absent) {}
+
+  /** A live record, with a digest of its fields. */
+  public record Listed(String id, long digest, long sequence) {}
 
   private static final ObjectReader LINE =
       Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -96,14 +99,18 @@ public final class OfficeClient {
     }
   }
 
-  /** Streams the id of each live record, with a digest of its fields. */
-  public void digests(ObjLongConsumer<String> consumer) throws IOException, InterruptedException {
-    try (InputStream lines = connection.stream(Target.of("offices", office, "digests"));
+  /** Streams the live records that were written after a sequence number, in order. */
+  public void list(long after, Consumer<Listed> consumer) throws IOException, InterruptedException {
+    try (InputStream lines =
+            connection.stream(Target.of("offices", office, "digests").with("after", after));
         JsonParser parser = Json.MAPPER.createParser(lines)) {
       while (parser.nextToken() != null) {
         JsonNode line = LINE.readTree(parser);
         consumer.accept(
-            line.path("id").asText(), HexFormat.fromHexDigitsToLong(line.path("digest").asText()));
+            new Listed(
+                line.path("id").asText(),
+                HexFormat.fromHexDigitsToLong(line.path("digest").asText()),
+                line.path("sequence").asLong()));
       }
     }
   }

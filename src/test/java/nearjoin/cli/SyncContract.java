@@ -3,6 +3,7 @@ package nearjoin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -29,12 +30,16 @@ abstract class SyncContract {
 
   abstract List<Object> databaseOptions() throws Exception;
 
+  String longText() {
+    return "text";
+  }
+
   @BeforeEach
   void start() throws Exception {
     office = new LoneOffice(home, "north");
     execute(
         "DROP TABLE IF EXISTS deeds",
-        "CREATE TABLE deeds (id text, owner text)",
+        "CREATE TABLE deeds (id text, owner " + longText() + ")",
         "INSERT INTO deeds VALUES ('007', 'Díaz'), ('7', 'Ada'), ('8', NULL)");
   }
 
@@ -123,10 +128,65 @@ abstract class SyncContract {
   void prefixesKeepSourcesApart() throws Exception {
     syncDeeds("--id-prefix", "deed/").succeeded();
     String query = "SELECT owner AS name, id FROM deeds WHERE id = '7' ;\n";
-    assertThat(sync("--query", query).err()).contains("--id-prefix");
 
     sync("--query", query, "--id-column", "NAME", "--id-prefix", "owner/").succeeded();
     assertThat(office.records()).containsOnlyKeys("deed/007", "deed/7", "deed/8", "owner/Ada");
+  }
+
+  @Test
+  void deletesOnlyWhatItHadARowFor() throws Exception {
+    load("id,use\np1,pasture\n");
+    assertThat(syncDeeds().succeeded().err()).contains("keeps 1 records", "--adopt");
+    load("id,use\np2,wood\n");
+    sync("--query", "SELECT 'q1' AS id").succeeded();
+    execute("UPDATE deeds SET owner = 'Bo' WHERE id = '7'");
+    syncDeeds().succeeded();
+
+    execute("DELETE FROM deeds WHERE id = '7'");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "8", "p1", "p2", "q1");
+
+    syncDeeds("--adopt").succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "8");
+    assertThat(office.sources.sources()).hasSize(1);
+  }
+
+  @Test
+  void anEditedQueryTakesOverButAnotherTableWithTheSameIdsDoesNot() throws Exception {
+    syncDeeds().succeeded();
+    assertThat(sync("--query", "SELECT '7' AS id, 'wood' AS land", "--force").err())
+        .contains("1 of these ids belong to the source deeds-", "--id-prefix");
+
+    sync("--query", "SELECT * FROM deeds WHERE id <> '8'").succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7");
+    assertThat(office.sources.readAtMillis().keySet())
+        .singleElement()
+        .asString()
+        .startsWith("query-");
+  }
+
+  @Test
+  void theOfficeLearnsOfFailuresUntilTheSourceIsForgotten() throws Exception {
+    String name = syncDeeds("--max-age", "2h", "--json").succeeded().json().path("source").asText();
+    assertThat(office.sources.sources().getFirst().maxAgeSeconds()).isEqualTo(7_200);
+    assertThat(office.sources.problem()).isEmpty();
+
+    execute("DROP TABLE deeds");
+    assertThat(syncDeeds().exitCode()).isNotZero();
+    assertThat(office.sources.problem().orElseThrow()).contains(name, "failing");
+
+    atOffice("sync", "--office", "north", "--forget", name).succeeded();
+    assertThat(office.sources.problem()).isEmpty();
+    assertThat(office.records()).hasSize(3);
+  }
+
+  @Test
+  void takesAKeyOfSeveralColumnsAndLeavesColumnsOut() throws Exception {
+    String query = "SELECT 4 AS ward, 9 AS lot, 'Ines' AS who, 17 AS updated_at";
+    assertThat(sync("--query", query, "--key", "ward,lot", "--exclude", "updated").err())
+        .contains("no column");
+    sync("--query", query, "--key", "ward,lot", "--exclude", "updated_at").succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("4/9", "{\"who\":\"Ines\"}"));
   }
 
   @Test
@@ -187,6 +247,14 @@ abstract class SyncContract {
         Stream.of(command, office.options(), databaseOptions(), List.of(more))
             .flatMap(List::stream)
             .toArray());
+  }
+
+  Cli.Outcome atOffice(Object... arguments) {
+    return Cli.run(Stream.concat(Stream.of(arguments), office.options().stream()).toArray());
+  }
+
+  private void load(String csv) throws Exception {
+    atOffice("load", Files.writeString(home.resolve("north.csv"), csv)).succeeded();
   }
 
   private void addRows(int count) throws SQLException {

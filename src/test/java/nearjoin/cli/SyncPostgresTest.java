@@ -18,6 +18,8 @@ class SyncPostgresTest extends SyncContract {
   private static final String PASSWORD = "correct horse";
   private static PostgresServer server;
   private String givenPassword = PASSWORD;
+  private String givenUser = "clerk";
+  private String givenUrl = server.url();
 
   @BeforeAll
   static void startServer(@TempDir Path folder) throws Exception {
@@ -39,12 +41,14 @@ class SyncPostgresTest extends SyncContract {
   @Override
   List<Object> databaseOptions() throws IOException {
     Path file = Files.writeString(home.resolve("password"), givenPassword + "\n");
-    return List.of("--database", server.url(), "--user", "clerk", "--password-file", file);
+    return List.of("--database", givenUrl, "--user", givenUser, "--password-file", file);
   }
 
   @Test
   void valuesAreTheDatabasesOwnText() throws Exception {
     sync(
+            "--zone",
+            "UTC",
             "--query",
             """
             SELECT 1 AS id, 1250.00::numeric(9, 2) AS price, true AS sold,
@@ -54,6 +58,41 @@ class SyncPostgresTest extends SyncContract {
         .isEqualTo(
             """
             {"price":"1250.00","sold":true,"filed":"2019-03-14 10:00:00+00","more":{"lot":1.50}}""");
+  }
+
+  @Test
+  void arraysAreListsPaddingIsDroppedAndDaysAreTheDatabasesOwn() throws Exception {
+    execute("ALTER DATABASE postgres SET timezone = 'Asia/Taipei'");
+    String query =
+        "SELECT 1 AS id, '{3,NULL,5}'::int[] AS lots, 'deed'::char(9) AS kind,"
+            + " '2021-07-08 16:00Z'::timestamptz::date AS filed";
+    sync("--query", query).succeeded();
+    assertThat(office.records().get("1"))
+        .isEqualTo("{\"lots\":[\"3\",null,\"5\"],\"kind\":\"deed\",\"filed\":\"2021-07-09\"}");
+  }
+
+  @Test
+  void rowsThatAPolicyHidesAreNotTakenForDeleted() throws Exception {
+    execute("CREATE USER reader PASSWORD '" + PASSWORD + "'", "GRANT SELECT ON deeds TO reader");
+    givenUser = "reader";
+    syncDeeds().succeeded();
+    execute(
+        "ALTER TABLE deeds ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY few ON deeds USING (id <> '8')");
+
+    assertThat(syncDeeds().err()).contains("--row-security");
+    assertThat(office.records()).hasSize(3);
+    syncDeeds("--row-security").succeeded();
+    assertThat(office.records()).hasSize(2);
+  }
+
+  @Test
+  void aServerThatIsNotNamedAsLoopbackMustUseTls() throws Exception {
+    // The same server, under a spelling that only the resolver knows for this machine.
+    givenUrl = server.url().replace("127.0.0.1", "127.1");
+    assertThat(syncDeeds().err()).contains("does not support SSL");
+    givenUrl += "?sslmode=disable";
+    syncDeeds().succeeded();
   }
 
   @Test

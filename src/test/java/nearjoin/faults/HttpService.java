@@ -66,7 +66,7 @@ final class HttpService implements Service, AutoCloseable {
     OfficeClient home = client.office(office);
     List<String> ids = new ArrayList<>();
     try {
-      home.digests((id, _) -> ids.add(id));
+      home.list(0, record -> ids.add(record.id()));
     } catch (IOException e) {
       throw brokeOff(e);
     }

@@ -1,56 +1,64 @@
 package nearjoin.client.sync;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.SQLiteConfig;
 
 /** An office's own database. Not a record class, whose text form would show the password. */
 public final class Database {
-  private static final String POSTGRESQL = "jdbc:postgresql:";
-  private static final String SQLITE = "jdbc:sqlite:";
   private static final Pattern PASSWORD_IN_URL = Pattern.compile("(?i)password=|//[^/]*:[^/]*@");
 
-  private final String url;
-  private final Properties properties = new Properties();
+  /**
+   * How to read it.
+   *
+   * @param drivers jars, for a kind of database that is not built in
+   * @param zone PostgreSQL only: in which instants are written, or null for the database's own
+   * @param rowSecurity PostgreSQL only: whether rows that a policy hides may be taken for deleted
+   */
+  public record Options(List<Path> drivers, @Nullable String zone, boolean rowSecurity) {}
 
-  public Database(String url, @Nullable String user, @Nullable String password) {
+  private final Dialect dialect;
+  private final Properties login = new Properties();
+
+  public Database(String url, @Nullable String user, @Nullable String password, Options options)
+      throws IOException {
     if (PASSWORD_IN_URL.matcher(url).find()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "A password in the URL shows in the list of processes. Use --user and --password-file.");
     }
-    if (url.startsWith(POSTGRESQL)) {
-      properties.setProperty("ApplicationName", "nearjoin sync");
-      properties.setProperty("loginTimeout", "30");
-      properties.setProperty("socketTimeout", "600");
-    } else if (url.startsWith(SQLITE)) {
-      // Otherwise a mistyped path would make a new, empty database.
-      SQLiteConfig readOnly = new SQLiteConfig();
-      readOnly.setReadOnly(true);
-      properties.putAll(readOnly.toProperties());
-    } else {
+    if (url.startsWith(PostgresDialect.SCHEME)) {
+      dialect = new PostgresDialect(new ServerUrl(url), options.zone, options.rowSecurity);
+    } else if (options.zone != null || options.rowSecurity) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          "A database is " + POSTGRESQL + "//HOST:PORT/NAME or " + SQLITE + "FILE.");
+          ErrorCode.BAD_INPUT, "--zone and --row-security are for PostgreSQL.");
+    } else if (url.startsWith(SqliteDialect.SCHEME)) {
+      dialect = new SqliteDialect(url);
+    } else {
+      dialect = SuppliedDialect.load(new ServerUrl(url), options.drivers);
     }
     if (user != null) {
-      properties.setProperty("user", user);
+      login.setProperty("user", user);
     }
     if (password != null) {
-      properties.setProperty("password", password);
+      login.setProperty("password", password);
     }
-    this.url = url;
   }
 
-  Connection connect() throws SQLException {
-    return DriverManager.getConnection(url, properties);
+  Dialect dialect() {
+    return dialect;
+  }
+
+  Dialect.Session connect() throws SQLException {
+    return dialect.connect((Properties) login.clone());
   }
 
   /**
@@ -62,10 +70,7 @@ public final class Database {
     connection.setAutoCommit(false);
     Statement statement = connection.createStatement();
     statement.setFetchSize(500);
-    if (url.startsWith(POSTGRESQL)) {
-      // The same instant must give the same tokens in every office.
-      statement.execute("SET LOCAL TIME ZONE 'UTC'");
-    }
+    dialect.prepare(statement);
     return statement;
   }
 }

@@ -5,9 +5,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import nearjoin.client.OfficeClient.Listed;
 import nearjoin.client.ingest.Uploader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.SequenceRanges;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +26,27 @@ import org.sqlite.SQLiteConfig;
 final class Differences implements AutoCloseable {
   private static final int CACHE_KIB = 64 * 1024;
 
+  /** One owner's records: how many there are, how many have a row, and how many equal it. */
+  record Share(long records, long withRow, long unchanged) {
+    static final Share NONE = new Share(0, 0, 0);
+
+    Share plus(Share more) {
+      return new Share(records + more.records, withRow + more.withRow, unchanged + more.unchanged);
+    }
+  }
+
+  private final String self;
+  private final Map<String, Share> shares = new HashMap<>();
   private final Connection scratch;
   private final PreparedStatement addHeld;
   private final PreparedStatement find;
   private final PreparedStatement markSeen;
   private final PreparedStatement addWrite;
-  private long held;
-  private long heldAndSeen;
   private long added;
   private long changed;
 
-  Differences() throws SQLException {
+  Differences(String self) throws SQLException {
+    this.self = self;
     SQLiteConfig config = new SQLiteConfig();
     config.setJournalMode(SQLiteConfig.JournalMode.OFF);
     config.setCacheSize(-CACHE_KIB);
@@ -39,21 +54,28 @@ final class Differences implements AutoCloseable {
     scratch = config.createConnection("jdbc:sqlite:file:");
     scratch.setAutoCommit(false);
     try (Statement setup = scratch.createStatement()) {
-      setup.execute("CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, seen INT) WITHOUT ROWID");
+      setup.execute(
+          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, sequence INT, owner TEXT, seen INT) WITHOUT ROWID");
       setup.execute("CREATE TABLE writes (json BLOB)");
     }
-    addHeld = scratch.prepareStatement("INSERT INTO ids VALUES (?, ?, FALSE)");
-    find = scratch.prepareStatement("SELECT digest, seen FROM ids WHERE id = ?");
-    markSeen = scratch.prepareStatement("REPLACE INTO ids VALUES (?, NULL, TRUE)");
+    addHeld =
+        scratch.prepareStatement(
+            "INSERT INTO ids VALUES (?1, ?2, ?3, ?4, FALSE) ON CONFLICT DO UPDATE SET sequence = ?3, owner = ?4");
+    find = scratch.prepareStatement("SELECT digest, owner, seen FROM ids WHERE id = ?");
+    markSeen =
+        scratch.prepareStatement(
+            "INSERT INTO ids (id, seen) VALUES (?, TRUE) ON CONFLICT DO UPDATE SET seen = TRUE");
     addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?)");
   }
 
-  void officeHolds(String id, long digest) {
+  void officeHolds(Listed record, String owner) {
     try {
-      addHeld.setString(1, id);
-      addHeld.setLong(2, digest);
+      addHeld.setString(1, record.id());
+      addHeld.setLong(2, record.digest());
+      addHeld.setLong(3, record.sequence());
+      addHeld.setString(4, owner);
       addHeld.executeUpdate();
-      held++;
+      shares.merge(owner, new Share(1, 0, 0), Share::plus);
     } catch (SQLException e) {
       throw failure(e);
     }
@@ -62,43 +84,74 @@ final class Differences implements AutoCloseable {
   /** A row that gives no valid record leaves the office's record of that id as it is. */
   void sourceHas(String id, @Nullable ValidRecord record) {
     try {
-      Long heldDigest = see(id);
-      if (heldDigest != null) {
-        heldAndSeen++;
-      }
-      if (record != null && (heldDigest == null || heldDigest != Fields.digest(record.fields()))) {
+      if (see(id, record) && record != null) {
         addWrite.setBytes(1, record.toJson());
         addWrite.executeUpdate();
-        if (heldDigest == null) {
-          added++;
-        } else {
-          changed++;
-        }
       }
     } catch (SQLException e) {
       throw failure(e);
     }
   }
 
+  Share shareOf(String owner) {
+    return shares.getOrDefault(owner, Share.NONE);
+  }
+
+  /** Makes an owner's records this source's own. */
+  void reassign(String owner) throws SQLException {
+    try (PreparedStatement update =
+        scratch.prepareStatement("UPDATE ids SET owner = ? WHERE owner = ?")) {
+      update.setString(1, self);
+      update.setString(2, owner);
+      update.executeUpdate();
+    }
+    shares.merge(self, shareOf(owner), Share::plus);
+    shares.remove(owner);
+  }
+
   SyncPlan plan() {
-    return new SyncPlan(held, added, changed, held - heldAndSeen);
+    long withRow = shares.values().stream().mapToLong(Share::withRow).sum();
+    long deleted = shareOf(self).records - shareOf(self).withRow;
+    Share unowned = shareOf(Ownership.NOBODY);
+    return new SyncPlan(
+        withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);
   }
 
   /** Deletions go last, so that a record whose id changed is never absent. */
   void sendTo(Uploader uploader) throws SQLException, InterruptedException {
-    try (Statement statement = scratch.createStatement()) {
-      try (ResultSet writes = statement.executeQuery("SELECT json FROM writes")) {
-        while (writes.next()) {
-          uploader.putJson(writes.getBytes(1));
-        }
+    try (Statement all = scratch.createStatement();
+        ResultSet writes = all.executeQuery("SELECT json FROM writes")) {
+      while (writes.next()) {
+        uploader.putJson(writes.getBytes(1));
       }
-      try (ResultSet gone = statement.executeQuery("SELECT id FROM ids WHERE NOT seen")) {
-        while (gone.next()) {
-          uploader.delete(gone.getString(1));
-        }
+    }
+    try (PreparedStatement own =
+        scratch.prepareStatement("SELECT id FROM ids WHERE NOT seen AND owner = ?")) {
+      own.setString(1, self);
+      for (ResultSet gone = own.executeQuery(); gone.next(); ) {
+        uploader.delete(gone.getString(1));
       }
     }
     uploader.finish();
+  }
+
+  /** One range for each stretch of writes in which no other record under the prefix is live. */
+  SequenceRanges owned() throws SQLException {
+    LongStream.Builder bounds = LongStream.builder();
+    boolean inRange = false;
+    long previous = 0;
+    try (PreparedStatement all =
+        scratch.prepareStatement(
+            "SELECT sequence, seen OR owner = ? FROM ids WHERE sequence NOT NULL ORDER BY sequence")) {
+      all.setString(1, self);
+      for (ResultSet records = all.executeQuery(); records.next(); previous = records.getLong(1)) {
+        if (records.getBoolean(2) != inRange) {
+          bounds.add(previous);
+          inRange = !inRange;
+        }
+      }
+    }
+    return new SequenceRanges((inRange ? bounds.add(previous) : bounds).build().toArray());
   }
 
   @Override
@@ -113,22 +166,26 @@ final class Differences implements AutoCloseable {
         cause);
   }
 
-  /** Marks the id as seen in the source, and returns the digest that the office has for it. */
-  private @Nullable Long see(String id) throws SQLException {
-    Long digest = null;
+  /** Marks the id as seen in the source, and returns whether the office's record differs. */
+  private boolean see(String id, @Nullable ValidRecord record) throws SQLException {
+    boolean differs = record != null;
     find.setString(1, id);
     try (ResultSet known = find.executeQuery()) {
-      if (known.next()) {
-        if (known.getBoolean(2)) {
-          throw new NearjoinException(
-              ErrorCode.BAD_INPUT,
-              "Two rows have the id '%s'. Name a unique column with --id-column.".formatted(id));
-        }
-        digest = known.getLong(1);
+      if (!known.next()) {
+        added += differs ? 1 : 0;
+      } else if (known.getBoolean(3)) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "Two rows have the id '%s'. Name a unique column with --id-column, or several with --key."
+                .formatted(id));
+      } else {
+        differs = record != null && known.getLong(1) != Fields.digest(record.fields());
+        changed += differs ? 1 : 0;
+        shares.merge(known.getString(2), new Share(0, 1, differs ? 0 : 1), Share::plus);
       }
     }
     markSeen.setString(1, id);
     markSeen.executeUpdate();
-    return digest;
+    return differs;
   }
 }

@@ -1,20 +1,15 @@
 package nearjoin.client.sync;
 
 import java.io.IOException;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.OfficeClient;
-import nearjoin.client.ingest.Columns;
-import nearjoin.client.ingest.Findings;
 import nearjoin.client.ingest.Uploader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.tokens.ValidRecord;
-import org.jspecify.annotations.Nullable;
+import nearjoin.records.sources.GoodPass;
 
 /**
  * One comparison of a source with its office. The whole source is read before anything is sent, so
@@ -22,98 +17,121 @@ import org.jspecify.annotations.Nullable;
  * office.
  */
 public final class Pass {
-  /** Which plans a pass carries out. */
-  public enum Mode {
-    DRY_RUN,
-    GUARDED,
-    FORCED
-  }
+  private static final int MAX_READINGS = 3;
+
+  /**
+   * What a pass may do.
+   *
+   * @param force whether it may delete or replace most of its records
+   * @param adopt whether all records under its prefix become its own
+   */
+  public record Mode(boolean dryRun, boolean force, boolean adopt) {}
 
   /**
    * How a pass ended.
    *
    * @param skipped the rows that give no valid record
-   * @param messages why, for the first few
+   * @param messages why, for the first few, and other things that the user may not have meant
    */
-  public record Outcome(long rows, SyncPlan plan, long skipped, List<String> messages) {}
+  public record Outcome(
+      String source, long rows, SyncPlan plan, long skipped, List<String> messages) {}
 
-  private final Source source;
+  /** How far the pass has come. */
+  public record Progress(long listed, long rows, long saved) {}
+
+  private final SourceTable source;
   private final OfficeClient office;
-  private final Findings badRows = new Findings();
+  private final SourceClient register;
+  private final long startNanos = System.nanoTime();
   private final LongAdder listed = new LongAdder();
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder saved = new LongAdder();
+  private long lastListed;
 
-  public Pass(Source source, OfficeClient office) {
+  public Pass(SourceTable source, OfficeClient office, SourceClient register) {
     this.source = source;
     this.office = office;
+    this.register = register;
   }
 
-  /** How far the pass has come. Any thread may ask. */
-  public record Progress(long listed, long rows, long saved) {}
-
+  /** Any thread may ask. */
   public Progress progress() {
     return new Progress(listed.sum(), rowsRead.sum(), saved.sum());
   }
 
   public Outcome run(Mode mode) throws IOException, InterruptedException {
-    try (Differences differences = new Differences()) {
-      listOffice(differences);
-      readSource(differences);
-      SyncPlan plan = differences.plan();
-      if (mode == Mode.GUARDED && plan.isDrastic()) {
-        throw tooDrastic(plan);
+    Ownership ownership = new Ownership(source, register.list());
+    try {
+      return readAndSend(ownership, mode);
+    } catch (NearjoinException e) {
+      if (ownership.isKnown() && !mode.dryRun) {
+        reportFailure(e);
       }
-      if (mode != Mode.DRY_RUN) {
-        send(differences);
-      }
-      return new Outcome(rowsRead.sum(), plan, badRows.count(), badRows.lines());
-    } catch (SQLException e) {
-      throw Differences.failure(e);
+      throw e;
     }
   }
 
-  private void listOffice(Differences differences) throws IOException, InterruptedException {
-    office.digests(
-        (id, digest) -> {
+  private Outcome readAndSend(Ownership ownership, Mode mode)
+      throws IOException, InterruptedException {
+    for (int reading = 0; reading < MAX_READINGS; reading++) {
+      lastListed = 0;
+      rowsRead.reset();
+      try (Differences differences = new Differences(source.name())) {
+        listOffice(differences, ownership);
+        SourceReader reader = new SourceReader(source, differences, rowsRead);
+        if (reader.read()) {
+          SyncPlan plan = carryOut(differences, ownership, mode);
+          List<String> messages = reader.messages();
+          plan.note().ifPresent(messages::add);
+          return new Outcome(source.name(), rowsRead.sum(), plan, reader.skipped(), messages);
+        }
+      } catch (SQLException e) {
+        throw Differences.failure(e);
+      }
+    }
+    throw new NearjoinException(
+        ErrorCode.NOT_READY,
+        """
+        The database's file changed each time that it was read, so nothing was changed. \
+        Have its application keep a connection open, or sync at a quieter time.""");
+  }
+
+  private SyncPlan carryOut(Differences differences, Ownership ownership, Mode mode)
+      throws SQLException, IOException, InterruptedException {
+    List<String> replaced = ownership.takeOver(differences, mode);
+    SyncPlan plan = differences.plan();
+    if (mode.dryRun) {
+      return plan;
+    }
+    if (plan.isDrastic() && !mode.force) {
+      throw plan.tooDrastic();
+    }
+    send(differences);
+    // The sequence numbers of what was just written.
+    listOffice(differences, ownership);
+    Duration maxAge = source.maxAge();
+    register.passed(
+        source.name(),
+        new GoodPass(
+            source.idPrefix(),
+            Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+            maxAge == null ? null : maxAge.toSeconds(),
+            differences.owned(),
+            replaced));
+    return plan;
+  }
+
+  private void listOffice(Differences differences, Ownership ownership)
+      throws IOException, InterruptedException {
+    office.list(
+        lastListed,
+        record -> {
           listed.increment();
-          if (id.startsWith(source.idPrefix())) {
-            differences.officeHolds(id, digest);
+          lastListed = record.sequence();
+          if (record.id().startsWith(source.idPrefix())) {
+            differences.officeHolds(record, ownership.ownerOf(record.id(), record.sequence()));
           }
         });
-  }
-
-  private void readSource(Differences differences) {
-    try (Connection connection = source.database().connect();
-        Statement statement = source.database().beginReading(connection);
-        ResultSet results =
-            statement.executeQuery("SELECT * FROM " + source.relation().toSql(statement))) {
-      Rows rows = new Rows(results, source.idColumn());
-      for (var row = rows.next(); row != null; row = rows.next()) {
-        rowsRead.increment();
-        compare(rows.columns(), row, differences);
-      }
-    } catch (SQLException e) {
-      throw new NearjoinException(
-          codeOf(e),
-          "The database could not be read, so nothing was changed. " + e.getMessage(),
-          e);
-    }
-  }
-
-  private void compare(Columns columns, List<@Nullable Object> row, Differences differences) {
-    String id = null;
-    ValidRecord record = null;
-    try {
-      id = source.idPrefix() + columns.id(row, rowsRead.sum());
-      record = columns.toRecord(id, row);
-    } catch (NearjoinException e) {
-      String name = id == null ? "Row " + rowsRead.sum() : "The row '" + id + "'";
-      badRows.add(name + " is skipped. " + e.getMessage());
-    }
-    if (id != null) {
-      differences.sourceHas(id, record);
-    }
   }
 
   private void send(Differences differences) throws SQLException, InterruptedException {
@@ -128,22 +146,11 @@ public final class Pass {
     }
   }
 
-  private static NearjoinException tooDrastic(SyncPlan plan) {
-    return new NearjoinException(
-        ErrorCode.OVER_LIMIT,
-        """
-        This would delete %d and replace %d of the office's %d records, so nothing was changed.
-        If the office has records from elsewhere, keep them apart with --id-prefix. \
-        If the change is meant, add --force."""
-            .formatted(plan.deleted(), plan.changed(), plan.held()));
-  }
-
-  /** By the class of the standard SQLSTATE, which SQLite's driver leaves out. */
-  private static ErrorCode codeOf(SQLException failure) {
-    return switch (failure.getSQLState()) {
-      case String state when state.matches("08004|28.*|42501") -> ErrorCode.NOT_ALLOWED;
-      case String state when state.matches("(08|57).*") -> ErrorCode.UNREACHABLE;
-      case null, default -> ErrorCode.BAD_INPUT;
-    };
+  private void reportFailure(NearjoinException failure) throws InterruptedException {
+    try {
+      register.failed(source.name());
+    } catch (NearjoinException e) {
+      failure.addSuppressed(e);
+    }
   }
 }

@@ -1,70 +1,81 @@
 package nearjoin.client.sync;
 
-import com.fasterxml.jackson.databind.util.RawValue;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import nearjoin.client.ingest.CellRules;
 import nearjoin.client.ingest.Columns;
-import nearjoin.client.ingest.IdRule;
 import nearjoin.client.ingest.RowOptions;
+import nearjoin.client.sync.Dialect.Getter;
+import nearjoin.client.sync.Dialect.Unreadable;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A query's rows. A value is the database's own text for it, so numbers count as it writes them.
- */
+/** A query's rows, one at a time. Most values are the database's own text for them. */
 final class Rows {
   private final ResultSet results;
-  private final List<Function<String, Object>> converters = new ArrayList<>();
+  private final List<String> names = new ArrayList<>();
+  private final List<Getter> getters = new ArrayList<>();
   private final Columns columns;
+  private final List<@Nullable Object> row = new ArrayList<>();
 
-  Rows(ResultSet results, String idColumn) throws SQLException {
+  Rows(ResultSet results, Dialect dialect, RowOptions options) throws SQLException {
+    this.results = results;
     ResultSetMetaData metadata = results.getMetaData();
-    List<String> names = new ArrayList<>();
     for (int column = 1; column <= metadata.getColumnCount(); column++) {
       names.add(metadata.getColumnLabel(column));
-      converters.add(converter(names.getLast(), metadata.getColumnTypeName(column)));
     }
-    this.results = results;
-    this.columns =
-        new Columns(
-            names,
-            new RowOptions(new IdRule(List.of(List.of(idColumn)), ""), List.of(), CellRules.NONE));
+    columns = new Columns(names, options);
+    if (!columns.lacking().isEmpty()) {
+      throw badInput(
+          "There is no column %s. The columns are %s.".formatted(columns.lacking(), names));
+    }
+    for (int column = 1; column <= names.size(); column++) {
+      getters.add(
+          columns.uses(column - 1)
+              ? dialect.getter(metadata.getColumnType(column), metadata.getColumnTypeName(column))
+              : (_, _) -> null);
+    }
   }
 
-  Columns columns() {
-    return columns;
+  List<String> notes() {
+    return columns.notes();
   }
 
-  /** The next row's values, or null after the last row. */
-  @Nullable List<@Nullable Object> next() throws SQLException {
+  boolean next() throws SQLException {
     if (!results.next()) {
-      return null;
+      return false;
     }
-    List<@Nullable Object> row = new ArrayList<>(converters.size());
-    for (Function<String, Object> converter : converters) {
-      String text = results.getString(row.size() + 1);
-      row.add(text == null ? null : converter.apply(text));
+    row.clear();
+    for (Getter getter : getters) {
+      row.add(getter.get(results, row.size() + 1));
     }
-    return row;
+    int bytes = row.indexOf(Unreadable.BYTES);
+    if (bytes >= 0) {
+      throw badInput(
+          "The column '%s' holds bytes, not text. Leave it out with --exclude."
+              .formatted(names.get(bytes)));
+    }
+    return true;
   }
 
-  /** PostgreSQL names its types in lower case, and SQLite's driver in upper case. */
-  private static Function<String, Object> converter(String name, String type) {
-    return switch (type) {
-      // Nested, so that its keys are not taken for values.
-      case "json", "jsonb" -> RawValue::new;
-      case "bool" -> "t"::equals;
-      case "bytea", "BLOB" ->
-          throw new NearjoinException(
-              ErrorCode.BAD_INPUT,
-              "The column '%s' holds bytes, not text. Leave it out with --query.".formatted(name));
-      default -> text -> text;
-    };
+  String id() {
+    return columns.id(
+        row.stream().map(value -> value instanceof Unreadable ? null : value).toList(), 0);
+  }
+
+  ValidRecord record(String id) {
+    int bad = row.indexOf(Unreadable.BAD_TEXT);
+    if (bad >= 0) {
+      throw badInput("Its '%s' is not UTF-8 text.".formatted(names.get(bad)));
+    }
+    return columns.toRecord(id, row);
+  }
+
+  private static NearjoinException badInput(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
   }
 }

@@ -1,0 +1,100 @@
+package nearjoin.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+import nearjoin.lab.local.Ports;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A database whose driver the operator supplies: Debian's MariaDB, with Debian's driver. */
+class SyncMariaDbTest extends SyncContract {
+  private static final Path SERVER = Path.of("/usr/sbin/mariadbd");
+  private static final Path JAR = Path.of("/usr/share/java/mariadb-java-client.jar");
+  private static Process server;
+  private static Driver driver;
+  private static String url;
+  private String givenUrl = url;
+
+  @BeforeAll
+  static void startServer(@TempDir Path folder) throws Exception {
+    assumeTrue(Files.exists(SERVER) && Files.exists(JAR), "MariaDB is not installed");
+    int port = Ports.findFree(1).base();
+    // With no table of grants it needs no installing.
+    Files.createDirectory(folder.resolve("registry"));
+    String options =
+        "--no-defaults --skip-grant-tables --character-set-server=utf8mb4 --bind-address=127.0.0.1"
+            + " --innodb-log-file-size=8M --socket=socket --port=%d --user=%s"
+                .formatted(port, System.getProperty("user.name"));
+    server =
+        new ProcessBuilder(
+                Stream.concat(
+                        Stream.of((SERVER + " " + options).split(" ")),
+                        Stream.of("--datadir=" + folder))
+                    .toList())
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("log").toFile())
+            .start();
+    url = "jdbc:mariadb://127.0.0.1:" + port + "/registry";
+    var loader =
+        new URLClassLoader(new URL[] {JAR.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+    driver = ServiceLoader.load(Driver.class, loader).findFirst().orElseThrow();
+    TestCluster.await(
+        "MariaDB starts",
+        () -> Files.readString(folder.resolve("log")).contains("ready for connections"));
+  }
+
+  @AfterAll
+  static void stopServer() throws InterruptedException {
+    if (server != null) {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Override
+  Connection connect() throws SQLException {
+    return driver.connect(url, new Properties());
+  }
+
+  @Override
+  List<Object> databaseOptions() {
+    return List.of("--database", givenUrl, "--driver", JAR);
+  }
+
+  @Override
+  String longText() {
+    return "mediumtext";
+  }
+
+  @Test
+  void needsItsDriverNamed() {
+    assertThat(atOffice("sync", "--office", "north", "--database", url, "--table", "deeds").err())
+        .contains("--driver JAR");
+  }
+
+  @Test
+  void theTransactionIsReadOnly() throws Exception {
+    assertThat(sync("--query", "SELECT * FROM deeds FOR UPDATE").err()).contains("READ ONLY");
+  }
+
+  @Test
+  void aServerThatIsNotNamedAsLoopbackMustUseTls() throws Exception {
+    givenUrl = url.replace("127.0.0.1", "127.1");
+    assertThat(syncDeeds().err()).containsIgnoringCase("ssl");
+    assertThat(office.records()).isEmpty();
+  }
+}
