@@ -88,6 +88,39 @@ public sealed interface Entry {
       @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") Position surviving)
       implements Entry {}
 
+  /**
+   * Refused if one of the events' subjects has had another since {@code readAt}.
+   *
+   * @param run the run that the events are about
+   * @param imported the keys of the {@link PutVerdict}s that they replace
+   */
+  @JsonTypeName("AppendVerdicts")
+  record AppendVerdicts(
+      @JsonProperty("readAt") long readAt,
+      @JsonProperty("run") long run,
+      @JsonProperty("events") List<byte[]> events,
+      @JsonProperty("imported") List<String> imported)
+      implements Entry {}
+
+  /**
+   * Replaces one version of the list of verdict files by one that has the events up to a serial.
+   */
+  @JsonTypeName("FlushVerdicts")
+  record FlushVerdicts(
+      @JsonProperty("filesVersion") long filesVersion,
+      @JsonProperty("upTo") long upTo,
+      @JsonProperty("files") List<String> files)
+      implements Entry {}
+
+  /** The verdicts up to a serial are carried to a run: all, or those whose offices answered. */
+  @JsonTypeName("CarriedVerdicts")
+  record CarriedVerdicts(
+      @JsonProperty("run") long run,
+      @JsonProperty("readAt") long readAt,
+      @JsonProperty("all") boolean all)
+      implements Entry {}
+
+  /** How releases up to 0.3.0 logged a verdict. */
   @JsonTypeName("PutVerdict")
   record PutVerdict(
       @JsonProperty("key") String key, @JsonProperty("verdict") @Nullable String verdict)

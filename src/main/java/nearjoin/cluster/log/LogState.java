@@ -33,6 +33,9 @@ public final class LogState {
   @JsonProperty("runs")
   private final RunStateMachine runs = new RunStateMachine();
 
+  @JsonProperty("verdictLog")
+  private final VerdictLog verdictLog = new VerdictLog();
+
   @JsonProperty("verdicts")
   private final VerdictTable verdicts = new VerdictTable();
 
@@ -79,6 +82,11 @@ public final class LogState {
     return runs;
   }
 
+  public VerdictLog verdictLog() {
+    return verdictLog;
+  }
+
+  /** Those of earlier releases that are not yet imported. */
   public SortedMap<String, String> verdicts() {
     return verdicts.view();
   }
@@ -141,6 +149,12 @@ public final class LogState {
       case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
       case Entry.RevokeCredential(String name) -> credentials.revoke(name);
       case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
+      case Entry.AppendVerdicts append -> {
+        verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
+        append.imported().forEach(key -> verdicts.put(key, null));
+      }
+      case Entry.FlushVerdicts flush -> verdictLog.flush(flush);
+      case Entry.CarriedVerdicts carried -> verdictLog.carried(carried);
       case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
       case Entry.RequestRun request -> runs.request(request, settings.match());
       case Entry.RequestNight(long start, Entry.RequestRun request) -> {

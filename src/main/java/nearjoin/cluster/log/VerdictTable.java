@@ -8,7 +8,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
-/** Auditors' verdicts as text by key. They are bounded, since each snapshot holds them all. */
+/** The verdicts of releases up to 0.3.0, as text by key, until they are imported. */
 final class VerdictTable {
   private static final int MAX_KEY_CHARACTERS = 512;
   private static final int MAX_VERDICT_CHARACTERS = 8192;

@@ -6,10 +6,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
-import nearjoin.cluster.log.Retry;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
@@ -33,7 +32,7 @@ public final class ResultStore {
   private final ResultSweeper sweeper;
 
   /** Guards every change to the folder. */
-  private final ReentrantLock changing = new ReentrantLock();
+  private final Turns changing = new Turns();
 
   /**
    * Asks a voter to sync a file that the caller holds.
@@ -65,13 +64,13 @@ public final class ResultStore {
   /** Empty if no voter has all of it. Throws {@code NOT_READY} if only an absent one may. */
   public Optional<Result> result(String digest) throws InterruptedException {
     Optional<Result> open = results.ifOpen(digest);
-    return open.isPresent() ? open : exclusively(() -> results.open(digest));
+    return open.isPresent() ? open : changing.take(() -> results.open(digest));
   }
 
   /** Like {@link #result}, for a file of the join's or a manifest. */
   public Optional<byte[]> file(String digest) throws InterruptedException {
     Optional<byte[]> local = files.localBlob(digest);
-    return local.isPresent() ? local : exclusively(() -> files.blob(digest));
+    return local.isPresent() ? local : changing.take(() -> files.blob(digest));
   }
 
   /** Like {@link #result}, but it also checks that the manifest is still on this disk. */
@@ -84,7 +83,7 @@ public final class ResultStore {
   }
 
   void sweep() throws InterruptedException {
-    exclusively(
+    changing.take(
         () -> {
           sweeper.sweep();
           return NOTHING;
@@ -93,14 +92,14 @@ public final class ResultStore {
 
   /** Returns the file's digest. It stays until the runs under way end, or the log drops it. */
   String addFile(byte[] content) throws InterruptedException {
-    return exclusively(() -> sweeper.spareFile(files.addBlob(content)));
+    return changing.take(() -> sweeper.spareFile(files.addBlob(content)));
   }
 
   /** An interim result stays until the next is built, and has no update. */
   Built build(
       Result base, ResultDelta delta, UpdateOptions options, Renaming.Judge judge, boolean interim)
       throws InterruptedException {
-    return exclusively(
+    return changing.take(
         () -> {
           ResultUpdate update =
               ResultUpdate.prepare(base, delta, options, judge, files.pages()::add);
@@ -117,7 +116,7 @@ public final class ResultStore {
   private Nothing hold(String leader, Holding holding) throws InterruptedException {
     context.log().awaitApplied(holding.logIndex());
     String digest = holding.digest();
-    return exclusively(
+    return changing.take(
         () -> {
           if (holding.update().isEmpty()) {
             if (files.localBlob(digest).isEmpty()) {
@@ -126,7 +125,7 @@ public final class ResultStore {
             sweeper.spareFile(digest);
           } else {
             if (files.localBlob(digest).isEmpty() || results.open(digest).isEmpty()) {
-              apply(leader, holding);
+              Parallel.onPlatformThread(() -> apply(leader, holding));
             }
             sweeper.spareResult(digest, false);
           }
@@ -134,22 +133,13 @@ public final class ResultStore {
         });
   }
 
-  private void apply(String leader, Holding holding) throws InterruptedException {
+  private Result apply(String leader, Holding holding) throws InterruptedException {
     Result base =
-        holding.base() == null ? Result.EMPTY : result(holding.base()).orElse(Result.EMPTY);
+        holding.base() == null ? Result.EMPTY : results.open(holding.base()).orElse(Result.EMPTY);
     ResultUpdate.Receiver receiver = new ResultUpdate.Receiver(base, files.pages()::add);
     for (String part : holding.update()) {
       receiver.apply(files.blobFrom(leader, part));
     }
-    results.add(receiver.finish(holding.digest()));
-  }
-
-  private <T> T exclusively(Retry.Request<T> change) throws InterruptedException {
-    changing.lockInterruptibly();
-    try {
-      return change.make();
-    } finally {
-      changing.unlock();
-    }
+    return results.add(receiver.finish(holding.digest()));
   }
 }

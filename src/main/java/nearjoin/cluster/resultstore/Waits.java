@@ -1,6 +1,7 @@
 package nearjoin.cluster.resultstore;
 
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.config.Timing;
 
 /** How a caller waits for a voter, and shows that it does. */
 public interface Waits {
@@ -9,4 +10,17 @@ public interface Waits {
 
   /** The node is no longer waited for. */
   void arrived(String node);
+
+  /** For work that is simply tried again later. It waits out an election, and no more. */
+  static Waits briefly(Timing timing) {
+    return new Waits() {
+      @Override
+      public <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
+        return timing.retries().within(timing.leaderWait(), request);
+      }
+
+      @Override
+      public void arrived(String node) {}
+    };
+  }
 }

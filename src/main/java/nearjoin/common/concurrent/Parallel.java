@@ -64,6 +64,18 @@ public final class Parallel {
     return new Both<>(one.getFirst(), other.getFirst());
   }
 
+  /** For a step that both blocks and computes for long, and so must not hold a carrier thread. */
+  public static <T> T onPlatformThread(Single<T> step) throws InterruptedException {
+    try (ExecutorService thread =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
+      try {
+        return await(thread.submit(step::run));
+      } finally {
+        thread.shutdownNow();
+      }
+    }
+  }
+
   public static void all(Job... jobs) throws InterruptedException {
     forEach(jobs.length, index -> jobs[index].run());
   }

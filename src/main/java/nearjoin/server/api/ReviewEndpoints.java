@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
+import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.json.Json;
 import nearjoin.server.node.Control;
@@ -14,7 +15,6 @@ import nearjoin.server.review.Export;
 import nearjoin.server.review.PageFile;
 import nearjoin.server.review.PairListing;
 import nearjoin.server.review.RunReview;
-import nearjoin.server.review.Verdict;
 import nearjoin.server.review.Verdicts;
 import org.jspecify.annotations.Nullable;
 
@@ -92,8 +92,9 @@ final class ReviewEndpoints {
                 Objects.requireNonNullElse(given.note(), ""),
                 request.caller().name(),
                 Instant.now().truncatedTo(ChronoUnit.SECONDS),
-                review.run());
-    review.verdicts().put(subject, verdict);
+                review.run(),
+                null);
+    review.verdicts().put(subject, verdict, Verdicts.ANY, request.caller().name());
     return Response.json(Json.object().putPOJO("verdict", verdict));
   }
 

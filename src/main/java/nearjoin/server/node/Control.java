@@ -10,6 +10,7 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
@@ -74,17 +75,11 @@ public interface Control {
    */
   void trustThisVoter() throws InterruptedException;
 
-  /** Logs an auditor's verdict, or removes it if null. Keys take 512 characters, values 8,192. */
-  void putVerdict(String key, @Nullable String verdict) throws InterruptedException;
-
   /** Fetches a version, live or dead, from its home. {@code NOT_FOUND} once it is not kept. */
   Version fetchVersion(String office, int incarnation, long sequence) throws InterruptedException;
 
-  /**
-   * Voters only: all verdicts, as a read-only view of this voter's copy. It is as fresh as the
-   * latest result opened here.
-   */
-  SortedMap<String, String> verdicts();
+  /** Voters only. */
+  VerdictStore verdicts();
 
   /**
    * Voters only: a record as it was at its office's cutoff in a run. Throws {@code NOT_FOUND} if

@@ -16,6 +16,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
@@ -122,11 +123,6 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   }
 
   @Override
-  public void putVerdict(String key, @Nullable String verdict) throws InterruptedException {
-    post.require().log().submit(new Entry.PutVerdict(key, verdict));
-  }
-
-  @Override
   public Version fetchRecord(String office, String id, Position cutoff)
       throws InterruptedException {
     RecordAtCutoff request = new RecordAtCutoff(id, cutoff);
@@ -142,7 +138,7 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   }
 
   @Override
-  public SortedMap<String, String> verdicts() {
-    return post.require().log().read(LogState::verdicts);
+  public VerdictStore verdicts() {
+    return post.require().verdicts();
   }
 }

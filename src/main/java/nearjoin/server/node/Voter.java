@@ -13,6 +13,8 @@ import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.ResultRepairer;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.cluster.verdicts.VerdictKeeper;
+import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.Result;
@@ -23,6 +25,8 @@ final class Voter implements AutoCloseable {
   private final VoterContext seat;
   private final ResultStore archive;
   private final ResultRepairer archivist;
+  private final VerdictStore verdicts;
+  private final VerdictKeeper verdictKeeper;
   private final Coordinator coordinator;
   private final RosterDelivery delivery;
   private final Membership membership;
@@ -32,6 +36,8 @@ final class Voter implements AutoCloseable {
     StoreContext stores = new StoreContext(seat.transport(), seat.log(), seat.timing());
     archive = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     archivist = new ResultRepairer(stores, archive);
+    verdicts = new VerdictStore(stores, parts.disk(), parts.verdictsFolder());
+    verdictKeeper = new VerdictKeeper(verdicts, archive);
     coordinator = new Coordinator(seat, archive, joins);
     delivery = new RosterDelivery(seat, edits);
     membership = new Membership(seat, delivery);
@@ -42,13 +48,17 @@ final class Voter implements AutoCloseable {
     return seat.log();
   }
 
+  VerdictStore verdicts() {
+    return verdicts;
+  }
+
   Membership membership() {
     return membership;
   }
 
   /** Why this voter has not caught up, if it has not. */
   Optional<String> obstacle() {
-    return log().obstacle().or(archivist::obstacle);
+    return log().obstacle().or(archivist::obstacle).or(verdictKeeper::obstacle);
   }
 
   Overview overview() {
@@ -103,6 +113,7 @@ final class Voter implements AutoCloseable {
   public void close() {
     delivery.close();
     coordinator.close();
+    verdictKeeper.close();
     archivist.close();
     log().close();
   }

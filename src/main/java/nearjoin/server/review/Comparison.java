@@ -2,8 +2,10 @@ package nearjoin.server.review;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -59,7 +61,7 @@ public record Comparison(
       throws InterruptedException {
     String office = ref.office();
     try {
-      int incarnation = Verdicts.incarnation(pinned, office);
+      int incarnation = Objects.requireNonNull(pinned.report().cutoffs().get(office)).incarnation();
       return new Fetched(
           ref, control.fetchVersion(office, incarnation, ref.sequence()).fields(), null);
     } catch (NearjoinException e) {

@@ -12,6 +12,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.common.json.Json;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.ResultRecords;
@@ -51,7 +53,7 @@ public final class Export {
   }
 
   /** A pair names both its records, and a larger cluster only its first. */
-  private Map<String, Object> row(Verdicts.Applied applied) {
+  private Map<String, Object> row(VerdictReader.Applied applied) {
     ResultRecords records = pinned.result().records();
     int[] subject = applied.records();
     Verdict verdict = applied.verdict();
@@ -62,7 +64,7 @@ public final class Export {
     row.put("id_a", records.id(subject[0]));
     row.put("office_b", subject.length == 2 ? records.office(subject[1]) : "");
     row.put("id_b", subject.length == 2 ? records.id(subject[1]) : "");
-    row.put("finding", verdict.finding().name().toLowerCase(Locale.ROOT));
+    row.put("finding", String.valueOf(verdict.finding()).toLowerCase(Locale.ROOT));
     row.put("note", verdict.note());
     row.put("by", verdict.by());
     row.put("at", verdict.at());

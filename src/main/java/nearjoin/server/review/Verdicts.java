@@ -1,137 +1,159 @@
 package nearjoin.server.review;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.Hashing;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import java.util.Arrays;
-import java.util.HexFormat;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.Mark;
+import nearjoin.cluster.verdicts.RunSubjects;
+import nearjoin.cluster.verdicts.Subject;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.VerdictEvent;
+import nearjoin.cluster.verdicts.VerdictHistory;
+import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.common.json.Json;
-import nearjoin.results.RecordTable;
 import nearjoin.results.query.ClusterFilter;
-import nearjoin.results.query.Clusters;
-import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts that apply to one run. A verdict is filed under a hash of the record versions that
- * it is about. It therefore carries over to every run with just those versions, and lapses by
- * itself when one changes or its cluster grows. A cluster of two shares its pair's verdict.
+ * The verdicts on one run, for one request. A subject is the ascending records of a pair or of a
+ * whole cluster.
  */
 public final class Verdicts {
-  private static final String KEY_PREFIX = "v1:";
+  /** In place of a revision, for a write that replaces whatever it finds. */
+  public static final long ANY = VerdictWriter.ANY;
 
-  private final PinnedResult pinned;
-  private final ResultRecords records;
-  private final Control control;
-  private final Map<String, String> logged;
+  private final VerdictStore store;
+  private final RunSubjects run;
+  private @Nullable VerdictReader reader;
 
-  /** A verdict with the records that it is about, ascending. */
-  record Applied(int[] records, Verdict verdict) {}
-
-  /** What the run log holds. The first two records lead back from a verdict to its subject. */
-  record Entry(Verdict verdict, int size, List<Anchor> anchors) {}
-
-  record Anchor(String office, long sequence) {}
+  /**
+   * One line of a subject's history.
+   *
+   * @param verdict if one was given
+   * @param by empty for what the voters did by themselves
+   * @param holds whether it is the verdict that this run shows
+   */
+  public record Change(
+      long revision,
+      VerdictEvent.Kind kind,
+      @Nullable Verdict verdict,
+      String by,
+      Instant at,
+      long run,
+      boolean holds) {}
 
   public Verdicts(PinnedResult pinned, Control control) {
-    this.pinned = pinned;
-    this.control = control;
-    records = pinned.result().records();
-    logged = control.verdicts();
+    store = control.verdicts();
+    run = new RunSubjects(pinned.report(), pinned.result());
   }
 
-  /** Logs a verdict on ascending records, or withdraws it if null. Returns once that is durable. */
-  public void put(int[] subject, @Nullable Verdict verdict) throws InterruptedException {
-    List<Anchor> anchors =
-        Arrays.stream(subject, 0, 2)
-            .mapToObj(record -> new Anchor(records.office(record), records.sequence(record)))
-            .toList();
-    control.putVerdict(
-        key(subject),
-        verdict == null
-            ? null
-            : new String(Json.bytes(new Entry(verdict, subject.length, anchors)), UTF_8));
+  public @Nullable Verdict on(int... subject) {
+    return reader().on(subject);
   }
 
-  @Nullable Verdict on(int... subject) {
-    String entry = logged.isEmpty() ? null : logged.get(key(subject));
-    return entry == null ? null : parse(entry).verdict();
+  /** Changes with each verdict and withdrawal. It is 0 if there has been none. */
+  public long revision(int... subject) {
+    return reader().view().serial() == 0
+        ? 0
+        : reader().view().history(run.of(subject).key()).revision();
   }
 
-  /** Every verdict whose subject this run still has. */
-  Stream<Applied> all() {
-    return logged.entrySet().stream()
-        .flatMap(
-            filed -> {
-              Entry entry = parse(filed.getValue());
-              return subjectOf(entry)
-                  .filter(subject -> key(subject).equals(filed.getKey()))
-                  .map(subject -> new Applied(subject, entry.verdict()))
-                  .stream();
-            });
+  /** Oldest first. */
+  public List<Change> history(int... subject) {
+    return changes(run.of(subject).key());
   }
 
-  /** The clusters with no verdict on the whole. */
-  ClusterFilter unreviewed() {
-    List<int[]> judged = all().map(Applied::records).toList();
-    return (result, segment, clusters) -> {
-      for (int[] subject : judged) {
-        if (result.ofRecord(subject[0]).place() == segment.place()) {
-          int cluster = segment.clusters().of(subject[0] - segment.firstRecord());
-          if (segment.clusters().size(cluster) == subject.length) {
-            clusters.clear(cluster);
-          }
-        }
-      }
-    };
+  /** Also of two records that are no longer a pair. */
+  public List<Change> history(PairName name) {
+    return changes(key(name));
   }
 
-  private Optional<int[]> subjectOf(Entry entry) {
-    int[] pair =
-        entry.anchors().stream().mapToInt(it -> records.find(it.office(), it.sequence())).toArray();
-    if (pair[0] == RecordTable.ABSENT || pair[1] == RecordTable.ABSENT) {
-      return Optional.empty();
-    }
-    if (entry.size() == pair.length) {
-      return pinned.result().score(pair[0], pair[1]).map(_ -> pair);
-    }
-    Clusters clusters = pinned.result().clusters();
-    return clusters.numberOf(pair[0]).stream()
-        .filter(number -> clusters.size(number) == entry.size())
-        .mapToObj(it -> clusters.get(it).records())
-        .findAny();
+  /** Every verdict that holds in this run. */
+  public Stream<VerdictReader.Applied> all() {
+    return reader().all();
   }
 
-  /** The incarnation counts because sequence numbers can repeat after an accepted loss. */
-  private String key(int[] subject) {
-    HashStream128 hash = Hashing.xxh3_128().hashStream();
-    for (int record : subject) {
-      String office = records.office(record);
-      hash.putString(office).putInt(incarnation(pinned, office)).putLong(records.sequence(record));
-    }
-    return KEY_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
+  public Stream<VerdictReader.Lapsed> lapsed() {
+    return reader().lapsed();
   }
 
-  static int incarnation(PinnedResult pinned, String office) {
-    return Objects.requireNonNull(pinned.report().cutoffs().get(office), office).incarnation();
+  public ClusterFilter having(Predicate<Mark> wanted) {
+    return reader().having(wanted);
   }
 
-  private static Entry parse(String entry) {
+  public ClusterFilter unreviewed() {
+    return reader().unreviewed();
+  }
+
+  /** See {@link VerdictWriter#put}. */
+  public long put(int[] subject, @Nullable Verdict verdict, long seenRevision, String by)
+      throws InterruptedException {
+    return writer().put(subject, verdict, seenRevision, by);
+  }
+
+  /** See {@link VerdictWriter#putAll}. */
+  public long putAll(Stream<int[]> subjects, Verdict verdict) throws InterruptedException {
+    return writer().putAll(subjects, verdict);
+  }
+
+  public void eraseNotes(int[] subject, String by) throws InterruptedException {
+    writer().eraseNotes(run.of(subject).key(), by);
+  }
+
+  /** Also of two records that are no longer a pair. */
+  public void eraseNotes(PairName name, String by) throws InterruptedException {
+    writer().eraseNotes(key(name), by);
+  }
+
+  private List<Change> changes(Subject.Key key) {
+    VerdictHistory history = reader().view().history(key);
+    Optional<Verdict> shown =
+        history.events().isEmpty() ? Optional.empty() : run.find(history).map(history::on);
+    return history.events().stream()
+        .map(
+            it -> {
+              VerdictEvent event = it.event();
+              boolean holds = shown.isPresent() && shown.get().equals(event.verdict());
+              return new Change(
+                  it.serial(),
+                  event.kind(),
+                  event.verdict(),
+                  event.by(),
+                  event.at(),
+                  event.run(),
+                  holds);
+            })
+        .toList();
+  }
+
+  private static Subject.Key key(PairName name) {
+    return Subject.keyOf(
+        new Subject.Name(name.officeA(), name.idA()), new Subject.Name(name.officeB(), name.idB()));
+  }
+
+  /** What is read after a write must show it. */
+  private synchronized VerdictWriter writer() {
+    reader = null;
+    return new VerdictWriter(store, run);
+  }
+
+  private synchronized VerdictReader reader() {
     try {
-      return Json.MAPPER.readValue(entry, Entry.class);
-    } catch (JsonProcessingException _) {
-      throw new NearjoinException(ErrorCode.DAMAGED, "A verdict in the run log cannot be read.");
+      reader =
+          reader == null
+              ? new VerdictReader(store, store.viewFor(run.report().run()), run)
+              : reader;
+      return reader;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.", e);
     }
   }
 }

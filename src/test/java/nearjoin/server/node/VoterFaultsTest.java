@@ -29,6 +29,7 @@ import nearjoin.join.Join;
 import nearjoin.net.transport.Transport;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.ResultDelta;
+import nearjoin.server.review.Verdicts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -103,14 +104,14 @@ class VoterFaultsTest {
   @Test
   void replacingEveryVotersDiskInTurnLosesNothing() throws Exception {
     try (TestCluster cluster = published()) {
-      cluster.control("a").putVerdict("pair", "duplicate");
+      putVerdict(cluster, "a");
       for (String voter : VOTERS) {
         cluster.stop(voter);
         cluster.wipe(voter);
         cluster.up();
       }
       assertLatest(cluster, "a", 1);
-      assertThat(cluster.control("a").verdicts()).containsEntry("pair", "duplicate");
+      assertHasVerdict(cluster, "a");
     }
   }
 
@@ -145,7 +146,7 @@ class VoterFaultsTest {
       assertFails(ErrorCode.NOT_READY, "quorum", () -> cluster.control("c").latestComplete());
       cluster.up();
       assertLatest(cluster, "a", 1);
-      assertThat(cluster.control("a").verdicts()).containsKey("pair");
+      assertHasVerdict(cluster, "a");
     }
   }
 
@@ -164,7 +165,7 @@ class VoterFaultsTest {
       cluster.up();
 
       assertLatest(cluster, "a", 1);
-      assertThat(persistently(() -> cluster.control("b").verdicts())).containsKey("pair");
+      assertHasVerdict(cluster, "b");
     }
   }
 
@@ -284,7 +285,8 @@ class VoterFaultsTest {
   }
 
   private static boolean putVerdict(TestCluster cluster, String voter) throws InterruptedException {
-    cluster.control(voter).putVerdict("pair", "duplicate");
+    Review review = Review.at(cluster, voter);
+    review.verdicts().put(review.cluster(1), Review.duplicate("kept"), Verdicts.ANY, "ada");
     return true;
   }
 
@@ -320,5 +322,10 @@ class VoterFaultsTest {
     PinnedResult pinned = persistently(() -> cluster.node(voter).openResult(OptionalLong.empty()));
     assertThat(pinned.report().run()).isEqualTo(run);
     assertThat(pinned.result().summary().pairs()).isEqualTo(1);
+  }
+
+  private static void assertHasVerdict(TestCluster cluster, String voter) throws Exception {
+    Review review = persistently(() -> Review.at(cluster, voter));
+    assertThat(review.verdicts().on(review.cluster(1))).isEqualTo(Review.duplicate("kept"));
   }
 }

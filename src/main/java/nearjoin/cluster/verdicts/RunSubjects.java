@@ -1,0 +1,85 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.codec.Hashes;
+import nearjoin.records.store.Position;
+import nearjoin.results.RecordTable;
+import nearjoin.results.StoredIds;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RecordFinder;
+
+/** Goes between one run's records and the subjects of verdicts. */
+public record RunSubjects(RunReport report, Result result) {
+  /** A cluster's verdict names this many of its records, for when the run is no longer kept. */
+  private static final int NAMED_RECORDS = 16;
+
+  /** The incarnation counts because sequence numbers can repeat after an accepted loss. */
+  public Subject of(int... records) {
+    ResultRecords table = result.records();
+    long[] hashes = Arrays.stream(records).mapToLong(this::hash).toArray();
+    long versions = 0;
+    for (int at = 0; at < records.length; at++) {
+      long version =
+          Hashes.mix(table.sequence(records[at])) + incarnation(table.office(records[at]));
+      versions += Hashes.mix(hashes[at] ^ Hashes.mix(version));
+    }
+    return new Subject(Subject.keyOf(hashes), records, versions);
+  }
+
+  /** The pair or cluster that has just the history's offices and ids. */
+  public Optional<Subject> find(VerdictHistory history) {
+    return find(history, new RecordFinder(result.segments().all()));
+  }
+
+  Optional<Subject> find(VerdictHistory history, RecordFinder finder) {
+    Subject.Name name = history.names().getFirst();
+    int first = finder.withId(name.office(), StoredIds.of(name.id()));
+    if (first == RecordTable.ABSENT) {
+      return Optional.empty();
+    }
+    LiveSegment home = result.segments().ofRecord(first);
+    int cluster = home.clusters().of(first - home.firstRecord());
+    if (home.clusters().size(cluster) == history.size()) {
+      int[] members =
+          Arrays.stream(home.clusters().members(cluster))
+              .map(it -> home.firstRecord() + it)
+              .toArray();
+      return Optional.of(of(members)).filter(subject -> subject.key().equals(history.key()));
+    } else if (history.size() > 2) {
+      return Optional.empty();
+    }
+    Subject.Name other = history.names().getLast();
+    int second = new RecordFinder(List.of(home)).withId(other.office(), StoredIds.of(other.id()));
+    return second == RecordTable.ABSENT
+        ? Optional.empty()
+        : result
+            .score(first, second)
+            .map(_ -> of(Math.min(first, second), Math.max(first, second)));
+  }
+
+  List<Subject.Name> names(Subject subject) {
+    return Arrays.stream(subject.records()).limit(NAMED_RECORDS).mapToObj(this::name).toList();
+  }
+
+  Subject.Name name(int record) {
+    return new Subject.Name(result.records().office(record), result.records().id(record));
+  }
+
+  long hash(int record) {
+    return Subject.hash(result.records().office(record), result.records().storedId(record));
+  }
+
+  Position cutoff(String office) {
+    return Objects.requireNonNull(report.cutoffs().get(office), office);
+  }
+
+  int incarnation(String office) {
+    return cutoff(office).incarnation();
+  }
+}

@@ -1,0 +1,50 @@
+package nearjoin.cluster.verdicts;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+import nearjoin.common.codec.Hashes;
+import nearjoin.results.StoredIds;
+import nearjoin.results.segment.LiveSegment;
+
+/**
+ * The records of a pair or a whole cluster, in one run. A cluster of two is its pair.
+ *
+ * @param records ascending
+ * @param versions a hash of their sequence numbers and their offices' incarnations
+ */
+public record Subject(Key key, int[] records, long versions) {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  /**
+   * Depends on the offices and ids alone, in any order.
+   *
+   * @param anchor the {@link #hash} of one of the records, by which verdicts are filed
+   * @param all a hash of them all
+   */
+  public record Key(long anchor, long all) {}
+
+  /** A record, whatever its version. */
+  public record Name(String office, String id) {}
+
+  static long hash(String office, byte[] storedId) {
+    return Hashes.mix(
+        HASHER.hashBytesToLong(storedId) + Hashes.mix(HASHER.hashCharsToLong(office)));
+  }
+
+  static long hash(LiveSegment segment, int record) {
+    return hash(segment.records().office(record), segment.records().storedId(record));
+  }
+
+  public static Key keyOf(Name... names) {
+    return keyOf(
+        Arrays.stream(names).mapToLong(it -> hash(it.office(), StoredIds.of(it.id()))).toArray());
+  }
+
+  static Key keyOf(long[] hashes) {
+    // The least hash itself would not be spread evenly.
+    long anchor =
+        Arrays.stream(hashes).reduce((a, b) -> Hashes.mix(a) < Hashes.mix(b) ? a : b).orElseThrow();
+    return new Key(anchor, Arrays.stream(hashes).map(Hashes::mix).sum());
+  }
+}

@@ -1,0 +1,146 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import nearjoin.cluster.resultstore.TokenDigests;
+import nearjoin.results.segment.Segments;
+
+/**
+ * The leader's pass after a publication. For each verdict whose versions the new run does not name,
+ * it asks the offices for digests of the tokens then and now. If they are equal the verdict is
+ * carried over. If not it lapses, and keeps its digest in case those tokens come back.
+ */
+final class VerdictCarrier {
+  private static final int HISTORIES_IN_A_BATCH = 10_000;
+
+  private final VerdictStore store;
+
+  /** Those that a voter still has, newest first. */
+  private final List<RunSubjects> kept;
+
+  private final RunSubjects latest;
+
+  /** A subject in a run. */
+  record Sighting(RunSubjects run, Subject subject) {}
+
+  /**
+   * A verdict that does not hold in the latest run, with where it held last and its subject now.
+   */
+  private record Case(
+      VerdictHistory history,
+      VerdictHistory.Standing standing,
+      Optional<Sighting> then,
+      Optional<Sighting> now) {}
+
+  VerdictCarrier(VerdictStore store, List<RunSubjects> kept) {
+    this.store = store;
+    this.kept = kept;
+    latest = kept.getFirst();
+  }
+
+  /** Returns the offices that did not answer. Their verdicts are left for another pass. */
+  Set<String> carry(VerdictView view) throws InterruptedException {
+    Set<String> absent = new TreeSet<>();
+    Set<Subject.Key> batch = new HashSet<>();
+    for (Stream<VerdictHistory> part : affected(view)) {
+      for (Subject.Key key :
+          part.filter(it -> !casesOf(it).isEmpty()).map(VerdictHistory::key).toList()) {
+        batch.add(key);
+        if (batch.size() == HISTORIES_IN_A_BATCH) {
+          settle(batch, absent);
+          batch.clear();
+        }
+      }
+    }
+    settle(batch, absent);
+    return absent;
+  }
+
+  /** The histories filed under clusters that have come or gone since all were last carried. */
+  private List<Stream<VerdictHistory>> affected(VerdictView view) {
+    RunSubjects before =
+        kept.stream()
+            .filter(it -> it.report().run() == view.head().carriedRun())
+            .findAny()
+            .orElse(null);
+    if (before == null
+        || !before.report().facts().losses().equals(latest.report().facts().losses())) {
+      return List.of(view.changedAfter(0));
+    }
+    List<Stream<VerdictHistory>> parts = new ArrayList<>();
+    for (List<RunSubjects> runs : List.of(List.of(before, latest), List.of(latest, before))) {
+      Segments segments = runs.getFirst().result().segments();
+      List<BitSet> changed = segments.clustersNotIn(runs.getLast().result().segments());
+      segments.all().stream()
+          .filter(it -> !changed.get(it.place()).isEmpty())
+          .forEach(it -> parts.add(view.within(it, changed.get(it.place())::get)));
+    }
+    return parts;
+  }
+
+  private void settle(Set<Subject.Key> keys, Set<String> absent) throws InterruptedException {
+    while (true) {
+      VerdictView view = store.view();
+      List<Case> cases =
+          keys.stream().map(view::history).flatMap(it -> casesOf(it).stream()).toList();
+      SubjectDigests digests = new SubjectDigests(store.context(), latest.report().settings());
+      cases.forEach(
+          it -> Stream.of(it.then(), it.now()).flatMap(Optional::stream).forEach(digests::want));
+      digests.ask(absent);
+      List<VerdictEvent> events =
+          cases.stream().flatMap(it -> outcome(it, digests).stream()).toList();
+      if (store.append(view, latest.report().run(), events) == events.size()) {
+        return;
+      }
+    }
+  }
+
+  private List<Case> casesOf(VerdictHistory history) {
+    Optional<Subject> found =
+        history.standing().isEmpty() ? Optional.empty() : latest.find(history);
+    Optional<Sighting> unjudged =
+        found.filter(it -> history.on(it) == null).map(it -> new Sighting(latest, it));
+    return history.standing().stream()
+        .filter(it -> found.isEmpty() || !it.versions().contains(found.get().versions()))
+        .filter(it -> it.lapse() == null || unjudged.isPresent())
+        .map(it -> new Case(history, it, lastSeen(history, it), unjudged))
+        .toList();
+  }
+
+  private Optional<Sighting> lastSeen(VerdictHistory history, VerdictHistory.Standing standing) {
+    return kept.stream()
+        .skip(1)
+        .flatMap(run -> run.find(history).map(it -> new Sighting(run, it)).stream())
+        .filter(it -> standing.versions().contains(it.subject().versions()))
+        .findFirst();
+  }
+
+  private Optional<VerdictEvent> outcome(Case one, SubjectDigests digests) {
+    OptionalLong then = one.then().map(digests::of).orElse(OptionalLong.of(TokenDigests.UNKNOWN));
+    OptionalLong now = one.now().map(digests::of).orElse(OptionalLong.of(TokenDigests.UNKNOWN));
+    if (then.isEmpty() || now.isEmpty()) {
+      return Optional.empty();
+    }
+    VerdictEvent lapse = one.standing().lapse();
+    long judged =
+        then.getAsLong() == TokenDigests.UNKNOWN && lapse != null
+            ? lapse.detail()
+            : then.getAsLong();
+    long oldVersions = one.standing().versions().iterator().next();
+    if (judged != TokenDigests.UNKNOWN && judged == now.getAsLong()) {
+      long versions = one.now().orElseThrow().subject().versions();
+      return Optional.of(
+          one.history().next(VerdictEvent.Kind.CARRIED, versions, oldVersions, latest.report()));
+    }
+    return Optional.of(
+            one.history().next(VerdictEvent.Kind.LAPSED, oldVersions, judged, latest.report()))
+        .filter(_ -> lapse == null);
+  }
+}

@@ -1,0 +1,70 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RecordFinder;
+import org.jspecify.annotations.Nullable;
+
+/** The verdicts that hold in one run, as of one moment. */
+public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects run) {
+
+  /** A verdict with the records that it is about, ascending. */
+  public record Applied(int[] records, Verdict verdict) {}
+
+  /**
+   * A verdict whose subject has since been corrected, deleted or regrouped.
+   *
+   * @param records up to 16 of them
+   */
+  public record Lapsed(List<Subject.Name> records, int size, Verdict verdict) {}
+
+  public @Nullable Verdict on(int... records) {
+    if (view.serial() == 0) {
+      return null;
+    }
+    Subject subject = run.of(records);
+    return view.history(subject.key()).on(subject);
+  }
+
+  /** In no order, and in bounded memory. */
+  public Stream<Applied> all() {
+    return run.result().segments().all().stream().flatMap(this::within);
+  }
+
+  public Stream<Lapsed> lapsed() {
+    return view.withLapses()
+        .flatMap(
+            history ->
+                history
+                    .lapsedBy(run.report().run())
+                    .filter(_ -> run.find(history).map(history::on).isEmpty())
+                    .map(verdict -> new Lapsed(history.names(), history.size(), verdict))
+                    .stream());
+  }
+
+  /** The clusters that have such a verdict on the whole. */
+  public ClusterFilter having(Predicate<Mark> wanted) {
+    return (_, segment, clusters) -> clusters.and(store.marks().having(this, segment, wanted));
+  }
+
+  /** The clusters with no finding on the whole. */
+  public ClusterFilter unreviewed() {
+    return (_, segment, clusters) ->
+        clusters.andNot(store.marks().having(this, segment, it -> it.finding() != null));
+  }
+
+  Stream<Applied> within(LiveSegment segment) {
+    RecordFinder finder = new RecordFinder(List.of(segment));
+    return view.within(segment, segment.live()::contains)
+        .flatMap(
+            history ->
+                run.find(history, finder).stream()
+                    .flatMap(
+                        subject ->
+                            Stream.ofNullable(history.on(subject))
+                                .map(it -> new Applied(subject.records(), it))));
+  }
+}

@@ -1,0 +1,139 @@
+package nearjoin.cluster.verdicts;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.VerdictLog;
+import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.cluster.resultstore.Turns;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.results.format.PagedFile;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's way to read and write verdicts. Safe for many threads. */
+public final class VerdictStore {
+  /** An entry of the run log takes a megabyte. */
+  static final int MOST_BATCH_BYTES = 400 << 10;
+
+  /** How long a reader of a run that was just published waits for verdicts to be carried to it. */
+  private static final Duration CARRY_WAIT = Duration.ofSeconds(10);
+
+  private final StoreContext context;
+  private final VerdictFiles files;
+  private final ClusterMarks marks = new ClusterMarks();
+  private final Turns viewing = new Turns();
+  private @Nullable VerdictView view;
+
+  public VerdictStore(StoreContext context, Disk disk, Path folder) {
+    this.context = context;
+    files = new VerdictFiles(context, disk, folder);
+  }
+
+  /** This voter's copy, which is as fresh as the latest result that was opened here. */
+  public VerdictView view() throws InterruptedException {
+    return viewing.take(
+        () -> {
+          VerdictLog.Head head = context.log().read(state -> state.verdictLog().head());
+          List<PagedFile> open = new ArrayList<>();
+          for (String digest : head.files()) {
+            open.add(files.open(digest));
+          }
+          VerdictView last = view;
+          if (last == null
+              || !last.head().equals(head)
+              || !open.equals(last.files().stream().map(VerdictFile::file).toList())) {
+            last = new VerdictView(head, open.stream().map(VerdictFile::new).toList(), last);
+            view = last;
+          }
+          return last;
+        });
+  }
+
+  /** The view, once the leader has carried the verdicts to a run or taken too long about it. */
+  public VerdictView viewFor(long run) throws InterruptedException {
+    long end = System.nanoTime() + CARRY_WAIT.toNanos();
+    while (context
+        .log()
+        .read(state -> hasVerdicts(state) && state.verdictLog().head().triedRun() < run)) {
+      if (System.nanoTime() - end < 0) {
+        Thread.sleep(context.timing().pause().dividedBy(5));
+      } else if (context
+          .log()
+          .read(state -> state.verdicts().isEmpty() || state.verdictLog().head().triedRun() > 0)) {
+        break;
+      } else {
+        throw new NearjoinException(
+            ErrorCode.NOT_READY, "The leader is still importing the verdicts of the last release.");
+      }
+    }
+    return view();
+  }
+
+  /** For a backup. */
+  public PagedFile file(String digest) throws InterruptedException {
+    return files.open(digest);
+  }
+
+  static boolean hasVerdicts(LogState state) {
+    return state.verdictLog().head().serial() > 0 || !state.verdicts().isEmpty();
+  }
+
+  /**
+   * Logs events about a run, if none of their subjects has had another since the view.
+   *
+   * @return how many, from the first on, are durable. Many events take several entries
+   */
+  int append(VerdictView read, long run, List<VerdictEvent> events) throws InterruptedException {
+    int done = 0;
+    while (done < events.size()) {
+      List<byte[]> batch = new ArrayList<>();
+      for (int bytes = 0; done + batch.size() < events.size() && bytes < MOST_BATCH_BYTES; ) {
+        batch.add(events.get(done + batch.size()).encode());
+        bytes += batch.getLast().length;
+      }
+      if (!submit(new Entry.AppendVerdicts(read.serial(), run, batch, List.of()))) {
+        break;
+      }
+      done += batch.size();
+    }
+    return done;
+  }
+
+  /** False if it was based on an old view. The next view is then newer. */
+  boolean submit(Entry.AppendVerdicts entry) throws InterruptedException {
+    try {
+      Retry.within(
+          context.timing(),
+          () -> {
+            context.log().submit(entry);
+            return NOTHING;
+          });
+      return true;
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.SUPERSEDED) {
+        throw e;
+      }
+      return context.log().readConfirmed(_ -> false);
+    }
+  }
+
+  StoreContext context() {
+    return context;
+  }
+
+  VerdictFiles files() {
+    return files;
+  }
+
+  ClusterMarks marks() {
+    return marks;
+  }
+}

@@ -1,0 +1,117 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.VerdictLog;
+import nearjoin.results.segment.LiveSegment;
+import org.jspecify.annotations.Nullable;
+
+/** All events up to one moment. It never changes, and any number of threads may read it. */
+public final class VerdictView {
+  private final VerdictLog.Head head;
+  private final List<VerdictFile> files;
+  private final Map<Long, List<VerdictFile.Row>> recent;
+  private final AnchorFilter filter;
+
+  /** Goes on with an earlier view's filter, while that has room. */
+  VerdictView(VerdictLog.Head head, List<VerdictFile> files, @Nullable VerdictView earlier) {
+    this.head = head;
+    this.files = files;
+    recent = recentRows().collect(Collectors.groupingBy(VerdictFile.Row::anchor));
+    boolean reuses =
+        earlier != null && earlier.serial() <= serial() && earlier.filter.hasRoomFor(serial());
+    filter = earlier != null && reuses ? earlier.filter : new AnchorFilter(serial());
+    anchorsAfter(earlier != null && reuses ? earlier.serial() : 0).forEach(filter::add);
+  }
+
+  /** That of the last event. */
+  public long serial() {
+    return head.serial();
+  }
+
+  public VerdictHistory history(Subject.Key key) {
+    return anchoredAt(key.anchor()).stream()
+        .filter(history -> history.key().equals(key))
+        .findAny()
+        .orElseGet(() -> new VerdictHistory(key, List.of()));
+  }
+
+  /** The histories in which a verdict has lapsed at some time. */
+  public Stream<VerdictHistory> withLapses() {
+    LongStream recentLapses =
+        recentRows()
+            .filter(row -> row.decode().event().kind() == VerdictEvent.Kind.LAPSED)
+            .mapToLong(VerdictFile.Row::anchor);
+    return histories(
+        LongStream.concat(
+            recentLapses,
+            files.stream().flatMapToLong(it -> it.anchorsOf(VerdictEvent.Kind.LAPSED))));
+  }
+
+  /** The histories that have an event after this one, and others with their anchors. */
+  Stream<VerdictHistory> changedAfter(long serial) {
+    return histories(anchorsAfter(serial));
+  }
+
+  /** The histories that are filed under a record of some clusters. */
+  Stream<VerdictHistory> within(LiveSegment segment, IntPredicate clusters) {
+    return IntStream.range(0, serial() == 0 ? 0 : segment.records().size())
+        .filter(record -> clusters.test(segment.clusters().of(record)))
+        .mapToLong(record -> Subject.hash(segment, record))
+        .filter(filter::mayHave)
+        .boxed()
+        .flatMap(anchor -> anchoredAt(anchor).stream());
+  }
+
+  VerdictLog.Head head() {
+    return head;
+  }
+
+  List<VerdictFile> files() {
+    return files;
+  }
+
+  Stream<VerdictFile.Row> recentRows() {
+    return IntStream.range(0, head.recent().size())
+        .mapToObj(at -> VerdictFile.Row.of(head.flushedUpTo() + 1 + at, head.recent().get(at)));
+  }
+
+  private LongStream anchorsAfter(long serial) {
+    return LongStream.concat(
+        files.stream().flatMapToLong(file -> file.anchorsAfter(serial)),
+        recentRows().filter(row -> row.serial() > serial).mapToLong(VerdictFile.Row::anchor));
+  }
+
+  private Stream<VerdictHistory> histories(LongStream anchors) {
+    long[] sorted = anchors.sorted().toArray();
+    return IntStream.range(0, sorted.length)
+        .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
+        .boxed()
+        .flatMap(at -> anchoredAt(sorted[at]).stream());
+  }
+
+  private List<VerdictHistory> anchoredAt(long anchor) {
+    if (!filter.mayHave(anchor)) {
+      return List.of();
+    }
+    List<VerdictFile.Row> rows = new ArrayList<>(recent.getOrDefault(anchor, List.of()));
+    files.forEach(file -> file.addAnchoredAt(anchor, rows));
+    rows.sort(Comparator.comparingLong(VerdictFile.Row::serial));
+    Map<Subject.Key, List<VerdictHistory.Numbered>> bySubject = new LinkedHashMap<>();
+    for (VerdictFile.Row row : rows) {
+      VerdictHistory.Numbered event = row.decode();
+      bySubject.computeIfAbsent(event.event().key(), _ -> new ArrayList<>()).add(event);
+    }
+    return bySubject.entrySet().stream()
+        .map(it -> new VerdictHistory(it.getKey(), it.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,131 @@
+package nearjoin.cluster.verdicts;
+
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** Auditors' writes about one run. Each returns once a majority of the voters has it on disk. */
+public record VerdictWriter(VerdictStore store, RunSubjects run) {
+  /** In place of a revision, for a write that replaces whatever it finds. */
+  public static final long ANY = -1;
+
+  private static final int SUBJECTS_IN_A_BATCH = 3000;
+
+  /**
+   * Gives a verdict, or withdraws it if null. Repeating a write changes nothing and succeeds.
+   *
+   * @param seen the subject's revision as the auditor saw it, or {@link #ANY}
+   * @return the revision now
+   * @throws NearjoinException {@code SUPERSEDED} if there has been another write since
+   */
+  public long put(int[] records, @Nullable Verdict verdict, long seen, String by)
+      throws InterruptedException {
+    Subject subject = run.of(records);
+    VerdictEvent event =
+        verdict == null
+            ? VerdictEvent.on(run, subject, VerdictEvent.Kind.WITHDRAWN, by, Instant.now(), null)
+            : given(subject, verdict);
+    VerdictView view = store.viewFor(run.report().run());
+    while (true) {
+      VerdictHistory history = view.history(subject.key());
+      Verdict standing = history.on(subject);
+      if (verdict == null ? standing == null : verdict.saysTheSameAs(standing)) {
+        return history.revision();
+      } else if (seen != ANY && seen != history.revision()) {
+        throw new NearjoinException(
+            ErrorCode.SUPERSEDED,
+            "Someone else has changed this verdict since you read it. Nothing was saved.");
+      }
+      boolean saved = store.append(view, run.report().run(), List.of(event)) == 1;
+      long readAt = view.serial();
+      view = store.view();
+      if (saved) {
+        return view.history(subject.key()).events().stream()
+            .mapToLong(VerdictHistory.Numbered::serial)
+            .filter(serial -> serial > readAt)
+            .findFirst()
+            .orElseThrow();
+      }
+    }
+  }
+
+  /**
+   * Gives one verdict to each subject that has none, or that only has an assignee and now gets a
+   * finding. If it breaks off, some have it, and the same call does the rest.
+   *
+   * @return how many got it
+   */
+  public long putAll(Stream<int[]> subjects, Verdict verdict) throws InterruptedException {
+    var _ = store.viewFor(run.report().run());
+    long given = 0;
+    for (Iterator<int[]> all = subjects.iterator(); all.hasNext(); ) {
+      Map<Subject.Key, Subject> batch = new LinkedHashMap<>();
+      while (all.hasNext() && batch.size() < SUBJECTS_IN_A_BATCH) {
+        Subject subject = run.of(all.next());
+        batch.put(subject.key(), subject);
+      }
+      given += putBatch(batch.values(), verdict);
+    }
+    return given;
+  }
+
+  /** Blanks every note that the subject has had so far. Who found what, and when, stays. */
+  public void eraseNotes(Subject.Key key, String by) throws InterruptedException {
+    while (true) {
+      VerdictView view = store.view();
+      VerdictHistory history = view.history(key);
+      if (history.events().stream()
+          .map(it -> it.event().verdict())
+          .allMatch(it -> it == null || it.note().isEmpty())) {
+        return;
+      }
+      long now = run.report().run();
+      VerdictEvent event =
+          new VerdictEvent(
+              key,
+              VerdictEvent.Kind.NOTES_ERASED,
+              0,
+              0,
+              history.size(),
+              List.of(),
+              now,
+              by,
+              Instant.now(),
+              null);
+      store.append(view, now, List.of(event));
+    }
+  }
+
+  private int putBatch(Collection<Subject> subjects, Verdict verdict) throws InterruptedException {
+    int given = 0;
+    while (true) {
+      VerdictView view = store.view();
+      List<VerdictEvent> events =
+          subjects.stream()
+              .filter(subject -> isOpen(view.history(subject.key()).on(subject), verdict))
+              .map(subject -> given(subject, verdict))
+              .toList();
+      int saved = store.append(view, run.report().run(), events);
+      given += saved;
+      if (saved == events.size()) {
+        return given;
+      }
+    }
+  }
+
+  private static boolean isOpen(@Nullable Verdict standing, Verdict verdict) {
+    return standing == null || (standing.finding() == null && verdict.finding() != null);
+  }
+
+  private VerdictEvent given(Subject subject, Verdict verdict) {
+    return VerdictEvent.on(
+        run, subject, VerdictEvent.Kind.GIVEN, verdict.by(), verdict.at(), verdict);
+  }
+}

@@ -1,0 +1,14 @@
+/**
+ * Auditors' verdicts, with their history.
+ *
+ * <p>A verdict is about a {@link nearjoin.cluster.verdicts.Subject}: the offices and ids of a pair
+ * or a cluster. All that happens to it is a {@link nearjoin.cluster.verdicts.VerdictEvent}. Events
+ * go through the run log, and the leader moves them on into immutable {@link
+ * nearjoin.cluster.verdicts.VerdictFile}s, which every voter keeps.
+ *
+ * <p>A verdict holds in a run that names the record versions on which it was given. When a run
+ * names others, the {@link nearjoin.cluster.verdicts.VerdictCarrier} asks the offices whether the
+ * tokens are the same, and logs that the verdict was carried over or has lapsed. So reading asks no
+ * office.
+ */
+package nearjoin.cluster.verdicts;

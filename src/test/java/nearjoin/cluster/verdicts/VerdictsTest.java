@@ -1,0 +1,243 @@
+package nearjoin.cluster.verdicts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static nearjoin.common.disk.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.Settings;
+import nearjoin.common.codec.Fuzz;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.config.Timing;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.server.node.Review;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import nearjoin.server.review.Verdicts;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SideBySide
+class VerdictsTest {
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+
+  @TempDir Path folder;
+
+  @Test
+  void aVerdictAndNewnessFollowTheOfficeTheIdAndTheTokens() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      List<String> ids = List.of("reordered", "rewritten", "corrected", "away", "untouched");
+      for (String id : ids) {
+        write(cluster, "a", id, words(id), "x");
+        write(cluster, "b", id, words(id), "x");
+      }
+      cluster.completeRun("a");
+      for (String id : ids) {
+        Review.at(cluster, "a").judge(id, id);
+      }
+
+      write(cluster, "a", "reordered", "x", words("reordered"));
+      delete(cluster, "b", "rewritten");
+      write(cluster, "b", "rewritten", words("rewritten"), "x");
+      write(cluster, "b", "corrected", words("corrected"), "y");
+      delete(cluster, "b", "away");
+      cluster.completeRun("a");
+
+      Review second = Review.at(cluster, "a");
+      for (String id : List.of("reordered", "rewritten", "untouched")) {
+        assertThat(second.noteOn(id)).contains(id);
+      }
+      assertThat(second.noteOn("corrected")).isEmpty();
+      assertThat(second.count(ClusterFilter.fresh())).isEqualTo(1);
+      assertThat(second.count(second.verdicts().unreviewed())).isEqualTo(1);
+      assertThat(second.verdicts().lapsed().map(it -> it.verdict().note()))
+          .containsExactlyInAnyOrder("corrected", "away");
+      assertThat(Review.at(cluster, "a", OptionalLong.of(1)).noteOn("corrected"))
+          .contains("corrected");
+
+      // The first run goes, and its versions with it. The same tokens still bring a verdict back.
+      for (int night = 0; night <= Settings.DEFAULT.keepRuns(); night++) {
+        cluster.completeRun("a");
+      }
+      write(cluster, "b", "away", "x", words("away"));
+      write(cluster, "b", "corrected", words("corrected"), "x");
+      cluster.completeRun("a");
+      Review last = Review.at(cluster, "a");
+      assertThat(ids).allMatch(id -> last.noteOn(id).equals(Optional.of(id)));
+      assertThat(last.verdicts().lapsed()).isEmpty();
+      assertThat(last.verdicts().history(last.withId("away")))
+          .extracting(Verdicts.Change::kind)
+          .containsExactly(
+              VerdictEvent.Kind.GIVEN, VerdictEvent.Kind.LAPSED, VerdictEvent.Kind.CARRIED);
+    }
+  }
+
+  @Test
+  void aVerdictOnAnEarlierRunIsCarriedOnceItsOfficeIsBack() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      publishPairs(cluster, 1);
+      write(cluster, "b", "0", "x", words("0"));
+      cluster.completeRun("a");
+      cluster.stop("b");
+
+      Review.at(cluster, "a", OptionalLong.of(1)).judge("0", "late");
+      assertThat(Review.at(cluster, "a").noteOn("0")).isEmpty();
+
+      cluster.up();
+      TestCluster.await("it is carried", () -> Review.at(cluster, "a").noteOn("0").isPresent());
+    }
+  }
+
+  @Test
+  void ofWritesThatSawOneRevisionOnlyOneIsSaved() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      publishPairs(cluster, 1);
+      Replies<Long> replies =
+          Parallel.askEach(
+              VOTERS,
+              voter ->
+                  Retry.within(
+                      Timing.DEFAULT, () -> save(cluster, voter, Review.duplicate(voter), 0)));
+      assertThat(replies.failures().values())
+          .hasSize(2)
+          .allMatch(it -> it.code() == ErrorCode.SUPERSEDED);
+      String winner = replies.answers().firstKey();
+      long revision = replies.answers().get(winner);
+
+      assertThat(save(cluster, "a", Review.duplicate(winner), 0)).as("a retry").isEqualTo(revision);
+      assertFails(ErrorCode.SUPERSEDED, "Nothing was saved", () -> save(cluster, "b", null, 0));
+      assertThat(Review.at(cluster, "c").noteOn("0")).contains(winner);
+      assertThat(save(cluster, "b", null, revision)).isGreaterThan(revision);
+      Review review = Review.at(cluster, "c");
+      assertThat(review.noteOn("0")).isEmpty();
+      assertThat(review.verdicts().history(review.withId("0"))).hasSize(2);
+    }
+  }
+
+  @Test
+  void manyVerdictsMoveIntoFilesThatOutliveEveryDiskAndLoseErasedNotes() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      publishPairs(cluster, 1500);
+      Review.at(cluster, "b").judge("7", "secret");
+      Review first = Review.at(cluster, "b");
+      Verdict assigned = new Verdict(null, "n".repeat(400), "ada", Instant.EPOCH, 1, "bo");
+      assertThat(first.verdicts().putAll(first.allClusters().limit(1000), assigned))
+          .isBetween(999L, 1000L);
+      assertThat(first.count(first.verdicts().unreviewed())).isEqualTo(1499);
+      assertThat(first.count(first.verdicts().having(it -> "bo".equals(it.assignee()))))
+          .isBetween(999, 1000);
+      assertThat(first.verdicts().putAll(first.allClusters(), Review.duplicate("m".repeat(400))))
+          .isEqualTo(1499);
+      assertThat(first.verdicts().putAll(first.allClusters(), Review.duplicate("again"))).isZero();
+      TestCluster.await("every voter has it in a file", () -> votersWith(cluster, "secret") == 3);
+
+      first.verdicts().eraseNotes(first.withId("7"), "admin");
+      assertThat(Review.at(cluster, "c").noteOn("7")).contains("");
+      TestCluster.await("no file has the note", () -> votersWith(cluster, "secret") == 0);
+
+      for (String voter : VOTERS) {
+        cluster.stop(voter);
+        Folders.delete(cluster.parts(voter).verdictsFolder());
+        cluster.up();
+      }
+      Review last = TestCluster.persistently(() -> Review.at(cluster, "a"));
+      assertThat(last.verdicts().all()).hasSize(1500);
+      assertThat(last.count(last.verdicts().unreviewed())).isZero();
+      last.verdicts().put(last.withId("8"), null, Verdicts.ANY, "ada");
+      assertThat(last.count(last.verdicts().unreviewed())).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aDamagedEventIsRefusedOrRead() {
+    List<Subject.Name> names = List.of(new Subject.Name("a", "1"), new Subject.Name("b", "2"));
+    VerdictEvent event =
+        new VerdictEvent(
+            new Subject.Key(1, 2),
+            VerdictEvent.Kind.GIVEN,
+            3,
+            4,
+            2,
+            names,
+            1,
+            "ada",
+            Instant.EPOCH,
+            Review.duplicate("é"));
+    assertThat(VerdictEvent.decode(event.encode())).isEqualTo(event);
+    Fuzz.DEFAULT.check(event.encode(), VerdictEvent::decode);
+  }
+
+  static void publishPairs(TestCluster cluster, int pairs) throws Exception {
+    for (String office : List.of("a", "b")) {
+      cluster.node(office).requireWritable();
+      cluster
+          .node(office)
+          .store()
+          .write(
+              IntStream.range(0, pairs).mapToObj(id -> put("" + id, words("" + id), "x")).toList());
+    }
+    cluster.completeRun("a");
+  }
+
+  private static long save(TestCluster cluster, String voter, @Nullable Verdict verdict, long seen)
+      throws InterruptedException {
+    Review review = Review.at(cluster, voter);
+    return review.verdicts().put(review.withId("0"), verdict, seen, "ada");
+  }
+
+  private static int votersWith(TestCluster cluster, String text) throws IOException {
+    int voters = 0;
+    for (String voter : VOTERS) {
+      boolean found = false;
+      try (Stream<Path> files = Files.list(cluster.parts(voter).verdictsFolder())) {
+        for (Path file : files.toList()) {
+          found |= Files.readString(file, StandardCharsets.ISO_8859_1).contains(text);
+        }
+      } catch (NoSuchFileException _) {
+        return -1;
+      }
+      voters += found ? 1 : 0;
+    }
+    return voters;
+  }
+
+  private static String words(String id) {
+    return IntStream.range(0, 12)
+        .mapToObj(at -> "w" + at + "of" + id)
+        .collect(Collectors.joining(" "));
+  }
+
+  private static Change put(String id, String one, String two) {
+    String json = "{\"id\":\"%s\",\"one\":\"%s\",\"two\":\"%s\"}".formatted(id, one, two);
+    return Change.put(ValidRecord.parse(json.getBytes(UTF_8)));
+  }
+
+  private static void write(TestCluster cluster, String office, String id, String one, String two)
+      throws InterruptedException {
+    cluster.node(office).requireWritable();
+    cluster.node(office).store().write(List.of(put(id, one, two)));
+  }
+
+  private static void delete(TestCluster cluster, String office, String id)
+      throws InterruptedException {
+    cluster.node(office).store().write(List.of(Change.delete(id)));
+  }
+}
