@@ -28,19 +28,23 @@ final class BackupCommand extends ClusterCall {
 
   @Override
   void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
-    if (Files.isDirectory(file)) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, file + " is a folder. Name a file in it.");
-    }
-    if (Files.exists(file) && !overwrite) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, file + " exists. Choose another name, or add --overwrite.");
-    }
+    requireFree(file, overwrite);
     Target source = Target.of("offices", office, "backup");
     try (InputStream stream = client.office(office).connection().stream(source)) {
       Backup backup = Backup.save(stream, Disk.REAL, file);
       HeldRecords saved = HeldRecords.of(office, backup.position());
       String line = "Saved " + saved.inWords() + ", in " + Units.bytes(Files.size(file)) + ".";
       json.print(terminal, saved, () -> terminal.line(line));
+    }
+  }
+
+  static void requireFree(Path file, boolean overwrite) {
+    if (Files.isDirectory(file)) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, file + " is a folder. Name a file in it.");
+    }
+    if (Files.exists(file) && !overwrite) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, file + " exists. Choose another name, or add --overwrite.");
     }
   }
 }

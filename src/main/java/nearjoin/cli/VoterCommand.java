@@ -11,8 +11,13 @@ import picocli.CommandLine.Parameters;
 /** Who holds the run log and the results. */
 @Command(
     name = "voter",
-    description = "Replace a voter, or let one go on without the others.",
-    subcommands = {VoterCommand.Replace.class, VoterCommand.Vouch.class})
+    description = "Replace or trust a voter, or back up and restore what the voters hold.",
+    subcommands = {
+      VoterCommand.Replace.class,
+      VoterCommand.Vouch.class,
+      VoterBackupCommands.Save.class,
+      VoterBackupCommands.Restore.class
+    })
 final class VoterCommand {
   private VoterCommand() {}
 

@@ -32,6 +32,10 @@ public final class Deltas {
     random = new Random(seed);
   }
 
+  public static List<String> offices() {
+    return IntStream.range(0, OFFICES).mapToObj(office -> "office-" + (1000 + office)).toList();
+  }
+
   public static ResultDelta adding(List<ListedPair> pairs, List<BlockChange> blocks) {
     return new ResultDelta(false, Set.of(), Map.of(), ListedPair.inColumns(pairs), blocks);
   }

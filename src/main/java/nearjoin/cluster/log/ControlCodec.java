@@ -62,6 +62,16 @@ public final class ControlCodec {
     return decode(mapper(StreamReadConstraints.defaults()), bytes, LogState.class);
   }
 
+  /** Replaces each of the state's fields by that of a snapshot which is known to decode. */
+  static void overwrite(LogState state, byte[] snapshot) {
+    try (InputStream json =
+        new InflaterInputStream(new ByteArrayInputStream(snapshot, 1, snapshot.length - 1))) {
+      mapper(StreamReadConstraints.defaults()).readerForUpdating(state).readValue(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static <T> T decode(ObjectMapper mapper, byte[] bytes, Class<T> type) {
     int version = new ByteReader(bytes).oneByte();
     if (version != VERSION) {

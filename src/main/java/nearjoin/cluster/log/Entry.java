@@ -120,6 +120,16 @@ public sealed interface Entry {
       @JsonProperty("all") boolean all)
       implements Entry {}
 
+  /** A part of the snapshot in a backup. With the last, the snapshot becomes the state. */
+  @JsonTypeName("Restore")
+  record Restore(
+      @JsonProperty("digest") String digest,
+      @JsonProperty("length") int length,
+      @JsonProperty("offset") int offset,
+      @JsonProperty("bytes") byte[] bytes,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
+
   /** How releases up to 0.3.0 logged a verdict. */
   @JsonTypeName("PutVerdict")
   record PutVerdict(

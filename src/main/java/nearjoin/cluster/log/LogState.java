@@ -33,6 +33,9 @@ public final class LogState {
   @JsonProperty("runs")
   private final RunStateMachine runs = new RunStateMachine();
 
+  @JsonProperty("restoration")
+  private final Restoration restoration = new Restoration();
+
   @JsonProperty("verdictLog")
   private final VerdictLog verdictLog = new VerdictLog();
 
@@ -153,6 +156,7 @@ public final class LogState {
         verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
         append.imported().forEach(key -> verdicts.put(key, null));
       }
+      case Entry.Restore part -> restore(part);
       case Entry.FlushVerdicts flush -> verdictLog.flush(flush);
       case Entry.CarriedVerdicts carried -> verdictLog.carried(carried);
       case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
@@ -175,6 +179,44 @@ public final class LogState {
         runs.skipNumbers(upTo);
       }
       case Entry.Fail(long run, String reason, long at) -> runs.fail(run, reason, at);
+    }
+  }
+
+  /** A restore replaces everything, so the log must hold nothing that would be missed. */
+  public void requireRestorable(String backup) {
+    if (!restoration.isDone(backup)
+        && (runs.latestComplete().isPresent()
+            || verdictLog.head().serial() > 0
+            || !verdicts.view().isEmpty())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "These voters have results or verdicts of their own. A backup goes only into voters that"
+              + " have all started empty, before any run. Nothing was changed.");
+    }
+  }
+
+  /** What describes this log itself stays: its voters and its epochs. */
+  private void restore(Entry.Restore part) {
+    requireRestorable(part.digest());
+    byte[] snapshot = restoration.isDone(part.digest()) ? null : restoration.add(part).orElse(null);
+    if (snapshot == null) {
+      return;
+    }
+    Roster merged = roster.restoring(ControlCodec.decodeSnapshot(snapshot).roster, part.atMillis());
+    byte[] ownVoters = votersEntry;
+    Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
+    ControlCodec.overwrite(this, snapshot);
+    roster = merged;
+    votersEntry = ownVoters;
+    epochEnds.clear();
+    epochEnds.putAll(ownEpochs);
+    restoration.finish(part.digest());
+    for (RunReport run : runs.unfinished()) {
+      apply(
+          new Entry.Fail(
+              run.run(),
+              "The voters were restored from a backup made during the run.",
+              part.atMillis()));
     }
   }
 

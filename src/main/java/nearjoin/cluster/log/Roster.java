@@ -94,6 +94,20 @@ public record Roster(
         : new Roster(version + 1, changed, revoked, clusterVersion);
   }
 
+  /**
+   * The later of this roster and a backup's, with this one's voters, and above every version so
+   * far.
+   */
+  Roster restoring(Roster saved, long atLeast) {
+    SortedMap<String, Member> merged =
+        new TreeMap<>(version > saved.version ? members : saved.members);
+    merged.replaceAll((_, member) -> member.withVoter(false));
+    voters().forEach(voter -> merged.put(voter, member(voter)));
+    Set<String> allRevoked = new TreeSet<>(revoked);
+    allRevoked.addAll(saved.revoked);
+    return new Roster(Math.max(version, saved.version), merged, allRevoked).renumbered(atLeast);
+  }
+
   Roster without(String office) {
     SortedMap<String, Member> changed = new TreeMap<>(members);
     return changed.remove(office) == null

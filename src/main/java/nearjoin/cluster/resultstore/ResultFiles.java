@@ -5,7 +5,6 @@ import java.util.Optional;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.segment.Manifest;
@@ -39,7 +38,7 @@ final class ResultFiles {
   }
 
   Optional<byte[]> localBlob(String digest) {
-    return blobs.get(digest).filter(content -> matches(digest, content));
+    return blobs.get(digest).filter(content -> Digests.matches(digest, content));
   }
 
   /** Empty if no voter has it. Throws {@code NOT_READY} if only an absent one may. */
@@ -49,7 +48,7 @@ final class ResultFiles {
       content = localBlob(digest);
     }
     if (content.isEmpty()) {
-      content = blobFetcher.fromAnyVoter(digest, copy -> matches(digest, copy));
+      content = blobFetcher.fromAnyVoter(digest, copy -> Digests.matches(digest, copy));
       content.ifPresent(copy -> blobs.put(digest, copy));
     }
     return content;
@@ -82,16 +81,6 @@ final class ResultFiles {
   void addBlob(String digest, byte[] content) {
     if (localBlob(digest).isEmpty()) {
       blobs.put(digest, content);
-    }
-  }
-
-  /** That a file has a digest which the log names proves that it is this cluster's. */
-  static boolean matches(String digest, byte[] content) {
-    try {
-      return Hashes.sha256Hex(content).equals(digest)
-          || (WholeResultFile.isOne(content) && WholeResultFile.digest(content).equals(digest));
-    } catch (NearjoinException _) {
-      return false;
     }
   }
 }

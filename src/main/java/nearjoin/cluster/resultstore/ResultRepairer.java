@@ -1,6 +1,5 @@
 package nearjoin.cluster.resultstore;
 
-import java.lang.System.Logger.Level;
 import java.util.Optional;
 import nearjoin.cluster.log.BackgroundTask;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +8,6 @@ import org.jspecify.annotations.Nullable;
  * Keeps the {@link ResultStore} in step with the run log, from the moment that the log is current.
  */
 public final class ResultRepairer implements AutoCloseable {
-  private static final System.Logger LOG = System.getLogger(ResultRepairer.class.getName());
-
   private final StoreContext context;
   private final ResultStore store;
   private final BackgroundTask task;
@@ -52,10 +49,8 @@ public final class ResultRepairer implements AutoCloseable {
   private void secure(Holdings wanted) throws InterruptedException {
     Holdings before = secured;
     for (String digest : wanted.files()) {
-      if ((before == null || !before.files().contains(digest))
-          && (wanted.results().contains(digest) ? store.secure(digest) : store.file(digest))
-              .isEmpty()) {
-        LOG.log(Level.ERROR, "No voter has an intact copy of the file {0}.", digest);
+      if (before == null || !before.files().contains(digest)) {
+        store.secure(digest, wanted);
       }
     }
   }

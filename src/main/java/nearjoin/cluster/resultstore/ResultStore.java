@@ -3,6 +3,7 @@ package nearjoin.cluster.resultstore;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * files mapped, so it does not notice that.
  */
 public final class ResultStore {
+  private static final System.Logger LOG = System.getLogger(ResultStore.class.getName());
   static final String PHASE = "result-copies";
   static final Call<Holding, Nothing> HOLD = new Call<>(14, PHASE, Holding.class, Nothing.class);
 
@@ -80,6 +82,34 @@ public final class ResultStore {
     }
     files.requireKnownVersion(digest);
     return Optional.empty();
+  }
+
+  /** Checks or fetches every file that the log names. One that no voter has is passed over. */
+  public void secureAll() throws InterruptedException {
+    Holdings named = context.log().read(state -> Holdings.of(state.runs()));
+    for (String digest : named.files()) {
+      secure(digest, named);
+    }
+  }
+
+  void secure(String digest, Holdings named) throws InterruptedException {
+    if ((named.results().contains(digest) ? secure(digest) : file(digest)).isEmpty()) {
+      LOG.log(Level.ERROR, "No voter has an intact copy of the file {0}.", digest);
+    }
+  }
+
+  /** Keeps a checked file from a backup, until the log names some result. */
+  public void restore(String digest, byte[] content, boolean paged) throws InterruptedException {
+    changing.take(
+        () -> {
+          if (paged) {
+            files.pages().add(content);
+          } else {
+            files.addBlob(digest, content);
+          }
+          sweeper.spareForRestore(paged ? PagedStore.fileName(digest) : digest);
+          return NOTHING;
+        });
   }
 
   void sweep() throws InterruptedException {

@@ -24,6 +24,7 @@ final class ResultSweeper {
   private final Map<String, Set<Long>> sparedFiles = new HashMap<>();
 
   private final Map<String, Set<Long>> sparedResults = new HashMap<>();
+  private final Set<String> restoring = new HashSet<>();
   private @Nullable String newestInterim;
   private boolean sweptBefore;
 
@@ -38,6 +39,10 @@ final class ResultSweeper {
   String spareFile(String digest) {
     sparedFiles.put(digest, unfinished());
     return digest;
+  }
+
+  void spareForRestore(String name) {
+    restoring.add(name);
   }
 
   void spareResult(String digest, boolean interim) {
@@ -76,6 +81,10 @@ final class ResultSweeper {
     }
     results.closeAllBut(wanted);
     files.pages().closeAllBut(paged);
+    if (!named.results().isEmpty()) {
+      restoring.clear();
+    }
+    wanted.addAll(restoring);
     wanted.addAll(named.files());
     wanted.addAll(sparedFiles.keySet());
     paged.forEach(digest -> wanted.add(PagedStore.fileName(digest)));

@@ -54,6 +54,13 @@ public record Verdict(
         && equals(new Verdict(other.finding, other.note, other.by, at, run, other.assignee));
   }
 
+  /** This verdict, with an earlier one's assignee unless it has its own. */
+  Verdict keepingAssigneeOf(@Nullable Verdict earlier) {
+    return earlier == null || assignee != null
+        ? this
+        : new Verdict(finding, note, by, at, run, earlier.assignee);
+  }
+
   private static void requireAtMost(String what, String text, int characters) {
     if (text.length() > characters) {
       throw new NearjoinException(

@@ -69,7 +69,7 @@ final class VerdictFiles {
                 () ->
                     new NearjoinException(
                         ErrorCode.DAMAGED,
-                        "No voter has an intact copy of verdicts/%s. Put it back from a backup of the voters."
+                        "No voter has an intact copy of verdicts/%s. Unzip it from a backup into one's data folder."
                             .formatted(PagedStore.fileName(digest))));
   }
 

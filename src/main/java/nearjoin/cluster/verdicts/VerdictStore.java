@@ -82,6 +82,12 @@ public final class VerdictStore {
     return files.open(digest);
   }
 
+  /** Keeps a checked file from a backup, until the log's list of files changes. */
+  public void restore(byte[] content) throws InterruptedException {
+    var _ =
+        files.add(content, context.log().read(state -> state.verdictLog().head().filesVersion()));
+  }
+
   static boolean hasVerdicts(LogState state) {
     return state.verdictLog().head().serial() > 0 || !state.verdicts().isEmpty();
   }

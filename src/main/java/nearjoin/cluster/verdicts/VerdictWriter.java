@@ -1,6 +1,7 @@
 package nearjoin.cluster.verdicts;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -107,11 +108,13 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     int given = 0;
     while (true) {
       VerdictView view = store.view();
-      List<VerdictEvent> events =
-          subjects.stream()
-              .filter(subject -> isOpen(view.history(subject.key()).on(subject), verdict))
-              .map(subject -> given(subject, verdict))
-              .toList();
+      List<VerdictEvent> events = new ArrayList<>();
+      for (Subject subject : subjects) {
+        Verdict standing = view.history(subject.key()).on(subject);
+        if (isOpen(standing, verdict)) {
+          events.add(given(subject, verdict.keepingAssigneeOf(standing)));
+        }
+      }
       int saved = store.append(view, run.report().run(), events);
       given += saved;
       if (saved == events.size()) {

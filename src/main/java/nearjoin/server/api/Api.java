@@ -46,6 +46,7 @@ public final class Api {
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
     new MemberEndpoints(node.office(), node.control()).addTo(router);
+    new VoterBackupEndpoints(node.control()).addTo(router);
     new ResultEndpoints(node::openResult, node.control()).addTo(router);
     new ReviewEndpoints(node::openResult, node.control()).addTo(router);
     return router;

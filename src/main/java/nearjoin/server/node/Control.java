@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
+import nearjoin.cluster.backup.VoterBackup;
+import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
@@ -80,6 +82,12 @@ public interface Control {
 
   /** Voters only. */
   VerdictStore verdicts();
+
+  /** Voters only: all that they hold, confirmed with a quorum after this call began. */
+  VoterBackup backUpVoters() throws InterruptedException;
+
+  /** Voters only. */
+  VoterRestore restoreVoters();
 
   /**
    * Voters only: a record as it was at its office's cutoff in a run. Throws {@code NOT_FOUND} if

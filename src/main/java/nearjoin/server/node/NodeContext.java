@@ -57,10 +57,6 @@ public record NodeContext(
     return data.resolve("run-log");
   }
 
-  public Path verdictsFolder() {
-    return data.resolve("verdicts");
-  }
-
   public Path resultsFolder() {
     return data.resolve("results");
   }

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
+import nearjoin.cluster.backup.VoterBackup;
+import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -140,5 +142,15 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   @Override
   public VerdictStore verdicts() {
     return post.require().verdicts();
+  }
+
+  @Override
+  public VoterBackup backUpVoters() throws InterruptedException {
+    return post.require().backUp();
+  }
+
+  @Override
+  public VoterRestore restoreVoters() {
+    return post.require().restore();
   }
 }

@@ -2,6 +2,8 @@ package nearjoin.server.node;
 
 import java.util.Optional;
 import java.util.OptionalLong;
+import nearjoin.cluster.backup.VoterBackup;
+import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.Progress;
@@ -18,6 +20,8 @@ import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.Result;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.join.Join;
 import nearjoin.server.node.NodeCalls.Overview;
 
 /** The parts that only a voter has. */
@@ -27,6 +31,8 @@ final class Voter implements AutoCloseable {
   private final ResultRepairer archivist;
   private final VerdictStore verdicts;
   private final VerdictKeeper verdictKeeper;
+  private final ClusterId cluster;
+  private final VoterRestore restore;
   private final Coordinator coordinator;
   private final RosterDelivery delivery;
   private final Membership membership;
@@ -36,8 +42,10 @@ final class Voter implements AutoCloseable {
     StoreContext stores = new StoreContext(seat.transport(), seat.log(), seat.timing());
     archive = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     archivist = new ResultRepairer(stores, archive);
-    verdicts = new VerdictStore(stores, parts.disk(), parts.verdictsFolder());
+    verdicts = new VerdictStore(stores, parts.disk(), parts.data().resolve("verdicts"));
     verdictKeeper = new VerdictKeeper(verdicts, archive);
+    cluster = parts.cluster();
+    restore = new VoterRestore(cluster, stores, archive, verdicts);
     coordinator = new Coordinator(seat, archive, joins);
     delivery = new RosterDelivery(seat, edits);
     membership = new Membership(seat, delivery);
@@ -50,6 +58,14 @@ final class Voter implements AutoCloseable {
 
   VerdictStore verdicts() {
     return verdicts;
+  }
+
+  VoterBackup backUp() throws InterruptedException {
+    return new VoterBackup(cluster, log(), archive, verdicts);
+  }
+
+  VoterRestore restore() {
+    return restore;
   }
 
   Membership membership() {

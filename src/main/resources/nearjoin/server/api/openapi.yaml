@@ -447,6 +447,40 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Loss"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/voters/backup:
+    get:
+      summary: Stream the voters' results, verdicts, settings, members and credentials
+      x-access: ADMIN
+      responses:
+        "200":
+          description: A ZIP archive. Its last entry, `state`, is the run log's.
+          content:
+            application/zip: {}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Hand a voter one file of a backup, before the restore
+      x-access: ADMIN
+      parameters:
+        - {name: name, in: query, required: true, description: Its name in the archive., schema: {type: string}}
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {description: The file matches its name and is on this voter's disk.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/voters/restore:
+    post:
+      summary: Make a backup's state that of voters which have started empty
+      description: The body is the archive's entry `state`. Safe to repeat.
+      x-access: ADMIN
+      parameters:
+        - {name: check, in: query, description: Only say whether it would be refused., schema: {type: boolean}}
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {description: A majority of the voters has the state and its files.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/voters/replace:
     post:
       summary: Hand a voter's seat to another office

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @SideBySide
-class VerdictsTest {
+public class VerdictsTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
 
   @TempDir Path folder;
@@ -155,7 +155,7 @@ class VerdictsTest {
 
       for (String voter : VOTERS) {
         cluster.stop(voter);
-        Folders.delete(cluster.parts(voter).verdictsFolder());
+        Folders.delete(cluster.parts(voter).data().resolve("verdicts"));
         cluster.up();
       }
       Review last = TestCluster.persistently(() -> Review.at(cluster, "a"));
@@ -185,7 +185,7 @@ class VerdictsTest {
     Fuzz.DEFAULT.check(event.encode(), VerdictEvent::decode);
   }
 
-  static void publishPairs(TestCluster cluster, int pairs) throws Exception {
+  public static void publishPairs(TestCluster cluster, int pairs) throws Exception {
     for (String office : List.of("a", "b")) {
       cluster.node(office).requireWritable();
       cluster
@@ -207,7 +207,7 @@ class VerdictsTest {
     int voters = 0;
     for (String voter : VOTERS) {
       boolean found = false;
-      try (Stream<Path> files = Files.list(cluster.parts(voter).verdictsFolder())) {
+      try (Stream<Path> files = Files.list(cluster.parts(voter).data().resolve("verdicts"))) {
         for (Path file : files.toList()) {
           found |= Files.readString(file, StandardCharsets.ISO_8859_1).contains(text);
         }

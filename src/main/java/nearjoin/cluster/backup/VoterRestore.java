@@ -1,0 +1,92 @@
+package nearjoin.cluster.backup;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.util.Arrays;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.resultstore.Replication;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.cluster.resultstore.Waits;
+import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.ClusterId;
+
+/** A voter's side of a restore. Every step is safe to repeat, through any voter. */
+public final class VoterRestore {
+  private static final Call<Long, Nothing> SECURE =
+      new Call<>(28, "result-copies", Long.class, Nothing.class);
+
+  /** An entry of the run log takes a megabyte. */
+  private static final int PART_BYTES = 400 << 10;
+
+  private final ClusterId cluster;
+  private final StoreContext context;
+  private final ResultStore results;
+  private final VerdictStore verdicts;
+
+  public VoterRestore(
+      ClusterId cluster, StoreContext context, ResultStore results, VerdictStore verdicts) {
+    this.cluster = cluster;
+    this.context = context;
+    this.results = results;
+    this.verdicts = verdicts;
+    SECURE.serve(context.transport(), (_, logIndex) -> secure(logIndex));
+  }
+
+  /** Throws unless the backup may be restored here. */
+  public void check(SavedState saved) throws InterruptedException {
+    if (!saved.cluster().equals(cluster)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The backup is of cluster %s, and this is %s. Nothing was changed."
+              .formatted(saved.cluster(), cluster));
+    }
+    String digest = Hashes.sha256Hex(saved.snapshot());
+    context
+        .log()
+        .readConfirmed(
+            state -> {
+              state.requireRestorable(digest);
+              return NOTHING;
+            });
+  }
+
+  /** Keeps one of the backup's files on this voter. The others fetch it once the log names it. */
+  public void take(BackupEntry entry, byte[] content) throws InterruptedException {
+    entry.check(content);
+    switch (entry.kind()) {
+      case BLOB, RESULT ->
+          results.restore(entry.digest(), content, entry.kind() == BackupEntry.Kind.RESULT);
+      case VERDICTS -> verdicts.restore(content);
+      case STATE ->
+          throw new NearjoinException(
+              ErrorCode.BAD_INPUT, "The state is restored last, by a call of its own.");
+    }
+  }
+
+  /** Logs the state, and returns once a majority of the voters has every file that it names. */
+  public void finish(SavedState saved, long atMillis) throws InterruptedException {
+    check(saved);
+    byte[] snapshot = saved.snapshot();
+    String digest = Hashes.sha256Hex(snapshot);
+    for (int offset = 0; offset < snapshot.length; offset += PART_BYTES) {
+      byte[] part =
+          Arrays.copyOfRange(snapshot, offset, Math.min(snapshot.length, offset + PART_BYTES));
+      context.log().submit(new Entry.Restore(digest, snapshot.length, offset, part, atMillis));
+    }
+    new Replication(context, Waits.briefly(context.timing()))
+        .spread(SECURE, context.log().applied());
+  }
+
+  private Nothing secure(long logIndex) throws InterruptedException {
+    context.log().awaitApplied(logIndex);
+    var _ = verdicts.view();
+    results.secureAll();
+    return NOTHING;
+  }
+}

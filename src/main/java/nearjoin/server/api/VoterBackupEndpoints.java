@@ -1,0 +1,41 @@
+package nearjoin.server.api;
+
+import java.io.IOException;
+import java.util.Map;
+import nearjoin.cluster.backup.BackupEntry;
+import nearjoin.cluster.backup.SavedState;
+import nearjoin.server.node.Control;
+
+/** Backing up what only the voters hold, and restoring it. */
+record VoterBackupEndpoints(Control control) {
+  /** It is checked on the heap, as it was built there. */
+  private static final int MAX_FILE_BYTES =
+      (int) Math.min(2_000_000_000, Runtime.getRuntime().maxMemory() / 3);
+
+  void addTo(Router router) {
+    router.get("/v1/voters/backup", Access.ADMIN, this::backup);
+    router.put("/v1/voters/backup", Access.ADMIN, this::take).takes("name");
+    router.post("/v1/voters/restore", Access.ADMIN, this::restore).takes("check");
+  }
+
+  private Response backup(Request request) throws InterruptedException {
+    return Response.stream("application/zip", control.backUpVoters()::writeTo);
+  }
+
+  private Response take(Request request) throws IOException, InterruptedException {
+    BackupEntry entry = BackupEntry.named(request.query("name").orElse(""));
+    control.restoreVoters().take(entry, request.body(MAX_FILE_BYTES));
+    return Response.json(Map.of("saved", entry.name()));
+  }
+
+  private Response restore(Request request) throws IOException, InterruptedException {
+    SavedState saved = SavedState.decode(BackupEntry.STATE.check(request.body(MAX_FILE_BYTES)));
+    boolean onlyCheck = request.query("check").isPresent();
+    if (onlyCheck) {
+      control.restoreVoters().check(saved);
+    } else {
+      control.restoreVoters().finish(saved, System.currentTimeMillis());
+    }
+    return Response.json(Map.of("restored", !onlyCheck));
+  }
+}

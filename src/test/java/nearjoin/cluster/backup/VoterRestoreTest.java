@@ -1,0 +1,155 @@
+package nearjoin.cluster.backup;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.LoneVoter;
+import nearjoin.cluster.resultstore.PowerCuts;
+import nearjoin.cluster.verdicts.VerdictFilesTest;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.results.Deltas;
+import nearjoin.server.node.Review;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SideBySide
+class VoterRestoreTest {
+  private static final ClusterId CLUSTER = new ClusterId(7);
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+
+  @TempDir Path folder;
+
+  @Test
+  void aClusterGoesOnFromItsBackupAfterAllVotersAreLost() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
+      cluster
+          .control("a")
+          .putMember(new Member("e", "localhost:1", "http://localhost:1", false, true));
+      cluster.start("e");
+      cluster.control("a").revoke("1f");
+      cluster.up().write("d", "1", 1);
+      cluster.write("e", "1", 1);
+      cluster.completeRun("a");
+      Review.at(cluster, "a").judge("1", "saved");
+      BackupArchive archive = save(cluster.control("b").backUpVoters());
+      assertFails(
+          ErrorCode.NOT_ALLOWED,
+          "of their own",
+          () -> restore(archive, cluster.control("a").restoreVoters()));
+
+      VOTERS.forEach(cluster::stop);
+      for (String voter : VOTERS) {
+        cluster.wipe(voter);
+        cluster.start(voter);
+      }
+      TestCluster.await(
+          "the voters begin anew",
+          () -> VOTERS.stream().allMatch(it -> cluster.node(it).isReady()));
+      TestCluster.persistently(() -> restore(archive, cluster.control("c").restoreVoters()));
+      cluster.stop("c");
+      cluster.wipe("c");
+
+      assertThat(TestCluster.persistently(() -> Review.at(cluster, "a")).noteOn("1"))
+          .contains("saved");
+      assertThat(cluster.control("a").members()).extracting(Member::office).contains("e");
+      cluster.up().write("d", "2", 2);
+      cluster.write("e", "2", 2);
+      RunReport.Published night = cluster.completeRun("a").facts();
+      assertThat(List.of(night.pairs(), night.newPairs())).containsExactly(2L, 1L);
+      assertThat(Review.at(cluster, "c").noteOn("1")).contains("saved");
+    }
+  }
+
+  @Test
+  void aRestoreThatLosesPowerAtAnyStepShowsNothingAndCanBeRepeated() throws Exception {
+    LoneVoter lost = filled();
+    BackupArchive archive = save(new VoterBackup(CLUSTER, lost.log, lost.results, lost.verdicts));
+    List<Set<String>> pairs = lost.keptPairs();
+
+    int cuts =
+        PowerCuts.atEachOperation(
+            folder,
+            List.of(),
+            _ -> {},
+            voter -> restore(archive, restoreInto(voter, CLUSTER)),
+            voter -> {
+              voter.sweep();
+              assertThat(voter.keptPairs()).isIn(List.of(), pairs);
+              restore(archive, restoreInto(voter, CLUSTER));
+              voter.sweep();
+              assertThat(voter.keptPairs()).isEqualTo(pairs);
+              assertThat(VerdictFilesTest.reader(voter).all()).hasSize(310);
+              assertThat(voter.log.read(LogState::roster).members())
+                  .hasSize(1 + Deltas.offices().size());
+              assertThat(voter.log.read(state -> state.runs().unfinished()).isEmpty()).isTrue();
+            });
+    assertThat(cuts).isGreaterThan(20);
+  }
+
+  @Test
+  void aBackupThatIsCutShortDamagedOrAnotherClustersIsRefused() throws Exception {
+    LoneVoter lost = filled();
+    BackupArchive archive = save(new VoterBackup(CLUSTER, lost.log, lost.results, lost.verdicts));
+    LoneVoter empty =
+        new LoneVoter(LoneVoter.founded(List.of()), Disk.REAL, folder.resolve("empty"));
+    assertFails(
+        ErrorCode.BAD_INPUT,
+        "Nothing was changed",
+        () -> restore(archive, restoreInto(empty, new ClusterId(8))));
+
+    byte[] whole = Files.readAllBytes(archive.file());
+    byte[] flipped = whole.clone();
+    flipped[whole.length / 2] ^= 1;
+    for (byte[] bad : List.of(Arrays.copyOf(whole, whole.length - 100), flipped)) {
+      assertFails(
+          ErrorCode.DAMAGED, "", () -> archive.save(new ByteArrayInputStream(bad), Disk.REAL));
+    }
+    assertThat(archive.file()).hasBinaryContent(whole);
+  }
+
+  /** Two runs and one under way, and verdicts both in a file and in the log. */
+  private LoneVoter filled() throws InterruptedException {
+    LoneVoter voter =
+        new LoneVoter(LoneVoter.founded(Deltas.offices()), Disk.REAL, folder.resolve("lost"));
+    Deltas deltas = new Deltas(1);
+    voter.publish(Deltas.adding(deltas.lonePairs(400), List.of(deltas.copies(5, 2))));
+    voter.publish(Deltas.adding(deltas.lonePairs(5), List.of()));
+    VerdictFilesTest.judge(voter, 300);
+    VerdictFilesTest.flush(voter);
+    VerdictFilesTest.judge(voter, 310);
+    voter.begin();
+    return voter;
+  }
+
+  private BackupArchive save(VoterBackup backup) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    backup.writeTo(bytes);
+    BackupArchive archive = new BackupArchive(folder.resolve("backup.zip"));
+    archive.save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL);
+    return archive;
+  }
+
+  private static VoterRestore restoreInto(LoneVoter voter, ClusterId cluster) {
+    return new VoterRestore(cluster, voter.context, voter.results, voter.verdicts);
+  }
+
+  private static boolean restore(BackupArchive archive, VoterRestore voter) throws Exception {
+    voter.check(archive.read((_, _) -> {}));
+    voter.finish(archive.read(voter::take), System.currentTimeMillis());
+    return true;
+  }
+}

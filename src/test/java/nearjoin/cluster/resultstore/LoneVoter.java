@@ -1,0 +1,134 @@
+package nearjoin.cluster.resultstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunTraffic;
+import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.RunSubjects;
+import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.retry.RetryPolicy;
+import nearjoin.config.Timing;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Position;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.PairFormat;
+import nearjoin.results.query.PairWriter;
+import nearjoin.results.query.Result;
+
+/** One voter's real stores on a {@link MemoryLog}. Nothing happens in the background. */
+public final class LoneVoter {
+  public static final String NAME = "voter";
+  private static final Timing TIMING = Timing.of(Duration.ofMillis(20), Duration.ofMinutes(5));
+
+  /** A failure ends the step, as a crash would. */
+  private static final Waits NO_WAITS =
+      new Waits() {
+        @Override
+        public <T> T insist(String node, RetryPolicy.Request<T> request)
+            throws InterruptedException {
+          return request.make();
+        }
+
+        @Override
+        public void arrived(String node) {}
+      };
+
+  public final MemoryLog log;
+  public final StoreContext context;
+  public final ResultStore results;
+  public final VerdictStore verdicts;
+  public final Publisher publisher;
+
+  public LoneVoter(MemoryLog log, Disk disk, Path folder) {
+    this.log = log;
+    context = new StoreContext(new MemoryNetwork(1).join(NAME), log, TIMING);
+    results = new ResultStore(context, disk, folder.resolve("results"));
+    verdicts = new VerdictStore(context, disk, folder.resolve("verdicts"));
+    publisher = new Publisher(results, NO_WAITS);
+  }
+
+  /** A log of the voter and these offices that keeps two nights. */
+  public static MemoryLog founded(Collection<String> offices) {
+    List<Member> members =
+        Stream.concat(Stream.of(NAME), offices.stream())
+            .map(it -> new Member(it, "localhost:1", "http://localhost:1", it.equals(NAME), true))
+            .toList();
+    MemoryLog log = new MemoryLog(new LogState());
+    log.append(
+        new Entry.Found(members, null, new Settings(Settings.DEFAULT.match(), null, 2, 60), 0));
+    return log;
+  }
+
+  /** Takes a run from its request to the sweep after it. A run that was left open is resumed. */
+  public Result publish(ResultDelta delta) throws InterruptedException {
+    Attempt attempt = begin();
+    RunReport run = log.read(state -> state.runs().report(attempt.run()));
+    Result result = publisher.prepare(run, publisher.base(), delta).result();
+    logPublication(attempt, result.digest());
+    sweep();
+    return result;
+  }
+
+  public Attempt begin() {
+    if (log.read(state -> state.runs().unfinished().isEmpty())) {
+      log.append(new Entry.RequestRun(UUID.randomUUID().toString(), 0, Long.MAX_VALUE));
+    }
+    Attempt attempt =
+        new Attempt(log.read(state -> state.runs().unfinished().getFirst().run()), NAME, 1);
+    log.append(new Entry.Begin(attempt));
+    Map<String, Position> cutoffs = new TreeMap<>();
+    log.read(LogState::roster)
+        .members()
+        .keySet()
+        .forEach(office -> cutoffs.put(office, new Position(0, 0, 0, 0, 0)));
+    log.append(new Entry.LogCutoffs(attempt, cutoffs));
+    return attempt;
+  }
+
+  public void logPublication(Attempt attempt, String digest) {
+    RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
+    RunReport.Published facts =
+        new RunReport.Published(0, 0, 0, 0, 0, 0, digest, traffic, Map.of(), List.of());
+    log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false));
+  }
+
+  public void sweep() throws InterruptedException {
+    results.sweep();
+  }
+
+  public RunSubjects latest() throws InterruptedException {
+    Publisher.Base base = publisher.base().orElseThrow();
+    return new RunSubjects(base.report(), base.result());
+  }
+
+  /** The pairs of every kept run, oldest first. Throws if one cannot be read. */
+  public List<Set<String>> keptPairs() throws InterruptedException, IOException {
+    List<Set<String>> runs = new ArrayList<>();
+    for (RunReport run : log.read(state -> state.runs().kept())) {
+      Result result = results.result(run.facts().digest()).orElseThrow();
+      ByteArrayOutputStream csv = new ByteArrayOutputStream();
+      PairWriter.write(result, result::forEachPair, PairFormat.CSV, csv);
+      runs.add(csv.toString(UTF_8).lines().skip(1).collect(Collectors.toSet()));
+    }
+    return runs;
+  }
+}

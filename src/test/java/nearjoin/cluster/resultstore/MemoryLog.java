@@ -1,0 +1,98 @@
+package nearjoin.cluster.resultstore;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunLog;
+
+/** The run log of a lone voter, with no Raft and no disk. It outlasts its voter's crashes. */
+public final class MemoryLog implements RunLog {
+  private final LogState state;
+  private long applied;
+
+  MemoryLog(LogState state) {
+    this.state = state;
+  }
+
+  synchronized MemoryLog copy() {
+    return new MemoryLog(ControlCodec.decodeSnapshot(ControlCodec.encode(state)));
+  }
+
+  @Override
+  public synchronized <T> T read(Function<LogState, T> reader) {
+    return reader.apply(state);
+  }
+
+  @Override
+  public synchronized void append(Entry entry) {
+    state.apply(ControlCodec.decode(ControlCodec.encode(entry), Entry.class));
+    applied++;
+  }
+
+  @Override
+  public void submit(Entry entry) {
+    append(entry);
+  }
+
+  @Override
+  public synchronized long applied() {
+    return applied;
+  }
+
+  @Override
+  public void awaitApplied(long index) {}
+
+  @Override
+  public boolean leads() {
+    return true;
+  }
+
+  @Override
+  public String requireLeader() {
+    return LoneVoter.NAME;
+  }
+
+  @Override
+  public boolean alive() {
+    return true;
+  }
+
+  @Override
+  public boolean isUndisputed() {
+    return true;
+  }
+
+  @Override
+  public Optional<String> whyHalted() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void trustDisk() {}
+
+  @Override
+  public Set<String> voters() {
+    return Set.of(LoneVoter.NAME);
+  }
+
+  @Override
+  public void setVoters(Set<String> voters) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void handOverTo(String successor) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {}
+}
