@@ -6,4 +6,12 @@ public record ByteStrings(PagedFile file, int offset, PackedNumbers starts) {
     int start = starts.getInt(index);
     return file.read(offset + start, starts.getInt(index + 1) - start);
   }
+
+  /**
+   * Reads a little from where a string starts, so that {@link #get} will find it in the processor's
+   * cache.
+   */
+  public long touch(int start) {
+    return file.longAt(offset + start);
+  }
 }

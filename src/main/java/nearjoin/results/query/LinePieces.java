@@ -32,6 +32,10 @@ final class LinePieces {
     second = new Side(format.beforeSecondOffice(), format.beforeId('b'));
   }
 
+  Segments segments() {
+    return segments;
+  }
+
   Side first() {
     return first;
   }
@@ -70,24 +74,21 @@ final class LinePieces {
 
     byte[] of(int record) {
       Lines piece = new Lines(0);
-      append(record, storedId(record), piece);
+      append(segments.ofRecord(record), record, piece);
       return piece.toBytes();
     }
 
-    byte[] storedId(int record) {
-      LiveSegment home = segments.ofRecord(record);
-      return home.records().storedId(record - home.firstRecord());
-    }
-
-    void append(int record, byte[] storedId, Lines lines) {
-      LiveSegment home = segments.ofRecord(record);
-      lines.append(
-          beforeIds[home.place()][home.records().officeNumber(record - home.firstRecord())]);
-      byte[] id = StoredIds.utf8(storedId);
-      lines.append(
-          format.isOwnCell(id, 0, id.length)
-              ? id
-              : format.cell(new String(id, UTF_8)).getBytes(UTF_8));
+    void append(LiveSegment home, int record, Lines lines) {
+      int own = record - home.firstRecord();
+      lines.append(beforeIds[home.place()][home.records().officeNumber(own)]);
+      byte[] stored = home.records().storedId(own);
+      byte[] id = StoredIds.utf8(stored);
+      // A packed id is a UUID, which needs no quotes.
+      boolean plain =
+          id.length == stored.length
+              ? format.isOwnCell(id, 0, id.length)
+              : format != PairFormat.SPREADSHEET;
+      lines.append(plain ? id : format.cell(new String(id, UTF_8)).getBytes(UTF_8));
     }
   }
 }

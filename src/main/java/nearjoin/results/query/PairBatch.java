@@ -1,10 +1,10 @@
 package nearjoin.results.query;
 
-import java.util.Arrays;
+import nearjoin.results.segment.LiveSegment;
 
 /**
  * Some pairs that one core turns into lines. Their second records lie all over a segment, and each
- * id costs a cache miss or two. In a short loop over many pairs, those overlap.
+ * id costs a cache miss or two. In short loops over many pairs, those overlap.
  */
 final class PairBatch {
   private static final int CAPACITY = 1024;
@@ -16,6 +16,9 @@ final class PairBatch {
   private final int[] overlaps = new int[CAPACITY];
   private final int[] unions = new int[CAPACITY];
   private int size;
+
+  /** Stored only so that the compiler keeps the reads that bring the ids into the cache. */
+  private final long[] touched = new long[CAPACITY];
 
   PairBatch(LinePieces pieces) {
     this.pieces = pieces;
@@ -31,12 +34,22 @@ final class PairBatch {
   }
 
   Lines format() {
-    byte[][] secondIds = new byte[size][];
-    Arrays.setAll(secondIds, pair -> pieces.second().storedId(seconds[pair]));
+    LiveSegment[] homes = new LiveSegment[size];
+    for (int pair = 0; pair < size; pair++) {
+      boolean asBefore = pair > 0 && homes[pair - 1].has(firsts[pair]);
+      homes[pair] = asBefore ? homes[pair - 1] : pieces.segments().ofRecord(firsts[pair]);
+    }
+    for (int pair = 0; pair < size; pair++) {
+      touched[pair] =
+          homes[pair].records().storedIds().starts().get(seconds[pair] - homes[pair].firstRecord());
+    }
+    for (int pair = 0; pair < size; pair++) {
+      touched[pair] = homes[pair].records().storedIds().touch((int) touched[pair]);
+    }
     Lines lines = new Lines(size * USUAL_LINE_BYTES);
     for (int pair = 0; pair < size; pair++) {
-      pieces.first().append(firsts[pair], pieces.first().storedId(firsts[pair]), lines);
-      pieces.second().append(seconds[pair], secondIds[pair], lines);
+      pieces.first().append(homes[pair], firsts[pair], lines);
+      pieces.second().append(homes[pair], seconds[pair], lines);
       lines.append(pieces.ending(overlaps[pair], unions[pair]));
     }
     return lines;

@@ -34,6 +34,11 @@ public record LiveSegment(
     return segment.clusters();
   }
 
+  /** Takes the result's number for a record. */
+  public boolean has(int record) {
+    return record >= firstRecord && record - firstRecord < records().size();
+  }
+
   public boolean isLive(int record) {
     return live.contains(clusters().of(record));
   }

@@ -95,6 +95,10 @@ public final class SegmentRecords implements RecordOffices {
     return ids.get(record);
   }
 
+  public ByteStrings storedIds() {
+    return ids;
+  }
+
   public int kindNumber(int record) {
     return kindNumbers.getInt(record);
   }

@@ -19,9 +19,8 @@ import nearjoin.cluster.verdicts.VerdictKeeper;
 import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.results.query.Result;
 import nearjoin.common.identity.ClusterId;
-import nearjoin.join.Join;
+import nearjoin.results.query.Result;
 import nearjoin.server.node.NodeCalls.Overview;
 
 /** The parts that only a voter has. */

@@ -94,7 +94,7 @@ public final class LoneVoter {
     }
     Attempt attempt =
         new Attempt(log.read(state -> state.runs().unfinished().getFirst().run()), NAME, 1);
-    log.append(new Entry.Begin(attempt));
+    log.append(new Entry.Begin(attempt, false));
     Map<String, Position> cutoffs = new TreeMap<>();
     log.read(LogState::roster)
         .members()
@@ -108,7 +108,7 @@ public final class LoneVoter {
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, digest, traffic, Map.of(), List.of());
-    log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false));
+    log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false, 0));
   }
 
   public void sweep() throws InterruptedException {

@@ -91,6 +91,7 @@ final class ResultsBenchmark {
   }
 
   private void fill(int pairs) throws Exception {
+    voter.sweep();
     long start = System.nanoTime();
     List<ResultDelta.BlockChange> blocks =
         List.of(storm.copies(STORM_MEMBERS, 7), storm.copies(STORM_MEMBERS, 0));
