@@ -23,6 +23,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
@@ -34,6 +35,8 @@ import nearjoin.server.review.Verdicts;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @SideBySide
 public class VerdictsTest {
@@ -41,9 +44,10 @@ public class VerdictsTest {
 
   @TempDir Path folder;
 
-  @Test
-  void aVerdictAndNewnessFollowTheOfficeTheIdAndTheTokens() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+  @ParameterizedTest
+  @EnumSource
+  void aVerdictAndNewnessFollowTheOfficeTheIdAndTheTokens(Protocol protocol) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).under(protocol).up()) {
       List<String> ids = List.of("reordered", "rewritten", "corrected", "away", "untouched");
       for (String id : ids) {
         write(cluster, "a", id, words(id), "x");
@@ -92,7 +96,8 @@ public class VerdictsTest {
 
   @Test
   void aVerdictOnAnEarlierRunIsCarriedOnceItsOfficeIsBack() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+    // Only this protocol gives a record another name when its tokens stay.
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).under(Protocol.POSTINGS).up()) {
       publishPairs(cluster, 1);
       write(cluster, "b", "0", "x", words("0"));
       cluster.completeRun("a");
