@@ -202,7 +202,8 @@ public final class LogState {
     if (snapshot == null) {
       return;
     }
-    Roster merged = roster.restoring(ControlCodec.decodeSnapshot(snapshot).roster, part.atMillis());
+    LogState saved = ControlCodec.decodeSnapshot(snapshot);
+    Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
     byte[] ownVoters = votersEntry;
     Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
     ControlCodec.overwrite(this, snapshot);

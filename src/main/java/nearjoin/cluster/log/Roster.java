@@ -95,17 +95,21 @@ public record Roster(
   }
 
   /**
-   * The later of this roster and a backup's, with this one's voters, and above every version so
-   * far.
+   * A backup's members and any that have joined since, with this roster's voters.
+   *
+   * @param known all offices that the backup knows of, the retired too
+   * @param atLeast above every version that an office may have
    */
-  Roster restoring(Roster saved, long atLeast) {
-    SortedMap<String, Member> merged =
-        new TreeMap<>(version > saved.version ? members : saved.members);
-    merged.replaceAll((_, member) -> member.withVoter(false));
+  Roster restoring(Roster saved, Set<String> known, long atLeast) {
+    SortedMap<String, Member> merged = new TreeMap<>(members);
+    merged.keySet().removeAll(known);
+    saved.members.forEach((office, member) -> merged.put(office, member.withVoter(false)));
     voters().forEach(voter -> merged.put(voter, member(voter)));
     Set<String> allRevoked = new TreeSet<>(revoked);
     allRevoked.addAll(saved.revoked);
-    return new Roster(Math.max(version, saved.version), merged, allRevoked).renumbered(atLeast);
+    int release = Math.max(clusterVersion, saved.clusterVersion);
+    return new Roster(Math.max(version, saved.version), merged, allRevoked, release)
+        .renumbered(atLeast);
   }
 
   Roster without(String office) {
