@@ -23,6 +23,7 @@ import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
+import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.Health;
@@ -36,6 +37,7 @@ public final class Node implements AutoCloseable {
   private final RecordStore store;
   private final OfficeInputs inputs;
   private final TrafficMeter meter;
+  private final DuplicateGuard duplicates;
   private final WriteGate gate;
   private final VoterLifecycle post;
   private final Control control;
@@ -54,14 +56,18 @@ public final class Node implements AutoCloseable {
                 parts.disk(), parts.stamp(), List.of(parts.storeFolder(), parts.mirror())));
     inputs = OfficeInputs.open(parts, store);
     own(new CarrierGuard(CarrierGuard.STALL));
-    AuthorizingTransport forMembers =
-        new AuthorizingTransport(
-            parts.transport(),
-            caller -> {
-              // A retired node hears of no later retirement, so it answers nobody.
-              roster.requireMember(office());
-              roster.requireMember(caller);
-            });
+    AuthorizingTransport.Screen membersOnly =
+        caller -> {
+          // A retired node hears of no later retirement, so it answers nobody.
+          roster.requireMember(office());
+          roster.requireMember(caller);
+        };
+    duplicates =
+        own(
+            new DuplicateGuard(
+                parts, roster, new AuthorizingTransport(parts.transport(), membersOnly)));
+    Transport guarded = new GuardedTransport(parts.transport(), duplicates);
+    AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
     try {
       joins = own(parts.joinFactory().create(parts, forMembers, store));
@@ -69,8 +75,8 @@ public final class Node implements AutoCloseable {
       close();
       throw e;
     }
-    post = own(new VoterLifecycle(parts, roster, meter, joins));
-    gate = own(new WriteGate(parts, store, roster, voters));
+    post = own(new VoterLifecycle(parts, guarded, roster, meter, joins));
+    gate = own(new WriteGate(parts, store, roster, voters, duplicates));
     credentials = new ClusterCredentials(parts, roster, voters, post);
     control = new NodeControl(parts, roster, voters, post);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
@@ -155,8 +161,9 @@ public final class Node implements AutoCloseable {
 
   /** The problem with its code, which is {@code NOT_READY} if time alone may end it. */
   public Optional<NearjoinException> obstacle() {
-    return post.obstacle()
-        .map(why -> new NearjoinException(ErrorCode.NOT_READY, why))
+    return duplicates
+        .refusal()
+        .or(() -> post.obstacle().map(why -> new NearjoinException(ErrorCode.NOT_READY, why)))
         .or(gate::obstacle);
   }
 
@@ -203,6 +210,7 @@ public final class Node implements AutoCloseable {
         machine
             .fullDisk()
             .or(this::problem)
+            .or(duplicates::problem)
             .or(store::diskProblem)
             .or(sources()::problem)
             .orElse(null),

@@ -20,6 +20,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.identity.Stamp;
+import nearjoin.net.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Voter} on this node for as long as the roster gives it a seat. */
@@ -38,15 +39,16 @@ final class VoterLifecycle implements AutoCloseable {
   private volatile @Nullable Voter voter;
   private volatile @Nullable String whyHalted;
 
-  VoterLifecycle(NodeContext parts, KnownRoster roster, TrafficMeter meter, Joins joins) {
+  VoterLifecycle(
+      NodeContext parts, Transport transport, KnownRoster roster, TrafficMeter meter, Joins joins) {
     this.parts = parts;
     this.roster = roster;
     this.meter = meter;
     this.joins = joins;
     unlogged = new UnloggedResults(parts);
-    amongVoters = new AuthorizingTransport(parts.transport(), roster::requireVoter);
-    forMembers = new AuthorizingTransport(parts.transport(), roster::requireMember);
-    forAnyone = new AuthorizingTransport(parts.transport(), _ -> {});
+    amongVoters = new AuthorizingTransport(transport, roster::requireVoter);
+    forMembers = new AuthorizingTransport(transport, roster::requireMember);
+    forAnyone = new AuthorizingTransport(transport, _ -> {});
     chore = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::tend);
     roster.onChange(chore::wake);
     chore.start();

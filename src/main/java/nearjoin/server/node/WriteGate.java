@@ -13,7 +13,7 @@ import nearjoin.server.node.NodeCalls.CheckIn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an office from writing on top of a history that has lost records.
+ * Keeps an office from writing on top of a history that has lost records, or as a duplicate.
  *
  * <p>After a start, the office checks its store against its position in the run log. An office that
  * is cut off must go on working, so after a while it takes writes unchecked, unless its disk is new
@@ -24,25 +24,34 @@ final class WriteGate implements AutoCloseable {
   private final RecordStore store;
   private final KnownRoster roster;
   private final AnyVoter voters;
-  private final BackgroundTask chore;
+  private final DuplicateGuard duplicates;
+  private final BackgroundTask checkingIn;
   private final CountDownLatch unchecked = new CountDownLatch(1);
   private final boolean knownDisk;
   private final long startNanos = System.nanoTime();
   private volatile @Nullable NearjoinException refusal;
 
-  WriteGate(NodeContext parts, RecordStore store, KnownRoster roster, AnyVoter voters) {
+  WriteGate(
+      NodeContext parts,
+      RecordStore store,
+      KnownRoster roster,
+      AnyVoter voters,
+      DuplicateGuard duplicates) {
+    this.duplicates = duplicates;
     this.parts = parts;
     this.store = store;
     this.roster = roster;
     this.voters = voters;
     knownDisk = store.position().sequence() > 0 || roster.isSaved();
-    chore = new BackgroundTask(parts.office() + " checks in", parts.timing(), this::checkInOnce);
-    chore.start();
+    checkingIn =
+        new BackgroundTask(parts.office() + " checks in", parts.timing(), this::checkInOnce);
+    checkingIn.start();
   }
 
   void requireOpen() throws InterruptedException {
     Duration wait = knownDisk ? graceLeft() : parts.timing().patience();
     var _ = unchecked.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+    duplicates.awaitFirstTry(graceLeft());
     Optional<NearjoinException> obstacle = obstacle();
     if (obstacle.isPresent()) {
       reconsider();
@@ -52,7 +61,9 @@ final class WriteGate implements AutoCloseable {
   }
 
   Optional<NearjoinException> obstacle() {
-    if (refusal == null && !checked() && (!knownDisk || graceLeft().isPositive())) {
+    if (duplicates.refusal().isPresent()) {
+      return duplicates.refusal();
+    } else if (refusal == null && !checked() && (!knownDisk || graceLeft().isPositive())) {
       return Optional.of(
           new NearjoinException(
               ErrorCode.NOT_READY,
@@ -79,7 +90,7 @@ final class WriteGate implements AutoCloseable {
   /** Has a closed gate look again, in the background: an operator may have acted meanwhile. */
   private void reconsider() {
     if (refusal != null) {
-      chore.wake();
+      checkingIn.wake();
     }
   }
 
@@ -115,7 +126,7 @@ final class WriteGate implements AutoCloseable {
 
   @Override
   public void close() {
-    chore.close();
+    checkingIn.close();
   }
 
   private NearjoinException outsider() {

@@ -6,7 +6,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.net.transport.Route;
 
 /** The routes of the run log's requests between voters. */
-final class RaftRoutes {
+public final class RaftRoutes {
   static final String PHASE = "run-log";
   static final Route VOTE = new Route(1, PHASE);
   static final Route APPEND = new Route(2, PHASE);
@@ -20,4 +20,8 @@ final class RaftRoutes {
   static final Route VOTE_IF_KNOWN = new Route(8, PHASE);
 
   private RaftRoutes() {}
+
+  public static boolean asksForVote(Route route) {
+    return route.equals(VOTE) || route.equals(VOTE_IF_KNOWN);
+  }
 }

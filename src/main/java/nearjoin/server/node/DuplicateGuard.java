@@ -1,0 +1,183 @@
+package nearjoin.server.node;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Call;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether another process claims this office, as a cloned machine would.
+ *
+ * <p>An office is the process at its address in the roster, since that is where runs ask. At its
+ * start a node has another, the witness, call that address. If someone else answers, this node is
+ * the duplicate. It then takes no writes, which no run would see, and does not vote. It goes on
+ * asking, so that the real office can name it in its status, and in case the address changes.
+ */
+final class DuplicateGuard implements AutoCloseable {
+  /** Asks the witness. Both answer whether the claimant is the process at the office's address. */
+  static final Call<Claim, Boolean> WITNESS =
+      new Call<>(Route.toAnyProcess(37, "members"), Claim.class, Boolean.class);
+
+  static final Call<Claim, Boolean> IDENTIFY =
+      new Call<>(38, "members", Claim.class, Boolean.class);
+
+  /** How many of a duplicate's claims must fail to come before it counts as stopped. */
+  private static final int MISSED_CLAIMS = 3;
+
+  private final NodeContext parts;
+  private final KnownRoster roster;
+  private final long process = ThreadLocalRandom.current().nextLong();
+  private final CountDownLatch firstTry = new CountDownLatch(1);
+  private final BackgroundTask task;
+  private volatile boolean known;
+  private volatile boolean duplicate;
+  private volatile @Nullable Sighting sighting;
+
+  /**
+   * @param whereabouts given once the claimant knows that it is a duplicate. Until then the claim
+   *     may be a late one, of a process that has since been restarted
+   */
+  record Claim(
+      @JsonProperty("process") long process,
+      @JsonProperty("whereabouts") @Nullable String whereabouts) {}
+
+  private record Sighting(String whereabouts, long atNanos) {}
+
+  DuplicateGuard(NodeContext parts, KnownRoster roster, Transport forMembers) {
+    this.parts = parts;
+    this.roster = roster;
+    IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
+    WITNESS.serve(
+        forMembers,
+        (office, claim) ->
+            IDENTIFY.ask(parts.transport(), office, claim, parts.timing().briefPatience()));
+    task = new BackgroundTask(parts.office() + " checks its address", parts.timing(), this::check);
+    task.start();
+  }
+
+  /** Throws if it is not yet known whether this is a duplicate, and the witness cannot tell. */
+  void checkUnlessKnown(String witness) throws InterruptedException {
+    if (!known) {
+      ask(witness);
+    }
+  }
+
+  /** An office that is cut off must go on working, so only the first try is waited for. */
+  void awaitFirstTry(Duration limit) throws InterruptedException {
+    var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Why this process must stand aside, if it is the duplicate. */
+  Optional<NearjoinException> refusal() {
+    if (!duplicate) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new NearjoinException(
+            ErrorCode.NOT_ALLOWED,
+            ("Another process answers as %s at the office's address, so no run would see this one's"
+                    + " records. Stop this one. If the office has moved here, stop the other and give"
+                    + " 'nearjoin office join' the new address.")
+                .formatted(parts.office())));
+  }
+
+  /** Names a duplicate of this process, while there is one. */
+  Optional<String> problem() {
+    long memoryNanos = parts.timing().patience().multipliedBy(MISSED_CLAIMS).toNanos();
+    return Optional.ofNullable(sighting)
+        .filter(last -> System.nanoTime() - last.atNanos() < memoryNanos)
+        .map(
+            last ->
+                "A second process claims to be %s: %s. It takes no writes and no part in runs. Stop it."
+                    .formatted(parts.office(), last.whereabouts()));
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private boolean identify(Claim claim) {
+    if (claim.process() != process && claim.whereabouts() != null) {
+      sighting = new Sighting(claim.whereabouts(), System.nanoTime());
+    }
+    return claim.process() == process;
+  }
+
+  private boolean check() throws InterruptedException {
+    if (!roster.get().hasMember(parts.office())) {
+      // It has no address yet, and takes no writes either.
+      firstTry.countDown();
+      return false;
+    }
+    boolean before = duplicate;
+    try {
+      askWitnesses();
+    } finally {
+      firstTry.countDown();
+    }
+    if (duplicate && before) {
+      Thread.sleep(parts.timing().patience());
+    }
+    return !duplicate;
+  }
+
+  private void askWitnesses() throws InterruptedException {
+    NearjoinException failure = null;
+    for (String witness : witnesses()) {
+      try {
+        ask(witness);
+        return;
+      } catch (NearjoinException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void ask(String witness) throws InterruptedException {
+    Claim claim = new Claim(process, duplicate ? whereabouts() : null);
+    duplicate = !WITNESS.ask(parts.transport(), witness, claim, parts.timing().briefPatience());
+    known = true;
+  }
+
+  /** The other voters, from the one that a check-in asks first. A lone voter takes any member. */
+  private List<String> witnesses() {
+    List<String> voters = new ArrayList<>(roster.get().voters());
+    Collections.rotate(voters, parts.office().hashCode());
+    voters.remove(parts.office());
+    return voters.isEmpty()
+        ? roster.get().members().keySet().stream()
+            .filter(member -> !member.equals(parts.office()))
+            .limit(2)
+            .toList()
+        : voters;
+  }
+
+  private String whereabouts() {
+    String host;
+    try {
+      host = InetAddress.getLocalHost().toString();
+    } catch (UnknownHostException _) {
+      host = "an unnamed host";
+    }
+    return "process %d on %s, with its data in %s"
+        .formatted(ProcessHandle.current().pid(), host, parts.data().toAbsolutePath());
+  }
+}

@@ -1,0 +1,37 @@
+package nearjoin.server.node;
+
+import java.time.Duration;
+import nearjoin.cluster.log.ratis.RaftRoutes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+
+/**
+ * The transport of the join and the voter, which a duplicate may not use. Nor may a node ask for
+ * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
+ */
+record GuardedTransport(Transport transport, DuplicateGuard guard) implements Transport {
+  @Override
+  public String self() {
+    return transport.self();
+  }
+
+  @Override
+  public byte[] call(String peer, Route route, byte[] request, Duration patience)
+      throws InterruptedException {
+    if (RaftRoutes.asksForVote(route) && !peer.equals(self())) {
+      guard.checkUnlessKnown(peer);
+    }
+    if (guard.refusal().isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, "Another process answers as " + self() + ".");
+    }
+    return transport.call(peer, route, request, patience);
+  }
+
+  @Override
+  public void serve(Route route, Handler handler) {
+    transport.serve(route, handler);
+  }
+}

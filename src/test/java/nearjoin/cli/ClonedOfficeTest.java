@@ -1,0 +1,46 @@
+package nearjoin.cli;
+
+import static nearjoin.cli.InProcessCluster.NORTH;
+import static nearjoin.cli.InProcessCluster.SOUTH;
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.config.NodeConfig;
+import nearjoin.faults.Clones;
+import nearjoin.faults.Folders;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.server.node.Node;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copy of an office's folders runs at another address, over real connections. */
+@Timeout(120)
+class ClonedOfficeTest {
+  private static final String DEED = "{\"t\":\"one two three\"}";
+
+  @ParameterizedTest
+  @ValueSource(strings = {SOUTH, NORTH})
+  void theCloneIsNamedTakesNoWritesAndGivesNoCutoff(
+      String office, @TempDir Path folder, @TempDir Path copy) throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(folder)) {
+      cluster.run("record", "put", office.equals(SOUTH) ? NORTH : SOUTH, "a", DEED).succeeded();
+      NodeConfig real = NodeConfig.read(LocalCluster.open(folder).configFile(office));
+      NodeConfig cloned = Clones.configure(real, copy);
+      Folders.replace(cloned.data(), real.data());
+      Folders.replace(cloned.mirror(), real.mirror());
+      try (Node clone = Node.start(cloned)) {
+        assertFails(ErrorCode.NOT_ALLOWED, "Another process answers", clone::requireWritable);
+        cluster.run("record", "put", office, "b", DEED).succeeded();
+        assertThat(cluster.run("run", "--json").succeeded().json().path("pairs").asInt()).isOne();
+
+        await("the clone is named", () -> cluster.run("status").out().contains(copy.toString()));
+        assertThat(cluster.run("status", "--check").exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
+      }
+    }
+  }
+}
