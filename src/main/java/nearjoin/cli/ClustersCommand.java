@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import nearjoin.client.Target;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The groups of records that a run's pairs connect. */
@@ -19,34 +20,23 @@ final class ClustersCommand extends PagedCall {
   @Nullable Long limit;
 
   @Option(
-      names = "--office",
-      paramLabel = "OFFICE",
-      description = "Only those with a record there.")
-  @Nullable String office;
-
-  @Option(
-      names = "--kind",
-      paramLabel = "KIND",
-      description = "Only those with a record of this kind.")
-  @Nullable String kind;
-
-  @Option(
-      names = "--min-percent",
+      names = "--members",
       paramLabel = "N",
-      description = "Only those with a pair that scores N%% or more.")
-  @Nullable Integer leastPercent;
+      description = "List up to N records of each, and at most 100.")
+  @Nullable Integer members;
+
+  @Mixin SelectionOptions selection;
 
   @Override
-  Target target() {
-    return run.target("clusters")
-        .with("limit", limit)
-        .with("office", office)
-        .with("kind", kind)
-        .with("min_percent", leastPercent);
+  Target narrow(Target list) {
+    return selection.addTo(list).with("limit", limit).with("members", members);
   }
 
   @Override
   Table table(JsonNode clusters) {
+    if (members != null) {
+      return memberTable(clusters);
+    }
     Table table = new Table("CLUSTER", "NEW", "RECORDS", "PAIRS", "SCORES", "FIRST ID", "OFFICES");
     for (JsonNode cluster : clusters) {
       table.row(
@@ -64,6 +54,21 @@ final class ClustersCommand extends PagedCall {
   @Override
   String noun() {
     return "clusters";
+  }
+
+  private static Table memberTable(JsonNode clusters) {
+    Table table = new Table("CLUSTER", "RECORDS", "VERDICT", "OFFICE", "ID");
+    for (JsonNode cluster : clusters) {
+      for (JsonNode member : cluster.path("members")) {
+        table.row(
+            cluster.path("cluster"),
+            Units.count(cluster.path("records").asLong()),
+            cluster.path("verdict").path("finding").asText("-"),
+            member.path("office").asText(),
+            member.path("id").asText());
+      }
+    }
+    return table;
   }
 
   private static String scores(int lowest, int highest) {

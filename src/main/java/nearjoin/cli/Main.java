@@ -37,6 +37,8 @@ public final class Main {
           PairsCommand.class,
           ClustersCommand.class,
           PartnersCommand.class,
+          CompareCommand.class,
+          ExportCommand.class,
           StatusCommand.class,
           AuditCommand.class,
           SettingsCommand.class,

@@ -14,28 +14,35 @@ abstract class PagedCall extends ClusterCall {
   @Option(names = "--offset", paramLabel = "N", description = "Skip the first N. Default: 0.")
   @Nullable Long offset;
 
-  abstract Target target();
+  /** Adds the command's own parameters. */
+  abstract Target narrow(Target list);
 
   abstract Table table(JsonNode items);
 
-  /** What the list holds, in the plural. */
+  /** What the list holds, in the plural, which is its name in the API too. */
   abstract String noun();
 
   @Override
   final void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-    JsonNode page = client.voters().get(target().with("offset", offset));
+    JsonNode page =
+        client.voters().get(narrow(run.target(noun(), client, terminal)).with("offset", offset));
     JsonNode items = page.path("items");
     json.print(terminal, page, () -> table(items).print(terminal));
     terminal.flush();
+    if (page.has("notice")) {
+      terminal.progress(page.path("notice").asText());
+    }
+    String source = run.interim ? "--interim" : "--run " + page.path("run");
     long total = page.path("total").asLong();
     long next = page.path("offset").asLong() + items.size();
     terminal.progress(
-        "Run %s: %s of %s %s.%s"
+        "Run %s%s: %s of %s %s.%s"
             .formatted(
                 page.path("run"),
+                run.interim ? " (incomplete)" : "",
                 Units.count(items.size()),
                 Units.count(total),
                 noun(),
-                next < total ? " For more: --run " + page.path("run") + " --offset " + next : ""));
+                next < total ? " For more: " + source + " --offset " + next : ""));
   }
 }

@@ -20,8 +20,8 @@ final class PartnersCommand extends PagedCall {
   long limit = 100_000;
 
   @Override
-  Target target() {
-    return run.target("partners").with("office", office).with("id", id).with("limit", limit);
+  Target narrow(Target list) {
+    return list.with("office", office).with("id", id).with("limit", limit);
   }
 
   @Override

@@ -10,7 +10,9 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Single records, at their home office. */
@@ -59,16 +61,24 @@ final class RecordCommand {
 
   @Command(name = "get", description = "Print a record as JSON.")
   static final class Get extends OnRecord {
+    @Option(
+        names = "--run",
+        paramLabel = "N",
+        description = "As this run saw it. Default: as it is now.")
+    @Nullable Long run;
+
     @Override
     void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      OfficeClient home = client.office(office);
+      ValidRecord.checkId(id);
       byte[] record =
-          client
-              .office(office)
-              .get(ValidRecord.checkId(id))
-              .orElseThrow(
-                  () ->
-                      new NearjoinException(
-                          ErrorCode.NOT_FOUND, office + " has no record '" + id + "'."));
+          run != null
+              ? home.get(id, run)
+              : home.get(id)
+                  .orElseThrow(
+                      () ->
+                          new NearjoinException(
+                              ErrorCode.NOT_FOUND, office + " has no record '" + id + "'."));
       terminal.line(new String(record, UTF_8));
     }
   }

@@ -3,6 +3,7 @@ package nearjoin.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,9 +27,11 @@ final class Terminal {
   private final InputStream in;
   private final OutputStream out;
   private final PrintStream err;
+  private final boolean outIsFile;
 
   Terminal(InputStream in, OutputStream out, OutputStream err) {
     this.in = in;
+    outIsFile = out instanceof FileOutputStream file && isSeekable(file);
     this.out = new BufferedOutputStream(out, WRITE_BYTES);
     this.err = new PrintStream(err, true, UTF_8);
   }
@@ -55,6 +58,11 @@ final class Terminal {
         Terminal.this.flush();
       }
     };
+  }
+
+  /** Whether standard output is a file, and not a pipe or a terminal. */
+  boolean outIsFile() {
+    return outIsFile;
   }
 
   PrintStream err() {
@@ -99,6 +107,14 @@ final class Terminal {
       out.write(bytes, offset, length);
     } catch (IOException e) {
       throw outputFailure(e);
+    }
+  }
+
+  private static boolean isSeekable(FileOutputStream out) {
+    try {
+      return out.getChannel().position() >= 0;
+    } catch (IOException e) {
+      return false;
     }
   }
 

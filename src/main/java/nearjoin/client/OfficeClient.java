@@ -99,6 +99,11 @@ public final class OfficeClient {
     }
   }
 
+  /** The record as a run saw it. Throws {@code NOT_FOUND} if it saw none, or is no longer kept. */
+  public byte[] get(String id, long run) throws InterruptedException {
+    return connection.bytes(record(id).with("run", run));
+  }
+
   /** Streams the live records that were written after a sequence number, in order. */
   public void list(long after, Consumer<Listed> consumer) throws IOException, InterruptedException {
     try (InputStream lines =

@@ -37,7 +37,9 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Runs a command as the admin. */
   Cli.Outcome run(Object... arguments) {
-    return Cli.run(Stream.concat(Stream.of(arguments), Stream.of("--cluster", folder)).toArray());
+    List<Object> words = new ArrayList<>(List.of(arguments));
+    words.add(words.contains("--") ? words.indexOf("--") : words.size(), "--cluster=" + folder);
+    return Cli.run(words.toArray());
   }
 
   /** Makes a credential in the cluster, and returns the option that shows it. */

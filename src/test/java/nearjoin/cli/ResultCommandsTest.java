@@ -38,7 +38,7 @@ class ResultCommandsTest {
             "a,d1,b,d2,12,14,0.8571",
             "a,d1,c,d3,13,13,1.0000",
             "b,d2,c,d3,12,14,0.8571",
-            "a,\"=1+1,\"\"<b>&#/é\",d,007,8,8,1.0000");
+            "a,\"=1+1,\"\"<b>&#/é\",d,007,1,1,1.0000");
     assertThat(run("pairs", "--new").out()).isEqualTo(first);
 
     cluster.put("b", "d2", "parcel", "Nothing is like this");
@@ -71,7 +71,7 @@ class ResultCommandsTest {
     assertThat(run("partners", "a", "d1").out())
         .containsSubsequence("d3", "1.0000", "d2", "0.8571");
     assertThat(run("partners", "a", AuditedCluster.HOSTILE_ID).out()).contains("007");
-    assertThat(run("partners", "d", "7").err()).contains("0 of 0 partners");
+    assertThat(run("partners", "d", "alone").err()).contains("0 of 0 partners");
   }
 
   private Cli.Outcome run(String... words) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 
@@ -28,9 +27,12 @@ final class ClusterMarks {
 
   BitSet having(VerdictReader reader, LiveSegment segment, Predicate<Mark> wanted) {
     Map<String, Integer> incarnations = new HashMap<>();
-    for (AcceptedLoss loss : reader.run().report().facts().losses()) {
-      incarnations.put(loss.office(), reader.run().incarnation(loss.office()));
-    }
+    reader
+        .run()
+        .report()
+        .cutoffs()
+        .forEach((office, cutoff) -> incarnations.put(office, cutoff.incarnation()));
+    incarnations.values().removeIf(incarnation -> incarnation == 0);
     return bySegment
         .computeIfAbsent(new Key(segment.item().segment(), incarnations), _ -> new Marks())
         .having(reader, segment, wanted);

@@ -9,6 +9,7 @@ import java.util.List;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Turns;
@@ -58,7 +59,8 @@ public final class VerdictStore {
   }
 
   /** The view, once the leader has carried the verdicts to a run or taken too long about it. */
-  public VerdictView viewFor(long run) throws InterruptedException {
+  public VerdictView viewFor(long asked) throws InterruptedException {
+    long run = carriedAs(asked);
     long end = System.nanoTime() + CARRY_WAIT.toNanos();
     while (context
         .log()
@@ -105,12 +107,21 @@ public final class VerdictStore {
         batch.add(events.get(done + batch.size()).encode());
         bytes += batch.getLast().length;
       }
-      if (!submit(new Entry.AppendVerdicts(read.serial(), run, batch, List.of()))) {
+      if (!submit(new Entry.AppendVerdicts(read.serial(), carriedAs(run), batch, List.of()))) {
         break;
       }
       done += batch.size();
     }
     return done;
+  }
+
+  /**
+   * Verdicts are carried only to complete runs, so an interim result goes by the latest of those.
+   */
+  private long carriedAs(long run) {
+    return Math.min(
+        run,
+        context.log().read(state -> state.runs().latestComplete().map(RunReport::run).orElse(0L)));
   }
 
   /** False if it was based on an old view. The next view is then newer. */

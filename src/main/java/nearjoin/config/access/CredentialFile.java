@@ -68,6 +68,11 @@ public final class CredentialFile implements Credentials {
     return HashedCredential.holderOf(secret, current());
   }
 
+  @Override
+  public List<Credential> holders() throws IOException {
+    return current().stream().map(HashedCredential::credential).toList();
+  }
+
   private synchronized List<HashedCredential> current() throws IOException {
     BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
     List<Object> stamp = List.of(String.valueOf(now.fileKey()), now.lastModifiedTime(), now.size());

@@ -3,6 +3,7 @@ package nearjoin.results.query;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 import nearjoin.results.Score;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
@@ -15,11 +16,24 @@ public enum PairFormat {
   /** Exact values, for programs. */
   CSV("text/csv", "csv"),
   JSONL("application/jsonl", "jsonl"),
+  /**
+   * As {@link #CSV}, but an apostrophe precedes an id that a spreadsheet would run as a formula.
+   */
+  GUARDED("text/csv", "csv"),
   /** CSV in which an apostrophe precedes any text that a spreadsheet might take for a formula. */
   SPREADSHEET("text/csv", "csv");
 
   private static final CSVFormat QUOTE_ALL =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
+
+  /**
+   * Starts like a formula, with full-width signs too. After a sign other than {@code =}, a name or
+   * a number alone can call nothing, and real ids such as {@code -Xk2_9} look so. Apostrophes in
+   * front count, so that no two ids become one.
+   */
+  private static final Pattern FORMULA =
+      Pattern.compile(
+          "'*[\\s\\p{Z}\\p{Cf}]*([=\uFF1D]|[-+@\uFF0B\uFF0D\uFF20](?![\\p{L}\\p{N}_.-]*$))");
 
   private final String mediaType;
   private final String extension;
@@ -41,6 +55,8 @@ public enum PairFormat {
   public String cell(String text) {
     return switch (this) {
       case CSV -> csvCell(CSVFormat.RFC4180, text);
+      case GUARDED ->
+          FORMULA.matcher(text).lookingAt() ? csvCell(QUOTE_ALL, "'" + text) : CSV.cell(text);
       case JSONL -> new String(JsonStringEncoder.getInstance().quoteAsString(text));
       case SPREADSHEET -> csvCell(QUOTE_ALL, startsPlainly(text) ? text : "'" + text);
     };
@@ -48,7 +64,8 @@ public enum PairFormat {
 
   /** Whether some UTF-8 is its own {@link #cell}, as most ids are. It may say no when in doubt. */
   boolean isOwnCell(byte[] text, int from, int to) {
-    if (this == SPREADSHEET) {
+    if (this == SPREADSHEET
+        || (this == GUARDED && from < to && !Character.isLetterOrDigit(text[from]))) {
       return false;
     }
     for (int at = from; at < to; at++) {

@@ -1,6 +1,7 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import nearjoin.common.error.ErrorCode;
@@ -19,9 +20,9 @@ public final class Api {
 
   public static ApiServer serve(Node node, NodeConfig config) {
     SSLContext tls = config.https() == null ? null : TlsContexts.server(config.https());
-    Credentials credentials = new CredentialFile(config.credentials()).or(node.credentials());
     try {
-      return new ApiServer(config.http().resolve(), tls, credentials, routes(node, config));
+      return new ApiServer(
+          config.http().resolve(), tls, credentials(node, config), routes(node, config));
     } catch (IOException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
@@ -40,16 +41,31 @@ public final class Api {
     new CredentialEndpoints(node.credentials()).addTo(router);
     new NodeEndpoints(node).addTo(router);
     new MetricsEndpoints(node).addTo(router);
-    new RecordEndpoints(node.office(), () -> checkedStore(node)).addTo(router);
+    new RecordEndpoints(
+            node.office(),
+            () -> checkedStore(node),
+            run -> node.control().watchRun(run, Duration.ZERO).report())
+        .addTo(router);
     new SourceEndpoints(node.office(), node.sources()).addTo(router);
     new RunEndpoints(node.control()).addTo(router);
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
     new MemberEndpoints(node.office(), node.control()).addTo(router);
     new VoterBackupEndpoints(node.control()).addTo(router);
-    new ResultEndpoints(node::openResult, node.control()).addTo(router);
-    new ReviewEndpoints(node::openResult, node.control()).addTo(router);
+    addReview(router, node, credentials(node, config));
     return router;
+  }
+
+  static void addReview(Router router, Node node, Credentials credentials) {
+    Reviews reviews = new Reviews(node);
+    new ResultEndpoints(reviews).addTo(router);
+    new VerdictEndpoints(reviews, credentials).addTo(router);
+    new ExportEndpoints(reviews).addTo(router);
+    PageEndpoints.addTo(router);
+  }
+
+  private static Credentials credentials(Node node, NodeConfig config) {
+    return new Credentials.Either(new CredentialFile(config.credentials()), node.credentials());
   }
 
   private static RecordStore checkedStore(Node node) throws InterruptedException {

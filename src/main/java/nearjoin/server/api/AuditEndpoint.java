@@ -16,8 +16,13 @@ import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /** Checking a complete run on a sample. A client repeats its request until the report is ready. */
-record AuditEndpoint(ResultQuery.Results results, Audits audits) {
+record AuditEndpoint(AuditEndpoint.Results results, Audits audits) {
   private static final Duration WAIT = Duration.ofSeconds(20);
+
+  /** Pins a complete run: the one with that number, or else the latest. */
+  interface Results {
+    PinnedResult open(OptionalLong run) throws InterruptedException;
+  }
 
   private record Wanted(@Nullable Long run, @Nullable Integer sample, @Nullable Long seed) {}
 

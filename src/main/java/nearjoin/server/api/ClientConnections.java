@@ -45,13 +45,14 @@ final class ClientConnections extends ServerConnector {
     }
 
     /** Lifts the limits until the next {@link #awaitRequest}. */
-    void authenticated() {
+    void liftLimits() {
       awaitsRequest = false;
       silent.leave(this);
       unauthenticated.leave(this);
     }
 
     void awaitRequest() {
+      liftLimits();
       awaitsRequest = true;
       silent.enter(this, source, this::close);
     }

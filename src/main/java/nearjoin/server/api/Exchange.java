@@ -63,7 +63,7 @@ final class Exchange implements AutoCloseable {
 
   /** For a request that has shown a credential or a ticket: it gets time, and a slot. */
   void admit(RequestSlots.Kind kind) {
-    client.authenticated();
+    client.liftLimits();
     admitted = true;
     slots.take(kind, client);
   }
@@ -81,9 +81,7 @@ final class Exchange implements AutoCloseable {
 
   @Override
   public void close() {
-    if (admitted) {
-      slots.release(client);
-      client.awaitRequest();
-    }
+    slots.release(client);
+    client.awaitRequest();
   }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -22,6 +23,7 @@ import nearjoin.records.store.Snapshot;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.node.RecordsAtCutoff;
 
 /** The records of this node's own office. */
 final class RecordEndpoints {
@@ -36,14 +38,21 @@ final class RecordEndpoints {
     RecordStore get() throws InterruptedException;
   }
 
+  /** Asks the voters for a run's report. */
+  interface Runs {
+    RunReport report(long run) throws InterruptedException;
+  }
+
   private final String office;
+  private final Runs runs;
   private final CheckedStore checkedStore;
   private final RetryFence fence = new RetryFence();
   private final int maxLargeWrites =
       Math.clamp(Runtime.getRuntime().maxMemory() / 2 / HEAP_PER_LARGE_WRITE, 2, 16);
   private final Semaphore largeWrites = new Semaphore(maxLargeWrites, true);
 
-  RecordEndpoints(String office, CheckedStore checkedStore) {
+  RecordEndpoints(String office, CheckedStore checkedStore, Runs runs) {
+    this.runs = runs;
     this.office = office;
     this.checkedStore = checkedStore;
   }
@@ -53,7 +62,7 @@ final class RecordEndpoints {
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
     router.post(OFFICE + "/differences", Access.WRITE_RECORDS, withinHeap(this::differences));
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
-    router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get);
+    router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).takes("run");
     router.put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, withinHeap(this::put));
     router.delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, this::delete);
     router.post(
@@ -103,14 +112,29 @@ final class RecordEndpoints {
   }
 
   private Response get(Request request) throws InterruptedException {
+    RecordStore store = storeFor(request);
+    Optional<Long> run = request.number("run");
+    String id = request.path("id");
     Version version =
-        storeFor(request)
-            .get(request.path("id"))
+        (run.isEmpty()
+                ? store.get(id)
+                : RecordsAtCutoff.snapshotOf(office, store, cutoffOf(run.get())).get(id))
             .orElseThrow(
                 () -> new NearjoinException(ErrorCode.NOT_FOUND, office + " has no such record."));
     request.noteRead(Map.of(office, List.of(version.id())));
     return Response.bytes(Response.JSON, new ValidRecord(version.id(), version.fields()).toJson())
         .withHeader("Nearjoin-Sequence", Long.toString(version.sequence()));
+  }
+
+  private Position cutoffOf(long run) throws InterruptedException {
+    Position cutoff = runs.report(run).cutoffs().get(office);
+    if (cutoff == null) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND,
+          "Run %d has not finished, is no longer kept, or did not cover %s."
+              .formatted(run, office));
+    }
+    return cutoff;
   }
 
   private Response put(Request request) throws IOException, InterruptedException {

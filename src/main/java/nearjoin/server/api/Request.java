@@ -64,6 +64,23 @@ public final class Request {
     return Optional.ofNullable(query.get(name));
   }
 
+  String required(String name) {
+    return query(name).orElseThrow(() -> badInput("The query needs '" + name + "'."));
+  }
+
+  <T extends Enum<T>> Optional<T> choice(String name, T[] choices) {
+    return query(name).map(text -> choice(name, text, choices));
+  }
+
+  /** Throws if one of these is given, since the rest of the query would make it meaningless. */
+  void refuse(List<String> names, String because) {
+    for (String name : names) {
+      if (query.containsKey(name)) {
+        throw badInput("'" + name + "' does not go with " + because + ".");
+      }
+    }
+  }
+
   /** A query parameter that is a whole number, 0 or more. */
   public Optional<Long> number(String name) {
     return query(name).map(text -> parseNumber(name, text));

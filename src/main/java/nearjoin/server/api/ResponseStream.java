@@ -41,7 +41,7 @@ final class ResponseStream extends OutputStream {
     if (length != Response.STREAMED) {
       target.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
     }
-    if (!exchange.admitted()) {
+    if (!exchange.admitted() && !answer.headers().containsKey("Connection")) {
       target.getHeaders().put(HttpHeader.CONNECTION, "close");
     }
     ResponseStream out = new ResponseStream(target, length);

@@ -4,20 +4,21 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.HexFormat;
-import java.util.function.BiFunction;
+import nearjoin.common.json.Json;
 import nearjoin.results.query.PairFormat;
-import nearjoin.results.query.ResultSummary;
-import nearjoin.server.node.Control;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.review.ClusterDetail;
+import nearjoin.server.review.ClusterRow;
+import nearjoin.server.review.Comparison;
 import nearjoin.server.review.PairListing;
-import nearjoin.server.review.RunReview;
+import nearjoin.server.review.RecordSearch;
+import nearjoin.server.review.Review;
+import nearjoin.server.review.ReviewProgress;
 
-/** Reading a complete run's pairs and clusters. Each answer comes from one run, and names it. */
+/** Reading a run's pairs, clusters and findings. Each answer comes from one run, and names it. */
 final class ResultEndpoints {
   private static final long MAX_ROWS = 10_000;
   private static final long MAX_PARTNERS = 100_000;
-  private static final long MAX_KINDS = 200;
+  private static final long MAX_MEMBERS = 100;
   private static final int ZSTD_LEVEL = 1;
   private static final int ZSTD_THREADS = 2;
 
@@ -25,72 +26,113 @@ final class ResultEndpoints {
     ZSTD
   }
 
-  private final ResultQuery.Results results;
-  private final Control control;
+  /** Makes what is sent as JSON. */
+  private interface View {
+    Object of(Review review, ResultQuery query) throws InterruptedException;
+  }
 
-  ResultEndpoints(ResultQuery.Results results, Control control) {
-    this.results = results;
-    this.control = control;
+  private final Reviews reviews;
+
+  ResultEndpoints(Reviews reviews) {
+    this.reviews = reviews;
   }
 
   void addTo(Router router) {
     router
         .get("/v1/pairs", Access.READ_RESULTS, this::pairs)
+        .takes(Reviews.SOURCE)
         .takes(ResultQuery.LISTING)
-        .takes(ResultQuery.SELECTION)
         .takes("compression");
-    router.get("/v1/summary", Access.READ_RESULTS, this::summary).takes("run");
-    list(
+    router.get(
+        "/v1/interim",
+        Access.READ_FINDINGS,
+        _ -> Response.json(Json.object().putPOJO("interim", reviews.newestInterim().orElse(null))));
+    view(router, "/v1/summary", Access.READ_RESULTS, (review, _) -> SummaryJson.of(review));
+    view(router, "/v1/progress", Access.READ_RESULTS, (review, _) -> ReviewProgress.of(review));
+    view(
             router,
-            "/v1/clusters",
-            (review, query) ->
-                review.clusters(
-                    query.selection(),
-                    query.choice("show", RunReview.Show.values()).orElse(RunReview.Show.ALL),
-                    query.window(MAX_ROWS)))
-        .takes(ResultQuery.SELECTION)
-        .takes("show");
-    list(
-        router,
-        "/v1/clusters/{cluster}",
-        (review, query) ->
-            review.cluster(query.request().pathNumber("cluster"), query.window(MAX_ROWS)));
-    list(
+            "/v1/comparison",
+            Access.READ_FINDINGS,
+            (review, query) -> Comparison.of(review, query.pairName(), query.request()::noteRead))
+        .takes(ResultQuery.PAIR);
+    view(
             router,
-            "/v1/partners",
+            "/v1/findings",
+            Access.READ_FINDINGS,
             (review, query) ->
-                review.partners(
-                    query.required("office"), query.required("id"), query.window(MAX_PARTNERS)))
-        .takes("office", "id");
+                query.findings(review).page(query.findingState(), query.window(MAX_ROWS)))
+        .takes(ResultQuery.WINDOW)
+        .takes("office", "state");
+    list(router, "/v1/clusters", ResultEndpoints::clusters)
+        .takes(ResultQuery.FILTERS)
+        .takes("from", "members");
+    list(router, "/v1/clusters/{cluster}", ResultEndpoints::cluster)
+        .takes(ResultQuery.PAIR_FILTERS)
+        .takes("member_office", "member_id");
+    list(router, "/v1/partners", ResultEndpoints::partners).takes("office", "id");
     list(
             router,
             "/v1/lookup",
-            (review, query) -> review.lookUp(query.required("id"), query.window(MAX_ROWS)))
+            (review, query) ->
+                new RecordSearch(review)
+                    .lookUp(query.request().required("id"), query.window(MAX_ROWS)))
         .takes("id");
   }
 
-  private Route list(Router router, String path, BiFunction<RunReview, ResultQuery, Object> view) {
-    return router
-        .get(
-            path,
-            Access.READ_RESULTS,
-            request -> {
-              ResultQuery query = new ResultQuery(request, results);
-              return Response.json(view.apply(new RunReview(query.pin(), control), query));
-            })
-        .takes(ResultQuery.WINDOW);
+  private Route list(Router router, String path, View view) {
+    return view(router, path, Access.READ_RESULTS, view).takes(ResultQuery.WINDOW);
+  }
+
+  private Route view(Router router, String path, Access access, View view) {
+    return router.get(path, access, request -> answer(request, view)).takes(Reviews.SOURCE);
+  }
+
+  private Response answer(Request request, View view) throws InterruptedException {
+    Review review = reviews.open(request);
+    Object content = view.of(review, new ResultQuery(request));
+    if (review.interim() != null) {
+      content = Json.MAPPER.<ObjectNode>valueToTree(content).putPOJO("interim", review.interim());
+    }
+    return Reviews.labelled(Response.json(content), review);
+  }
+
+  private static Object clusters(Review review, ResultQuery query) {
+    Request request = query.request();
+    return ClusterRow.page(
+        review,
+        query.selection(review),
+        request.number("from").orElse(0L),
+        query.window(MAX_ROWS),
+        request.number("members", MAX_MEMBERS).orElse(0L).intValue());
+  }
+
+  private static Object cluster(Review review, ResultQuery query) {
+    Request request = query.request();
+    return ClusterDetail.of(
+        review,
+        request.pathNumber("cluster"),
+        query.selection(review),
+        new ClusterDetail.MemberFilter(
+            request.query("member_office"), request.query("member_id").orElse("")),
+        query.window(MAX_ROWS));
+  }
+
+  private static Object partners(Review review, ResultQuery query) throws InterruptedException {
+    Request request = query.request();
+    return new RecordSearch(review)
+        .partners(request.required("office"), request.required("id"), query.window(MAX_PARTNERS));
   }
 
   private Response pairs(Request request) throws InterruptedException {
-    ResultQuery query = new ResultQuery(request, results);
+    ResultQuery query = new ResultQuery(request);
     PairFormat format = query.format();
-    PinnedResult pinned = query.pin();
-    PairListing listing = query.listing(pinned);
+    Review review = reviews.open(request);
+    PairListing listing = query.listing(reviews, review);
     Response response =
-        query.choice("compression", Compression.values()).isPresent()
+        request.choice("compression", Compression.values()).isPresent()
             ? Response.stream("application/zstd", out -> writeCompressed(listing, format, out))
             : Response.stream(format.mediaType(), out -> listing.writeTo(out, format));
-    return response.withHeader("Nearjoin-Run", Long.toString(pinned.report().run()));
+    return Reviews.labelled(response, review);
   }
 
   private static void writeCompressed(PairListing listing, PairFormat format, OutputStream out)
@@ -98,19 +140,5 @@ final class ResultEndpoints {
     try (ZstdOutputStreamNoFinalizer zstd = new ZstdOutputStreamNoFinalizer(out, ZSTD_LEVEL)) {
       listing.writeTo(zstd.setWorkers(ZSTD_THREADS), format);
     }
-  }
-
-  private Response summary(Request request) throws InterruptedException {
-    PinnedResult pinned = new ResultQuery(request, results).pin();
-    ResultSummary summary = pinned.result().summary();
-    ObjectNode json = RunJson.of(pinned.report());
-    return Response.json(
-        json.put("clusters", summary.clusters())
-            .put("checksum", HexFormat.of().toHexDigits(summary.checksum()))
-            .putPOJO("pairs_by_percent", summary.pairsByScore())
-            .putPOJO("pairs_by_office", summary.pairsByOffice())
-            .putPOJO(
-                "kinds",
-                pinned.result().records().kinds().stream().limit(MAX_KINDS).sorted().toList()));
   }
 }

@@ -2,43 +2,42 @@ package nearjoin.server.api;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.stream.Stream;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.Result;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.review.Findings;
 import nearjoin.server.review.PairListing;
 import nearjoin.server.review.PairName;
+import nearjoin.server.review.Review;
 import nearjoin.server.review.Selection;
 import nearjoin.server.review.Window;
 
-/** The query parameters that all readers of results share. */
-record ResultQuery(Request request, ResultQuery.Results results) {
-  static final List<String> WINDOW = List.of("run", "offset", "limit");
-  static final List<String> SELECTION = List.of("office", "kind", "min_percent");
-  static final List<String> LISTING = List.of("run", "format", "only", "cluster");
-  static final List<String> PAIR = List.of("run", "office_a", "id_a", "office_b", "id_b");
+/** The query parameters that readers of results share. */
+record ResultQuery(Request request) {
+  static final List<String> WINDOW = List.of("offset", "limit");
+  static final List<String> PAIR_FILTERS =
+      List.of("office", "kind", "min_percent", "below_percent");
+  static final List<String> FILTERS =
+      Stream.concat(
+              PAIR_FILTERS.stream(),
+              Stream.of("show", "verdict", "assignee", "min_size", "max_size"))
+          .toList();
+  static final List<String> LISTING =
+      Stream.concat(FILTERS.stream(), Stream.of("format", "only", "cluster")).toList();
+  static final List<String> PAIR = List.of("office_a", "id_a", "office_b", "id_b");
 
   private static final long DEFAULT_LIMIT = 50;
   private static final long ALL_PERCENT = 100;
-
-  /** Pins a complete run: the one with that number, or else the latest. */
-  interface Results {
-    PinnedResult open(OptionalLong run) throws InterruptedException;
-  }
 
   private enum Only {
     NEW,
     GONE
   }
 
-  PinnedResult pin() throws InterruptedException {
-    return results.open(request.number("run").map(OptionalLong::of).orElseGet(OptionalLong::empty));
-  }
-
-  String required(String name) {
-    return request
-        .query(name)
-        .orElseThrow(() -> Request.badInput("The query needs '" + name + "'."));
+  private enum Show {
+    ALL,
+    NEW,
+    UNREVIEWED
   }
 
   Window window(long mostItems) {
@@ -47,44 +46,70 @@ record ResultQuery(Request request, ResultQuery.Results results) {
         request.number("limit", mostItems).orElse(DEFAULT_LIMIT));
   }
 
-  Selection selection() {
-    int leastPercent = request.number("min_percent", ALL_PERCENT).orElse(0L).intValue();
-    return new Selection(request.query("office"), request.query("kind"), leastPercent);
+  Selection selection(Review review) {
+    Show show = request.choice("show", Show.values()).orElse(Show.ALL);
+    Optional<Selection.Standing> verdict = request.choice("verdict", Selection.Standing.values());
+    if (show == Show.UNREVIEWED && verdict.isPresent()) {
+      throw Request.badInput("The query takes 'show=unreviewed' or 'verdict', not both.");
+    }
+    return new Selection(
+            request.query("office"),
+            request.query("kind"),
+            request.number("min_percent", ALL_PERCENT).orElse(0L).intValue(),
+            request
+                .number("below_percent", ALL_PERCENT)
+                .map(Long::intValue)
+                .orElse(Selection.ABOVE_ALL_SCORES),
+            show == Show.NEW,
+            show == Show.UNREVIEWED ? Optional.of(Selection.Standing.NONE) : verdict,
+            request.query("assignee"),
+            request.number("min_size").orElse(2L),
+            request.number("max_size").orElse(Long.MAX_VALUE))
+        .checkedAgainst(review);
   }
 
   PairName pairName() {
     return new PairName(
-        required("office_a"), required("id_a"), required("office_b"), required("id_b"));
+        request.required("office_a"),
+        request.required("id_a"),
+        request.required("office_b"),
+        request.required("id_b"));
   }
 
   PairFormat format() {
-    return choice("format", PairFormat.values()).orElse(PairFormat.CSV);
+    return request.choice("format", PairFormat.values()).orElse(PairFormat.CSV);
   }
 
-  PairListing listing(PinnedResult pinned) throws InterruptedException {
-    return wholeListing(pinned).narrowedTo(selection());
+  Findings findings(Review review) {
+    return new Findings(review, request.query("office"));
   }
 
-  <T extends Enum<T>> Optional<T> choice(String name, T[] choices) {
-    return request.query(name).map(text -> Request.choice(name, text, choices));
+  Findings.State findingState() {
+    return request.choice("state", Findings.State.values()).orElse(Findings.State.CONFIRMED);
   }
 
-  private PairListing wholeListing(PinnedResult pinned) throws InterruptedException {
-    Result result = pinned.result();
-    Optional<Only> only = choice("only", Only.values());
+  PairListing listing(Reviews reviews, Review review) throws InterruptedException {
+    Selection selection = selection(review);
+    Optional<Only> only = request.choice("only", Only.values());
     Optional<Long> cluster = request.number("cluster");
-    if (only.isEmpty()) {
-      return cluster
-          .map(it -> PairListing.ofCluster(result, it))
-          .orElseGet(() -> PairListing.all(result));
+    if (Stream.of(only.isPresent(), cluster.isPresent(), selection.concernsWholeClusters())
+            .filter(given -> given)
+            .count()
+        > 1) {
+      throw Request.badInput(
+          "The query takes only one of 'only', 'cluster', and filters of whole clusters.");
+    } else if (cluster.isPresent()) {
+      return PairListing.ofCluster(review, cluster.get()).narrowedTo(review, selection);
+    } else if (only.isEmpty()) {
+      return PairListing.selected(review, selection);
     }
-    if (cluster.isPresent()) {
-      throw Request.badInput("The query takes 'only' or 'cluster', not both.");
+    if (only.get() == Only.GONE) {
+      review.requireComplete("which pairs are gone");
     }
-    long baseRun = pinned.report().base();
-    Result base = baseRun == 0 ? Result.EMPTY : results.open(OptionalLong.of(baseRun)).result();
-    return only.get() == Only.NEW
-        ? PairListing.gained(base, result)
-        : PairListing.lost(base, result);
+    Result base = reviews.baseOf(review);
+    return (only.get() == Only.NEW
+            ? PairListing.gained(base, review.result())
+            : PairListing.lost(base, review.result()))
+        .narrowedTo(review, selection);
   }
 }

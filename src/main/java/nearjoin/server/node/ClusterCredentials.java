@@ -42,6 +42,12 @@ public final class ClusterCredentials implements Credentials {
     return copy.holderOf(secret);
   }
 
+  @Override
+  public List<Credential> holders() {
+    return copy.holders();
+  }
+
+  /** Confirmed with a quorum. */
   public List<Credential> list() throws InterruptedException {
     return log().readConfirmed(state -> state.credentials().all()).stream()
         .map(HashedCredential::credential)

@@ -12,7 +12,6 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.VerdictStore;
-import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +75,6 @@ public interface Control {
    */
   void trustThisVoter() throws InterruptedException;
 
-  /** Fetches a version, live or dead, from its home. {@code NOT_FOUND} once it is not kept. */
-  Version fetchVersion(String office, int incarnation, long sequence) throws InterruptedException;
-
   /** Voters only. */
   VerdictStore verdicts();
 
@@ -89,8 +85,8 @@ public interface Control {
   VoterRestore restoreVoters();
 
   /**
-   * Voters only: a record as it was at its office's cutoff in a run. Throws {@code NOT_FOUND} if
-   * there was none, or if the office no longer keeps that cutoff.
+   * Voters only: those of the records that existed at the cutoff. Throws {@code NOT_FOUND} if the
+   * office no longer keeps that cutoff.
    */
-  Version fetchRecord(String office, String id, Position cutoff) throws InterruptedException;
+  List<Version> fetchRecords(String office, RecordsAtCutoff request) throws InterruptedException;
 }

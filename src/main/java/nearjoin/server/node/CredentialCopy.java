@@ -66,6 +66,11 @@ final class CredentialCopy implements Credentials {
     return HashedCredential.holderOf(secret, credentials);
   }
 
+  @Override
+  public List<Credential> holders() {
+    return credentials.stream().map(HashedCredential::credential).toList();
+  }
+
   /** One at a time, so that an older answer never replaces a newer one. */
   void fetch() throws InterruptedException {
     fetching.lockInterruptibly();

@@ -12,7 +12,6 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
 /** The control messages that no run depends on. */
@@ -24,8 +23,6 @@ final class NodeCalls {
   static final Call<Nothing, Health> HEALTH = new Call<>(30, "status", Nothing.class, Health.class);
   static final Call<Long, RosterNews> NEWER_ROSTER =
       new Call<>(31, MEMBERS, Long.class, RosterNews.class);
-  static final Call<VersionName, Version> VERSION =
-      new Call<>(32, "review", VersionName.class, Version.class);
   static final Call<Position, Position> GIVE_UP_ON =
       new Call<>(33, MEMBERS, Position.class, Position.class);
 
@@ -76,9 +73,6 @@ final class NodeCalls {
 
   /** Holds a roster only if it is newer than the asker's. */
   record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
-
-  record VersionName(
-      @JsonProperty("incarnation") int incarnation, @JsonProperty("sequence") long sequence) {}
 
   /** What an office says of itself as it checks in. */
   record Hello(

@@ -20,7 +20,6 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -124,18 +123,9 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   }
 
   @Override
-  public Version fetchRecord(String office, String id, Position cutoff)
+  public List<Version> fetchRecords(String office, RecordsAtCutoff request)
       throws InterruptedException {
-    RecordAtCutoff request = new RecordAtCutoff(id, cutoff);
-    return RecordAtCutoff.CALL.ask(
-        parts.transport(), office, request, parts.timing().briefPatience());
-  }
-
-  @Override
-  public Version fetchVersion(String office, int incarnation, long sequence)
-      throws InterruptedException {
-    NodeCalls.VersionName name = new NodeCalls.VersionName(incarnation, sequence);
-    return NodeCalls.VERSION.ask(parts.transport(), office, name, parts.timing().briefPatience());
+    return request.ask(parts.transport(), office, parts.timing().briefPatience());
   }
 
   @Override

@@ -17,8 +17,6 @@ import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
-import nearjoin.records.store.Version;
-import nearjoin.server.node.NodeCalls.VersionName;
 import org.jspecify.annotations.Nullable;
 
 /** An office's answers to the voters. */
@@ -54,8 +52,7 @@ final class OfficeRpcHandlers {
     OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
     OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
     OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
-    NodeCalls.VERSION.serve(voters, (_, name) -> version(name));
-    RecordAtCutoff.CALL.serve(voters, (_, request) -> record(request));
+    RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
   }
@@ -104,18 +101,7 @@ final class OfficeRpcHandlers {
     return NOTHING;
   }
 
-  private Version version(VersionName name) throws InterruptedException {
-    gate.requireOpen();
-    return store
-        .version(name.sequence())
-        .filter(_ -> store.position().incarnation() == name.incarnation())
-        .orElseThrow(
-            () ->
-                new NearjoinException(
-                    ErrorCode.NOT_FOUND, office + " no longer keeps that version of the record."));
-  }
-
-  private Version record(RecordAtCutoff request) throws InterruptedException {
+  private RecordsAtCutoff.Found records(RecordsAtCutoff request) throws InterruptedException {
     gate.requireOpen();
     return request.answer(office, store);
   }

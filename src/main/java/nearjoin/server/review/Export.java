@@ -4,106 +4,161 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Instant;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
-import nearjoin.cluster.log.RunReport;
+import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictReader;
-import nearjoin.common.json.Json;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.ResultRecords;
-import nearjoin.server.node.PinnedResult;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file for an auditor. Its first line names its run, cutoff time, threshold and offices. Its CSV
- * is always the kind in which no cell can become a formula.
+ * A file for an auditor: one plain table, whose name says its run and what it holds. Its CSV is
+ * always the kind in which no cell can become a formula.
  */
-public final class Export {
-  private final PinnedResult pinned;
-  private final PairFormat format;
+public record Export(String fileName, PairFormat format, Content content) {
+  private static final int MAX_NAME_CHARACTERS = 150;
 
-  public Export(PinnedResult pinned, PairFormat format) {
-    this.pinned = pinned;
-    this.format = format == PairFormat.CSV ? PairFormat.SPREADSHEET : format;
+  /** Writes the table. */
+  public interface Content {
+    void writeTo(OutputStream out, PairFormat format) throws IOException, InterruptedException;
   }
 
-  public String fileName(String content) {
-    return "nearjoin-run-" + pinned.report().run() + "-" + content + "." + format.extension();
+  public static Export ofPairs(Review review, PairFormat format, PairListing listing) {
+    return of(review, format, "pairs", listing.words(), listing::writeTo);
   }
 
-  public void writePairs(PairListing listing, OutputStream out) throws IOException {
-    writeHeading(listing.title(), out);
-    listing.writeTo(out, format);
+  public static Export ofWorklist(Review review, PairFormat format, Worklist worklist) {
+    return of(review, format, "worklist", worklist.listing().words(), worklist::writeTo);
   }
 
-  public void writeVerdicts(Verdicts verdicts, OutputStream out) throws IOException {
-    writeHeading("verdicts", out);
-    List<Map<String, Object>> rows = verdicts.all().map(this::row).toList();
-    if (format != PairFormat.JSONL && !rows.isEmpty()) {
-      writeCells(rows.getFirst().keySet(), out);
+  public static Export ofVerdicts(Review review, PairFormat format) {
+    return of(review, format, "verdicts", List.of(), (out, as) -> writeVerdicts(review, out, as));
+  }
+
+  public static Export ofFindings(Findings findings, Findings.State state, PairFormat format) {
+    if (state == Findings.State.FIXED) {
+      findings.review().requireComplete("which findings are fixed");
     }
-    for (Map<String, Object> row : rows) {
-      writeLine(row, row.values(), out);
-    }
+    List<String> words =
+        Stream.concat(Stream.of(label(state)), findings.office().stream()).toList();
+    return of(
+        findings.review(),
+        format,
+        "findings",
+        words,
+        (out, as) -> writeFindings(findings, state, out, as));
   }
 
-  /** A pair names both its records, and a larger cluster only its first. */
-  private Map<String, Object> row(VerdictReader.Applied applied) {
-    ResultRecords records = pinned.result().records();
-    int[] subject = applied.records();
-    Verdict verdict = applied.verdict();
-    Map<String, Object> row = new LinkedHashMap<>();
-    row.put("cluster", pinned.result().clusters().numberOf(subject[0]).orElseThrow());
-    row.put("records", subject.length);
-    row.put("office_a", records.office(subject[0]));
-    row.put("id_a", records.id(subject[0]));
-    row.put("office_b", subject.length == 2 ? records.office(subject[1]) : "");
-    row.put("id_b", subject.length == 2 ? records.id(subject[1]) : "");
-    row.put("finding", String.valueOf(verdict.finding()).toLowerCase(Locale.ROOT));
-    row.put("note", verdict.note());
-    row.put("by", verdict.by());
-    row.put("at", verdict.at());
-    return row;
-  }
-
-  private void writeHeading(String content, OutputStream out) throws IOException {
-    RunReport report = pinned.report();
-    Map<String, Object> heading = new LinkedHashMap<>();
-    heading.put("run", report.run());
-    heading.put("cutoff_time", Instant.ofEpochMilli(report.requestedAtMillis()));
-    heading.put("threshold", report.settings().threshold().toString());
-    heading.put("content", content);
-    heading.put("offices", report.cutoffs().keySet());
+  public void writeTo(OutputStream out) throws IOException, InterruptedException {
     if (format != PairFormat.JSONL) {
       // Without a byte order mark, spreadsheets guess a legacy encoding.
       out.write("\uFEFF".getBytes(UTF_8));
     }
-    writeLine(
-        heading,
-        heading.entrySet().stream().map(it -> it.getKey() + ": " + it.getValue()).toList(),
-        out);
+    content.writeTo(out, format);
   }
 
-  private void writeLine(Map<String, Object> asJson, Collection<?> asCells, OutputStream out)
+  /** A constant as the API spells it, or nothing. */
+  static String label(@Nullable Enum<?> constant) {
+    return constant == null ? "" : constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Export of(
+      Review review, PairFormat format, String noun, List<String> words, Content content) {
+    String name =
+        Stream.concat(
+                Stream.of(
+                    (review.interim() == null ? "nearjoin-run-" : "nearjoin-INCOMPLETE-run-")
+                        + review.run(),
+                    noun),
+                words.stream())
+            .flatMapToInt(word -> ("-" + word).codePoints())
+            .skip(1)
+            .limit(MAX_NAME_CHARACTERS)
+            .mapToObj(
+                character ->
+                    Character.isLetterOrDigit(character) ? Character.toString(character) : "-")
+            .collect(Collectors.joining());
+    return new Export(
+        name + "." + format.extension(),
+        format == PairFormat.JSONL ? format : PairFormat.SPREADSHEET,
+        content);
+  }
+
+  /** A pair names both its records, and a larger cluster only its first. */
+  private static void writeVerdicts(Review review, OutputStream out, PairFormat format)
       throws IOException {
-    if (format == PairFormat.JSONL) {
-      out.write(Json.bytes(asJson));
-      out.write('\n');
-    } else {
-      writeCells(asCells, out);
+    TableWriter table =
+        new TableWriter(
+            List.of(
+                "cluster",
+                "records",
+                "office_a",
+                "id_a",
+                "office_b",
+                "id_b",
+                "finding",
+                "note",
+                "by",
+                "at",
+                "assignee"),
+            format,
+            out);
+    ResultRecords records = review.records();
+    for (Iterator<VerdictReader.Applied> all = review.verdicts().all().iterator();
+        all.hasNext(); ) {
+      VerdictReader.Applied applied = all.next();
+      int[] subject = applied.records();
+      OptionalInt visible = Arrays.stream(subject).filter(review::sees).findFirst();
+      if (visible.isPresent()) {
+        boolean pair = subject.length == 2;
+        int first = pair ? subject[0] : visible.getAsInt();
+        Verdict verdict = applied.verdict();
+        table.row(
+            List.of(
+                review.clusters().numberOf(first).orElseThrow(),
+                subject.length,
+                records.office(first),
+                records.id(first),
+                pair ? records.office(subject[1]) : "",
+                pair ? records.id(subject[1]) : "",
+                label(verdict.finding()),
+                verdict.note(),
+                verdict.by(),
+                verdict.at(),
+                Objects.requireNonNullElse(verdict.assignee(), "")));
+      }
     }
   }
 
-  private void writeCells(Collection<?> cells, OutputStream out) throws IOException {
-    String line =
-        cells.stream()
-            .map(cell -> format.cell(cell.toString()))
-            .collect(Collectors.joining(",", "", "\n"));
-    out.write(line.getBytes(UTF_8));
+  private static void writeFindings(
+      Findings findings, Findings.State state, OutputStream out, PairFormat format)
+      throws IOException, InterruptedException {
+    List<Findings.Entry> entries = findings.entries(state);
+    TableWriter table =
+        new TableWriter(
+            List.of("office", "id", "other_office", "other_id", "state", "note", "by", "at"),
+            format,
+            out);
+    for (Findings.Entry entry : entries) {
+      Findings.Finding it = entry.details().get();
+      Verdict verdict = it.verdict();
+      table.row(
+          List.of(
+              it.office(),
+              it.id(),
+              it.otherOffice(),
+              it.otherId(),
+              label(state),
+              verdict.note(),
+              verdict.by(),
+              verdict.at()));
+    }
   }
 }

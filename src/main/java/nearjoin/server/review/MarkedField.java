@@ -2,23 +2,39 @@ package nearjoin.server.review;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.Word;
 
 /**
- * A field's text, cut into the words that the other record lacks and what lies between them. The
- * run's own tokeniser decides, so the marks explain the score: a word that merely moved to another
- * field, or changed its case or accents, is not marked.
+ * A field's text, cut into marked words and what lies between them. The run's own tokeniser
+ * decides, so a word that merely changed its case or accents is not marked.
  *
  * @param counted whether the field counts towards the score
  */
 public record MarkedField(String name, boolean counted, List<Part> parts) {
-  public record Part(String text, boolean differs) {}
+  /**
+   * A stretch of the text.
+   *
+   * @param differs whether the other record lacks it in every field, which explains the score
+   * @param moved whether the other record has it, but not in its field of the same name
+   */
+  public record Part(String text, boolean differs, boolean moved) {}
 
-  static List<MarkedField> allOf(byte[] fields, Tokeniser tokeniser, Predicate<String> shared) {
+  static List<MarkedField> allOf(byte[] fields, byte[] others, Tokeniser tokeniser) {
+    Set<String> anywhere = Set.copyOf(tokeniser.tokenise(others).tokens());
+    Map<String, Set<String>> byField = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Fields.valuesByField(others)
+        .forEach(
+            (name, values) -> {
+              Set<String> tokens = byField.computeIfAbsent(name, _ -> new HashSet<>());
+              words(values, tokeniser).forEach(word -> tokens.addAll(word.tokens()));
+            });
     List<MarkedField> marked = new ArrayList<>();
     Fields.valuesByField(fields)
         .forEach(
@@ -26,7 +42,10 @@ public record MarkedField(String name, boolean counted, List<Part> parts) {
               String text = String.join("\n", values);
               boolean counted = tokeniser.counts(name);
               List<Word> words = counted ? words(values, tokeniser) : List.of();
-              marked.add(new MarkedField(name, counted, cut(text, words, shared)));
+              BitSet differing = lackedBy(anywhere, words);
+              BitSet moved = lackedBy(byField.getOrDefault(name, anywhere), words);
+              moved.andNot(differing);
+              marked.add(new MarkedField(name, counted, cut(text, differing, moved)));
             });
     return marked;
   }
@@ -44,18 +63,23 @@ public record MarkedField(String name, boolean counted, List<Part> parts) {
     return words;
   }
 
-  private static List<Part> cut(String text, List<Word> words, Predicate<String> shared) {
-    BitSet differing = new BitSet();
-    for (Word word : words) {
-      if (!word.tokens().stream().allMatch(shared)) {
-        differing.set(word.start(), word.end());
-      }
-    }
+  private static BitSet lackedBy(Set<String> tokens, List<Word> words) {
+    BitSet characters = new BitSet();
+    words.stream()
+        .filter(word -> !tokens.containsAll(word.tokens()))
+        .forEach(word -> characters.set(word.start(), word.end()));
+    return characters;
+  }
+
+  private static List<Part> cut(String text, BitSet differing, BitSet moved) {
     List<Part> parts = new ArrayList<>();
-    for (int from = 0, to; from < text.length(); from = to) {
-      to = differing.get(from) ? differing.nextClearBit(from) : differing.nextSetBit(from);
-      to = to < 0 ? text.length() : to;
-      parts.add(new Part(text.substring(from, to), differing.get(from)));
+    for (int from = 0, to = 1; from < text.length(); to++) {
+      if (to == text.length()
+          || differing.get(to) != differing.get(from)
+          || moved.get(to) != moved.get(from)) {
+        parts.add(new Part(text.substring(from, to), differing.get(from), moved.get(from)));
+        from = to;
+      }
     }
     return parts;
   }

@@ -2,45 +2,123 @@ package nearjoin.server.review;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import nearjoin.results.PairSink;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.results.Score;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.query.ClusterSet;
 import nearjoin.results.query.ResultRecords;
 
 /**
- * An auditor's filter. It takes a pair or cluster that has a record of that office and kind, and a
- * score of at least that percent.
+ * An auditor's filters. The first four concern single pairs, and select the clusters that can have
+ * such a pair. The rest concern whole clusters, and select those clusters' pairs.
+ *
+ * @param belowPercent scores are under this, so 101 takes identical records too
  */
-public record Selection(Optional<String> office, Optional<String> kind, int leastPercent) {
-  private static final String EVERYTHING = "none";
+public record Selection(
+    Optional<String> office,
+    Optional<String> kind,
+    int leastPercent,
+    int belowPercent,
+    boolean onlyNew,
+    Optional<Standing> verdict,
+    Optional<String> assignee,
+    long leastSize,
+    long mostSize) {
+  public static final int ABOVE_ALL_SCORES = 101;
 
-  IntPredicate wanted(ResultRecords records) {
-    return record ->
-        (office.isEmpty() || office.get().equals(records.office(record)))
-            && (kind.isEmpty() || kind.get().equals(records.kind(record)));
+  /** What was made of a whole cluster. */
+  public enum Standing {
+    NONE,
+    DUPLICATE,
+    DISTINCT,
+    UNSURE
   }
 
-  /** Passes the selected pairs on. */
-  PairSink narrow(ResultRecords records, PairSink sink) {
-    if (office.isEmpty() && kind.isEmpty() && leastPercent == 0) {
-      return sink;
+  /** Throws if a name in it is not in the result, or a range is empty. */
+  public Selection checkedAgainst(Review review) {
+    office.ifPresent(review::requireOffice);
+    List<String> kinds = review.records().kinds();
+    if (kind.isPresent() && !kinds.contains(kind.get())) {
+      throw Review.notFound(
+          "No pair of %s has a record of kind '%s'. Its kinds include %s."
+              .formatted(review.title(), kind.get(), kinds.stream().sorted().limit(10).toList()));
     }
-    IntPredicate wanted = wanted(records);
-    return (a, b, overlap, union) -> {
-      if ((wanted.test(a) || wanted.test(b)) && Score.percent(overlap, union) >= leastPercent) {
-        sink.accept(a, b, overlap, union);
-      }
-    };
+    if (leastPercent >= belowPercent || leastSize > mostSize) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A range of scores or sizes is empty: its end is not above its start.");
+    }
+    return this;
   }
 
-  String describe() {
-    List<String> parts = new ArrayList<>();
-    office.ifPresent(name -> parts.add("office " + name));
-    kind.ifPresent(name -> parts.add("kind " + name));
+  public boolean concernsWholeClusters() {
+    return onlyNew
+        || verdict.isPresent()
+        || assignee.isPresent()
+        || leastSize > 2
+        || mostSize < Long.MAX_VALUE;
+  }
+
+  boolean concernsPairs() {
+    return office.isPresent()
+        || kind.isPresent()
+        || leastPercent > 0
+        || belowPercent < ABOVE_ALL_SCORES;
+  }
+
+  ClusterSet clusters(Review review) {
+    return review
+        .clusters()
+        .select(
+            ClusterFilter.withRecord(office, kind),
+            ClusterFilters.withAnyOffice(review.user().scope()),
+            ClusterFilter.scoring(leastPercent),
+            onlyNew ? ClusterFilter.fresh() : ClusterFilter.ALL,
+            ClusterFilters.sized(leastSize, mostSize),
+            verdict
+                .map(it -> ClusterFilters.standing(it, review.verdicts()))
+                .orElse(ClusterFilter.ALL),
+            assignee
+                .map(name -> review.verdicts().having(mark -> name.equals(mark.assignee())))
+                .orElse(ClusterFilter.ALL),
+            ClusterFilters.scoringBelow(belowPercent));
+  }
+
+  boolean wants(ResultRecords records, int record) {
+    return (office.isEmpty() || office.get().equals(records.office(record)))
+        && (kind.isEmpty() || kind.get().equals(records.kind(record)));
+  }
+
+  boolean wantsScore(int overlap, int union) {
+    int percent = Score.percent(overlap, union);
+    return percent >= leastPercent && percent < belowPercent;
+  }
+
+  /** The filters in force, as parts of a file's name. */
+  List<String> words() {
+    List<String> words = new ArrayList<>();
+    if (onlyNew) {
+      words.add("new-clusters");
+    }
+    verdict.ifPresent(it -> words.add("verdict-" + it.name().toLowerCase(Locale.ROOT)));
+    assignee.ifPresent(name -> words.add("for-" + name));
+    office.ifPresent(words::add);
+    kind.ifPresent(words::add);
     if (leastPercent > 0) {
-      parts.add("score from " + leastPercent + "%");
+      words.add("from-" + leastPercent);
     }
-    return parts.isEmpty() ? EVERYTHING : String.join("; ", parts);
+    if (belowPercent < ABOVE_ALL_SCORES) {
+      words.add("under-" + belowPercent);
+    }
+    if (leastSize > 2 || mostSize < Long.MAX_VALUE) {
+      words.add(
+          "size-"
+              + Math.max(2, leastSize)
+              + (mostSize < Long.MAX_VALUE ? "-to-" + mostSize : "-up"));
+    }
+    return words;
   }
 }

@@ -1,8 +1,9 @@
 /**
- * What auditors do with a published result: page through its clusters, compare two records, give
- * verdicts and export. Everything reads one pinned run, so no view can mix two.
+ * What auditors and clerks do with a result: page through its clusters, compare two records, give
+ * verdicts, follow findings and export. Everything reads one {@link nearjoin.server.review.Review}:
+ * a pinned result, so that no view can mix two, and a user, whose offices limit what is seen.
  *
- * <p>Verdicts live in the run log, beside the results and never in them. The web page is plain
- * files in this package's resources, and calls the same HTTP API as the command line.
+ * <p>Verdicts are kept beside the results and never in them. The web page is plain files in this
+ * package's resources, and calls the same HTTP API as the command line.
  */
 package nearjoin.server.review;

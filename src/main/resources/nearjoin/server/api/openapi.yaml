@@ -244,6 +244,7 @@ paths:
       summary: Read a record
       x-access: READ_RECORDS
       parameters:
+        - {name: run, in: query, description: "As this run saw it. Default: as it is now.", schema: {type: integer}}
         - $ref: "#/components/parameters/office"
         - $ref: "#/components/parameters/id"
       responses:
@@ -597,24 +598,37 @@ paths:
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
-        - $ref: "#/components/parameters/format"
-        - $ref: "#/components/parameters/only"
-        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/minPercent"
-        - name: compression
-          in: query
-          description: Makes the body one zstd stream, which is smaller and arrives sooner.
-          schema: {type: string, enum: [zstd]}
+        - $ref: "#/components/parameters/belowPercent"
+        - $ref: "#/components/parameters/show"
+        - $ref: "#/components/parameters/verdict"
+        - $ref: "#/components/parameters/assignee"
+        - $ref: "#/components/parameters/minSize"
+        - $ref: "#/components/parameters/maxSize"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/only"
+        - $ref: "#/components/parameters/cluster"
+        - {name: compression, in: query, description: "Makes the body one zstd stream, which is smaller and arrives sooner.", schema: {enum: [zstd]}}
       responses:
         "200":
           description: Each pair once. The header Nearjoin-Run names the run.
           content:
-            application/zstd:
-              schema: {type: string, format: binary}
             text/csv:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/interim:
+    get:
+      summary: Whether there is an interim result, and what it lacks
+      x-access: READ_FINDINGS
+      responses:
+        "200":
+          description: The field is null if there is none.
+          content:
+            application/json:
+              schema: {type: object, properties: {interim: {type: [object, "null"], properties: {id: {type: string}, run: {type: integer}, pairs: {type: integer}, made_at: {type: string, format: date-time}, lacking_offices: {type: array, items: {type: string}}, lacking_cells: {type: object, description: "Each cell's owner.", additionalProperties: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/summary:
     get:
@@ -622,9 +636,10 @@ paths:
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
       responses:
         "200":
-          description: The run, with clusters, checksum, pairs_by_percent, pairs_by_office and kinds.
+          description: The run, with clusters, checksum, pairs_by_percent, pairs_by_office, kinds and kept_runs.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Run"}
@@ -635,12 +650,20 @@ paths:
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/minPercent"
-        - {name: show, in: query, description: "Which clusters.", schema: {enum: [all, new, unreviewed], default: all}}
+        - $ref: "#/components/parameters/belowPercent"
+        - $ref: "#/components/parameters/show"
+        - $ref: "#/components/parameters/verdict"
+        - $ref: "#/components/parameters/assignee"
+        - $ref: "#/components/parameters/minSize"
+        - $ref: "#/components/parameters/maxSize"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
+        - {name: from, in: query, description: "Start at the first with this number or a higher one.", schema: {type: integer}}
+        - {name: members, in: query, description: "List this many records of each.", schema: {type: integer, default: 0, maximum: 100}}
       responses:
         "200":
           description: A page of clusters.
@@ -650,19 +673,26 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/clusters/{cluster}:
     get:
-      summary: One cluster's members
+      summary: One cluster, its records, and a pair that fits the filters
       x-access: READ_RESULTS
       parameters:
         - {name: cluster, in: path, required: true, schema: {type: integer}}
         - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/withOffice"
+        - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/minPercent"
+        - $ref: "#/components/parameters/belowPercent"
+        - {name: member_office, in: query, description: "List only this office's records.", schema: {type: string}}
+        - {name: member_id, in: query, description: "List only records whose id contains this.", schema: {type: string}}
       responses:
         "200":
           description: The cluster.
           content:
             application/json:
-              schema: {type: object, properties: {summary: {type: object}, members: {$ref: "#/components/schemas/Page"}}}
+              schema: {type: object, properties: {summary: {type: object}, members: {$ref: "#/components/schemas/Page"}, suggested: {type: object}, fits: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/partners:
     get:
@@ -672,11 +702,12 @@ paths:
         - {name: office, in: query, required: true, description: "The record's home.", schema: {type: string}}
         - {name: id, in: query, required: true, description: "Its id.", schema: {type: string}}
         - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: A page of partners, with their scores.
+          description: A page of partners, with their scores. For a record that the run did not hold, the status is 404.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Page"}
@@ -686,8 +717,9 @@ paths:
       summary: The records of any office that have an id and a partner
       x-access: READ_RESULTS
       parameters:
-        - {name: id, in: query, required: true, description: "The id.", schema: {type: string}}
+        - {name: id, in: query, required: true, description: "The id. If none has it, it is tried without spaces around it.", schema: {type: string}}
         - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -699,73 +731,244 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/comparison:
     get:
-      summary: A pair's two records as they were in the run, fetched from their homes
-      x-access: READ_RESULTS
+      summary: Any two records as they were in the run, fetched from their homes
+      x-access: READ_FINDINGS
       parameters:
-        - {name: office_a, in: query, required: true, description: "One side of the pair.", schema: {type: string}}
-        - {name: id_a, in: query, required: true, description: "Its id.", schema: {type: string}}
-        - {name: office_b, in: query, required: true, description: "The other side.", schema: {type: string}}
-        - {name: id_b, in: query, required: true, description: "Its id.", schema: {type: string}}
         - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
       responses:
         "200":
-          description: Both sides, with the differing words marked, or a notice for a home that is down.
+          description: Both sides, with the differing words marked, or a notice in place of one.
           content:
             application/json:
-              schema: {type: object, properties: {run: {type: integer}, overlap: {type: integer}, union: {type: integer}, jaccard: {type: number}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}}}
+              schema: {type: object, properties: {run: {type: integer}, overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}, why_not: {type: [string, "null"]}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}, revision: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/verdicts:
+    get:
+      summary: A cluster's or pair's verdict, with its history
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+      responses:
+        "200":
+          description: Its state, and every change in history.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/VerdictState"}
+        default: {$ref: "#/components/responses/Error"}
     put:
       summary: Give a verdict on a cluster or a pair
       x-access: READ_RESULTS
       parameters:
-        - {name: run, in: query, required: true, description: "The run that was looked at.", schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/cluster"
-        - {name: office_a, in: query, description: "One side of the pair.", schema: {type: string}}
-        - {name: id_a, in: query, description: "Its id.", schema: {type: string}}
-        - {name: office_b, in: query, description: "The other side.", schema: {type: string}}
-        - {name: id_b, in: query, description: "Its id.", schema: {type: string}}
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/revision"
       requestBody:
         content:
           application/json:
             schema: {type: object, required: [finding], properties: {finding: {enum: [duplicate, distinct, unsure]}, note: {type: string}}}
       responses:
         "200":
-          description: It is logged.
+          description: It is saved. If revision is not the current one, the status is 409.
           content:
             application/json:
-              schema: {type: object, properties: {verdict: {$ref: "#/components/schemas/Verdict"}}}
+              schema: {$ref: "#/components/schemas/VerdictState"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Withdraw a verdict
       x-access: READ_RESULTS
       parameters:
-        - {name: run, in: query, required: true, description: "The run that was looked at.", schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/cluster"
-        - {name: office_a, in: query, description: "One side of the pair.", schema: {type: string}}
-        - {name: id_a, in: query, description: "Its id.", schema: {type: string}}
-        - {name: office_b, in: query, description: "The other side.", schema: {type: string}}
-        - {name: id_b, in: query, description: "Its id.", schema: {type: string}}
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/revision"
       responses:
         "200":
-          description: It is logged.
+          description: It is withdrawn. If revision is not the current one, the status is 409.
           content:
             application/json:
-              schema: {type: object, properties: {verdict: {$ref: "#/components/schemas/Verdict"}}}
+              schema: {$ref: "#/components/schemas/VerdictState"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/exports:
     post:
-      summary: Prepare a download for a browser
+      summary: Judge or assign every selected cluster that has no verdict
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
-        - $ref: "#/components/parameters/format"
-        - $ref: "#/components/parameters/only"
-        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/minPercent"
-        - {name: content, in: query, description: "What to export.", schema: {enum: [pairs, verdicts], default: pairs}}
+        - $ref: "#/components/parameters/belowPercent"
+        - $ref: "#/components/parameters/show"
+        - $ref: "#/components/parameters/verdict"
+        - $ref: "#/components/parameters/assignee"
+        - $ref: "#/components/parameters/minSize"
+        - $ref: "#/components/parameters/maxSize"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {finding: {enum: [duplicate, distinct, unsure]}, note: {type: string}, assignee: {type: string}}}
+      responses:
+        "200":
+          description: They are saved.
+          content:
+            application/json:
+              schema: {type: object, properties: {saved: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/assignments:
+    put:
+      summary: Assign a cluster or a pair to an auditor, or to nobody
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {assignee: {type: [string, "null"]}}}
+      responses:
+        "200":
+          description: It is saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/VerdictState"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/notes:
+    delete:
+      summary: Erase every note in a cluster's or pair's history
+      x-access: ADMIN
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/officeA"
+        - $ref: "#/components/parameters/idA"
+        - $ref: "#/components/parameters/officeB"
+        - $ref: "#/components/parameters/idB"
+      responses:
+        "200":
+          description: They are erased. Findings and their authors stay.
+          content:
+            application/json:
+              schema: {type: object, properties: {erased: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/auditors:
+    get:
+      summary: Those to whom a cluster can be assigned
+      x-access: READ_RESULTS
+      responses:
+        "200":
+          description: Their names.
+          content:
+            application/json:
+              schema: {type: object, properties: {auditors: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/findings:
+    get:
+      summary: The records of confirmed duplicates, still to correct or fixed
+      x-access: READ_FINDINGS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/withOffice"
+        - $ref: "#/components/parameters/state"
+      responses:
+        "200":
+          description: A page of findings, by office and id.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/progress:
+    get:
+      summary: Open, confirmed and fixed records by office
+      x-access: READ_RESULTS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+      responses:
+        "200":
+          description: The counts.
+          content:
+            application/json:
+              schema: {type: object, properties: {run: {type: integer}, offices: {type: object, additionalProperties: {type: object, properties: {open: {type: integer}, confirmed: {type: integer}, fixed: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exports:
+    get:
+      summary: Stream a table for a spreadsheet
+      x-access: READ_FINDINGS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/withOffice"
+        - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/minPercent"
+        - $ref: "#/components/parameters/belowPercent"
+        - $ref: "#/components/parameters/show"
+        - $ref: "#/components/parameters/verdict"
+        - $ref: "#/components/parameters/assignee"
+        - $ref: "#/components/parameters/minSize"
+        - $ref: "#/components/parameters/maxSize"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/only"
+        - $ref: "#/components/parameters/cluster"
+        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, worklist, verdicts, findings], default: pairs}}
+        - {name: fields, in: query, description: "A worklist's fields, as one line of CSV.", schema: {type: string}}
+        - $ref: "#/components/parameters/state"
+      responses:
+        "200":
+          description: The file.
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Prepare the same download for a browser
+      x-access: READ_FINDINGS
+      parameters:
+        - $ref: "#/components/parameters/pinnedRun"
+        - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/withOffice"
+        - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/minPercent"
+        - $ref: "#/components/parameters/belowPercent"
+        - $ref: "#/components/parameters/show"
+        - $ref: "#/components/parameters/verdict"
+        - $ref: "#/components/parameters/assignee"
+        - $ref: "#/components/parameters/minSize"
+        - $ref: "#/components/parameters/maxSize"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/only"
+        - $ref: "#/components/parameters/cluster"
+        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, worklist, verdicts, findings], default: pairs}}
+        - {name: fields, in: query, description: "A worklist's fields, as one line of CSV.", schema: {type: string}}
+        - $ref: "#/components/parameters/state"
       responses:
         "200":
           description: A link, good once within a minute.
@@ -829,13 +1032,26 @@ components:
     office: {name: office, in: path, required: true, schema: {type: string}}
     id: {name: id, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
     run: {name: run, in: path, required: true, schema: {type: integer}}
-    pinnedRun: {name: run, in: query, description: "A complete run. Default: the latest. Name it to keep pages on one run.", schema: {type: integer, minimum: 0}}
+    pinnedRun: {name: run, in: query, description: "A complete run. Default: the latest. Name it to keep pages on one run. Verdicts need it.", schema: {type: integer, minimum: 0}}
+    interim: {name: interim, in: query, description: "Instead of run: true for the newest interim result, which is incomplete, or its id to stay on it. Answers then have the field interim, and the header Nearjoin-Incomplete in place of Nearjoin-Run.", schema: {type: string}}
     offset: {name: offset, in: query, description: "Items to skip.", schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, description: "Items to return. Default: 50.", schema: {type: integer, minimum: 0}}
     withOffice: {name: office, in: query, description: "Only with a record of this office.", schema: {type: string}}
     withKind: {name: kind, in: query, description: "Only with a record of this kind.", schema: {type: string}}
     minPercent: {name: min_percent, in: query, description: "Only with this score or more.", schema: {type: integer, minimum: 0}}
-    format: {name: format, in: query, description: "In spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, spreadsheet], default: csv}}
+    belowPercent: {name: below_percent, in: query, description: "Only with a score under this.", schema: {type: integer, minimum: 0}}
+    show: {name: show, in: query, description: "Only clusters that are new or changed, or have no verdict.", schema: {enum: [all, new, unreviewed]}}
+    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole.", schema: {enum: [none, duplicate, distinct, unsure]}}
+    assignee: {name: assignee, in: query, description: "Only clusters assigned to this auditor.", schema: {type: string}}
+    minSize: {name: min_size, in: query, description: "Only clusters of at least so many records.", schema: {type: integer, minimum: 0}}
+    maxSize: {name: max_size, in: query, description: "Only clusters of at most so many records.", schema: {type: integer, minimum: 0}}
+    state: {name: state, in: query, description: "Which findings.", schema: {enum: [confirmed, fixed], default: confirmed}}
+    revision: {name: revision, in: query, description: "The one that was seen. Without it, any verdict is replaced.", schema: {type: integer, minimum: 0}}
+    officeA: {name: office_a, in: query, description: "One side of the pair.", schema: {type: string}}
+    idA: {name: id_a, in: query, description: "Its id.", schema: {type: string}}
+    officeB: {name: office_b, in: query, description: "The other side.", schema: {type: string}}
+    idB: {name: id_b, in: query, description: "Its id.", schema: {type: string}}
+    format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
     only: {name: only, in: query, description: "Since the base run.", schema: {enum: [new, gone]}}
     cluster: {name: cluster, in: query, description: "A cluster's number in the run.", schema: {type: integer, minimum: 0}}
     key:
@@ -1018,6 +1234,15 @@ components:
         total: {type: integer}
         offset: {type: integer}
         items: {type: array, items: {type: object}}
+        next_from: {type: integer, description: "In a list of clusters, the next page's from."}
+        previous_from: {type: integer}
+        notice: {type: string}
+    VerdictState:
+      type: object
+      properties:
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        revision: {type: integer}
+        assignee: {type: [string, "null"]}
     Verdict:
       type: [object, "null"]
       properties:

@@ -1,10 +1,24 @@
 package nearjoin.server.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
@@ -13,6 +27,7 @@ import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.trail.TrailEntry;
 
 /**
  * Four real nodes, of which the voter {@code a} serves its results to the auditor Ada. They hold a
@@ -27,18 +42,25 @@ public final class AuditedCluster implements AutoCloseable {
   public final String secret;
   public final String writerSecret;
   public final String url;
+  public final Path credentials;
+  final List<TrailEntry> trail = new CopyOnWriteArrayList<>();
+  private final HttpClient http = HttpClient.newHttpClient();
   private final ApiServer server;
 
   public AuditedCluster(Path folder) throws Exception {
+    this(folder, true);
+  }
+
+  public AuditedCluster(Path folder, boolean withFirstRun) throws Exception {
     nodes = new TestCluster(folder.resolve("nodes"), 4, 1).up();
-    Path credentials = folder.resolve("credentials.json");
-    secret = CredentialFile.add(credentials, new Credential("ada", Role.AUDITOR, null));
-    writerSecret = CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, "a"));
+    credentials = folder.resolve("credentials.json");
+    secret = add(new Credential("ada", Role.AUDITOR, null));
+    writerSecret = add(new Credential("feed", Role.WRITER, "a"));
     Node voter = nodes.node("a");
-    Router router = new Router();
+    Router router = new Router(trail::add);
     new RunEndpoints(voter.control()).addTo(router);
-    new ResultEndpoints(voter::openResult, voter.control()).addTo(router);
-    new ReviewEndpoints(voter::openResult, voter.control()).addTo(router);
+    new CredentialEndpoints(voter.credentials()).addTo(router);
+    Api.addReview(router, voter, new CredentialFile(credentials));
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
     url = "http://127.0.0.1:" + server.port();
@@ -49,7 +71,70 @@ public final class AuditedCluster implements AutoCloseable {
     put("a", HOSTILE_ID, "owner", HOSTILE_TEXT);
     put("d", "007", "owner", HOSTILE_TEXT);
     put("d", "alone", "parcel", "Nothing is like this");
-    nodes.completeRun("a");
+    if (withFirstRun) {
+      nodes.completeRun("a");
+    }
+  }
+
+  public String add(Credential credential) throws IOException {
+    return CredentialFile.add(credentials, credential);
+  }
+
+  /** Sends a call such as {@code GET clusters?limit=1}. */
+  public HttpResponse<String> send(String asSecret, String call, String body) throws Exception {
+    String[] parts = call.split(" ", 2);
+    return http.send(
+        HttpRequest.newBuilder(
+                URI.create(url + (parts[1].startsWith("/") ? "" : "/v1/") + parts[1]))
+            .method(parts[0], BodyPublishers.ofString(body.replace('\'', '"')))
+            .header("Authorization", "Bearer " + asSecret)
+            .build(),
+        BodyHandlers.ofString());
+  }
+
+  /** The answer to a call that must succeed. In the body, apostrophes stand for quotes. */
+  public JsonNode call(String asSecret, String call, String body) throws Exception {
+    HttpResponse<String> answer = send(asSecret, call, body);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+    return Json.MAPPER.readTree(answer.body());
+  }
+
+  public JsonNode get(String resource) throws Exception {
+    return call(secret, "GET " + resource, "");
+  }
+
+  void assertRefused(String asSecret, String call, String body, int status, String cause)
+      throws Exception {
+    HttpResponse<String> answer = send(asSecret, call, body);
+    assertThat(answer.body()).contains(cause);
+    assertThat(answer.statusCode()).isEqualTo(status);
+  }
+
+  /** Follows the link, as a browser does. */
+  HttpResponse<String> export(String query) throws Exception {
+    return send(
+        "nobody", "GET " + call(secret, "POST exports?" + query, "").path("url").asText(), "");
+  }
+
+  /** Starts a run that waits for an office, and returns it once it has verified so many pairs. */
+  public long awaitInterimWithout(String office, long pairs) throws Exception {
+    nodes.stop(office);
+    long run = nodes.startRun("a", Duration.ofMinutes(5));
+    TestCluster.await(
+        "an interim result", () -> get("interim").at("/interim/pairs").asLong() == pairs);
+    return run;
+  }
+
+  /** Adds pairs of a and b, with the ids {@code p0} and so on, which score 0.9. */
+  public void putPairs(int count) throws InterruptedException {
+    for (int pair = 0; pair < count; pair++) {
+      String words =
+          IntStream.range(0, 8)
+              .mapToObj(word -> "w" + word + "x")
+              .collect(Collectors.joining(pair + " ", "", pair + " "));
+      put("a", "p" + pair, "parcel", words);
+      put("b", "p" + pair, "parcel", words + "more");
+    }
   }
 
   public void put(String office, String id, String kind, String text) throws InterruptedException {
@@ -63,6 +148,7 @@ public final class AuditedCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    http.close();
     server.close();
     nodes.close();
   }

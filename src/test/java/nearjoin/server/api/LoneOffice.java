@@ -15,6 +15,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
@@ -40,7 +42,13 @@ public final class LoneOffice implements AutoCloseable {
     store = RecordStore.open(disk, Stamps.of(name), List.of(storeFolder));
     Router router = new Router();
     router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", name)));
-    new RecordEndpoints(name, () -> store).addTo(router);
+    new RecordEndpoints(
+            name,
+            () -> store,
+            _ -> {
+              throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");
+            })
+        .addTo(router);
     var file = new SealedFile(disk, folder.resolve("sources"), SourceRegister.FORMAT);
     sources = new SourceRegister(file, InstantSource.system(), 0);
     new SourceEndpoints(name, sources).addTo(router);

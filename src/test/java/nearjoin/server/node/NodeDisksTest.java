@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import nearjoin.cluster.log.RunReport;
@@ -16,6 +17,7 @@ import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,17 +102,19 @@ class NodeDisksTest {
           _ -> new Settings(Settings.DEFAULT.match(), Settings.DEFAULT.nightly(), 2, 60));
       RecordStore store = cluster.node("b").store();
       publishOnePair(cluster);
+      List<Position> cutoffs = new ArrayList<>(List.of(store.position()));
       for (int version = 2; version <= 3; version++) {
         cluster.write("b", "1", version);
-        cluster.completeRun("a");
-        assertThat(control.fetchVersion("b", 0, 1).id()).isEqualTo("1");
+        cutoffs.add(cluster.completeRun("a").cutoffs().get("b"));
+        assertThat(sequenceInRun(control, cutoffs.getFirst())).isEqualTo(1);
       }
 
       cluster.write("b", "1", 4);
       cluster.completeRun("a");
       await("the first version is dropped", () -> store.version(1).isEmpty());
-      assertFails(ErrorCode.NOT_FOUND, "no longer keeps", () -> control.fetchVersion("b", 0, 1));
-      assertThat(control.fetchVersion("b", 0, 3).id()).isEqualTo("1");
+      assertFails(
+          ErrorCode.NOT_FOUND, "no longer keeps", () -> sequenceInRun(control, cutoffs.getFirst()));
+      assertThat(sequenceInRun(control, cutoffs.getLast())).isEqualTo(3);
 
       cluster.write("b", "1", 1);
       RunReport.Published night = cluster.completeRun("a").facts();
@@ -137,5 +141,12 @@ class NodeDisksTest {
 
   private static String problemOfB(TestCluster cluster) throws InterruptedException {
     return cluster.control("a").status().nodes().getLast().problem();
+  }
+
+  private static long sequenceInRun(Control control, Position cutoff) throws InterruptedException {
+    return control
+        .fetchRecords("b", new RecordsAtCutoff(List.of("1"), cutoff, null))
+        .getFirst()
+        .sequence();
   }
 }

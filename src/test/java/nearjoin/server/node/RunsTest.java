@@ -52,9 +52,12 @@ class RunsTest {
         assertThat(pinned.report()).isEqualTo(second);
         assertThat(pinned.result().summary().pairs()).isEqualTo(3);
       }
-      assertThat(cluster.control("a").fetchVersion("d", 0, 1).fields()).asString().contains("lot1");
+      RecordsAtCutoff asked = new RecordsAtCutoff(List.of("1"), first.cutoffs().get("d"), null);
+      assertThat(cluster.control("a").fetchRecords("d", asked).getFirst().fields())
+          .asString()
+          .contains("lot1");
       assertFails(
-          ErrorCode.NOT_LEADER, "voter", () -> cluster.control("e").fetchVersion("d", 0, 1));
+          ErrorCode.NOT_LEADER, "voter", () -> cluster.control("e").fetchRecords("d", asked));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -62,6 +64,42 @@ final class Browser implements AutoCloseable {
   WebElement find(String selector) throws Exception {
     TestCluster.await(selector + " appears", () -> !texts(selector).isEmpty());
     return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** Two clicks on one spot, with time for a save between them. */
+  void doubleClickSlowly(String selector) throws Exception {
+    new Actions(driver)
+        .moveToElement(find(selector))
+        .click()
+        .pause(Duration.ofMillis(300))
+        .click()
+        .perform();
+  }
+
+  void press(String keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  /** Holds back the page's next write until {@link #failHeldWrite}. */
+  void holdNextWrite() {
+    driver.executeScript(
+        """
+        const real = fetch;
+        window.fetch = (url, options) =>
+          options.method === "GET" ? real(url, options) : new Promise((_, reject) => {
+            window.fetch = real;
+            window.failHeldWrite = reject;
+          });
+        """);
+  }
+
+  void failHeldWrite() {
+    driver.executeScript("failHeldWrite(new TypeError())");
+  }
+
+  /** As when the user comes back to the tab. */
+  void revisit() {
+    driver.executeScript("document.dispatchEvent(new Event('visibilitychange'))");
   }
 
   WebElement focused() {

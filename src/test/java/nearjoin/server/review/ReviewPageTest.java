@@ -42,10 +42,10 @@ class ReviewPageTest {
     browser.open(cluster.url + "/review#credential=" + cluster.writerSecret);
     browser.awaitText(".sign-in", "not an auditor's");
     assertThat(browser.address()).doesNotContain(cluster.writerSecret);
-    assertThat(browser.complaints()).singleElement().asString().contains("403");
 
     browser.find("input[type=password]").sendKeys(cluster.secret, Keys.ENTER);
     browser.awaitText("#clusters", "2 clusters");
+    assertThat(browser.texts("#user .id")).containsExactly("ada");
     assertThat(browser.texts(".fact"))
         .contains("Run1", "Threshold0.8", "Offices4a, b, c, d", "Pairs4");
   }
@@ -58,6 +58,9 @@ class ReviewPageTest {
         .isEqualTo("half a thought");
     assertThat(browser.texts("td mark")).containsExactly("Meier", "Meyer");
 
+    browser.find("#cluster-verdict input[value=unsure]").click();
+    browser.find("#cluster-save").click();
+    browser.awaitText("#cluster-verdict", "Saved by ada");
     browser.find("#pair-verdict input[value=distinct]").click();
     browser.find("#pair-verdict > input").sendKeys("<i>cousins</i>", Keys.ENTER);
     browser.awaitText(".partners .badge", "distinct");
@@ -66,7 +69,7 @@ class ReviewPageTest {
     assertThat(browser.find("#pair-verdict > input").getDomProperty("value"))
         .isEqualTo("<i>cousins</i>");
 
-    browser.find("#pair-verdict button[type=button]").click();
+    browser.find("#pair-withdraw").click();
     TestCluster.await("the badge goes", () -> browser.texts(".partners .badge").isEmpty());
   }
 
@@ -87,9 +90,9 @@ class ReviewPageTest {
 
     browser.find("nav a[href*=exports]").click();
     browser.find(".offer:nth-of-type(2) button").click();
-    Path file = downloads.resolve("nearjoin-run-1-pairs.csv");
+    Path file = downloads.resolve("nearjoin-run-1-pairs-deed.csv");
     TestCluster.await("the file arrives", () -> Files.exists(file) && Files.size(file) > 0);
-    assertThat(Files.readAllLines(file)).hasSize(2 + 3);
+    assertThat(Files.readAllLines(file)).hasSize(1 + 3);
   }
 
   private void staysOnHerRunAndIsToldOfNewerOnes() throws Exception {
@@ -112,9 +115,9 @@ class ReviewPageTest {
     browser.awaitText(".comparison .notice", "c is down or cut off");
     assertThat(browser.texts("tbody td")).contains(AuditedCluster.DEED + "Meier");
 
-    browser.find(".news a").click();
+    browser.find(".news a[href*=run]").click();
     browser.awaitText(".fact", "Run2");
-    TestCluster.await("no run is newer", () -> browser.texts(".news a").isEmpty());
+    TestCluster.await("no run is newer", () -> browser.texts(".news a[href*=run]").isEmpty());
     control.cancelRun(waiting);
     cluster.nodes.awaitEnd("a", waiting);
     browser.reload();
@@ -131,7 +134,7 @@ class ReviewPageTest {
     browser.open(cluster.url);
     browser.find("#find").sendKeys("e1", Keys.ENTER);
     browser.awaitText("tbody", "OWNER");
-    assertThat(browser.texts("tbody tr")).containsExactly("OwnerAda ByronByron", "OWNERAda");
+    assertThat(browser.texts("tbody tr")).containsExactly("Owner≠Ada ByronByron", "OWNERAda");
   }
 
   private void keepsThePairOnShowWhenSheLooksItUp() throws Exception {

@@ -1,8 +1,13 @@
-/** Calls to the node that served this page. The credential lives only as long as the tab. */
+/** Calls to the node that served this page. */
+
+import { credential, signOut } from "./session.js";
 
 /** @import { Query } from "./types.js" */
 
-const CREDENTIAL = "nearjoin-credential";
+const PATIENCE_SECONDS = 60;
+
+/** How many calls the auditor is waiting for. */
+let awaited = 0;
 
 export class ApiError extends Error {
   /**
@@ -15,17 +20,12 @@ export class ApiError extends Error {
   }
 }
 
-/** @param {string} secret */
-export function signIn(secret) {
-  sessionStorage.setItem(CREDENTIAL, secret);
-}
-
-export function signOut() {
-  sessionStorage.removeItem(CREDENTIAL);
-}
-
-export function isSignedIn() {
-  return sessionStorage.getItem(CREDENTIAL) !== null;
+/**
+ * @param {unknown} error
+ * @param {number} status
+ */
+export function hasStatus(error, status) {
+  return error instanceof ApiError && error.status === status;
 }
 
 /**
@@ -39,25 +39,20 @@ export function encode(query) {
 }
 
 /**
+ * A call that the auditor waits for. The page shows that it is waiting.
+ *
  * @param {string} method
  * @param {string} resource the path under /v1
  * @param {Query} query
  * @param {object} [body]
- * @returns {Promise<any>}
  */
 export async function call(method, resource, query, body) {
-  const response = await fetch(`/v1/${resource}?${encode(query)}`, {
-    method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(CREDENTIAL)}` },
-    body: body && JSON.stringify(body),
-  }).catch(() => {
-    throw new ApiError(0, "This node does not answer. Reload, or open the page on another voter.");
-  });
-  const answer = await response.json();
-  if (!response.ok) {
-    throw new ApiError(response.status, answer.error.message);
+  document.body.classList.toggle("awaiting", ++awaited > 0);
+  try {
+    return await send(method, resource, query, body);
+  } finally {
+    document.body.classList.toggle("awaiting", --awaited > 0);
   }
-  return answer;
 }
 
 /**
@@ -66,4 +61,45 @@ export async function call(method, resource, query, body) {
  */
 export function get(resource, query = {}) {
   return call("GET", resource, query);
+}
+
+/**
+ * A call in the background, which shows no wait.
+ *
+ * @param {string} resource
+ * @param {Query} query
+ */
+export function poll(resource, query = {}) {
+  return send("GET", resource, query);
+}
+
+/**
+ * @param {string} method
+ * @param {string} resource
+ * @param {Query} query
+ * @param {object} [body]
+ * @returns {Promise<any>}
+ */
+async function send(method, resource, query, body) {
+  const signal = AbortSignal.timeout(PATIENCE_SECONDS * 1000);
+  const silent = () => {
+    const what = signal.aborted
+      ? `This node has not answered for ${PATIENCE_SECONDS} seconds.`
+      : "This node does not answer.";
+    throw new ApiError(0, `${what} Try again, or open the page on another voter.`);
+  };
+  const response = await fetch(`/v1/${resource}?${encode(query)}`, {
+    method,
+    headers: { Authorization: `Bearer ${credential()}` },
+    body: body && JSON.stringify(body),
+    signal,
+  }).catch(silent);
+  const answer = await response.json().catch(silent);
+  if (response.status === 401) {
+    signOut("This node does not accept that credential. It may have expired, or been revoked.");
+  }
+  if (!response.ok) {
+    throw new ApiError(response.status, answer.error.message);
+  }
+  return answer;
 }

@@ -1,132 +1,158 @@
-/** Signs the auditor in, pins a run, and shows the view that the address names. */
+/** Signs the user in, pins a result, and shows the view that the address names. */
 
-import { ApiError, get, isSignedIn, signIn, signOut } from "./api.js";
-import { banner, refreshNews } from "./banner.js";
+import { get, hasStatus } from "./api.js";
+import { banner } from "./banner.js";
 import { chartsView } from "./charts.js";
 import { clustersView, showClusters } from "./clusters.js";
-import { el, failure, fill } from "./dom.js";
+import { compareView } from "./compare.js";
+import { el, failure, fill, notice, part, span } from "./dom.js";
 import { exportsView } from "./exports.js";
-import { amend, linkTo, place } from "./place.js";
+import { findingsView } from "./findings.js";
+import { listenForKeys } from "./keys.js";
+import { news, refreshNews } from "./news.js";
+import { amend, linkTo, place, source } from "./place.js";
+import { credential, signIn, signOut } from "./session.js";
+import { signInForm } from "./sign-in.js";
 
-/** @import { Summary } from "./types.js" */
+/** @import { Me, Summary } from "./types.js" */
 
 const NEWS_INTERVAL_MILLIS = 15_000;
-const VIEWS = { clusters: "Clusters", charts: "Charts", exports: "Exports" };
 
-const tabs = part("tabs");
-const bannerBox = part("banner");
+/** @type {Record<string, [string, (summary: Summary, me: Me) => Node]>} */
+const VIEWS = {
+  clusters: ["Clusters", () => clustersView],
+  findings: ["Findings", (summary, me) => findingsView(me, Object.keys(summary.cutoff))],
+  compare: ["Compare", compareView],
+  charts: ["Charts", chartsView],
+  exports: ["Exports", exportsView],
+};
+
 const view = part("view");
+
+/** @type {Me | undefined} */
+let me;
 
 /** @type {Summary | undefined} */
 let pinned;
 
-/** @param {string} id */
-function part(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
 async function show() {
-  const { credential, run } = place();
-  if (credential) {
-    signIn(credential);
+  const given = place().credential;
+  if (given) {
     amend({ credential: undefined });
+    return signIn(given);
   }
-  if (!isSignedIn()) {
-    return showSignIn();
+  if (credential() === null) {
+    return fill(view, signInForm());
   }
   const address = location.hash;
   try {
+    me ??= await identify();
+    if (me.role === "writer" || me.role === "monitor") {
+      return signOut("That credential is not an auditor's or a clerk's.");
+    }
+    if (me.role === "clerk") {
+      return fill(view, findingsView(me, []));
+    }
     /** @type {Summary} */
-    const summary = pinned && String(pinned.run) === run ? pinned : await get("summary", { run });
+    const summary = pinned && isNamed(pinned) ? pinned : await summarise();
     if (address === location.hash) {
-      showRun(summary);
+      showResult(summary, me);
     }
   } catch (error) {
     showFailure(error);
   }
 }
 
+/** @returns {Promise<Summary>} */
+async function summarise() {
+  const [summary, { auditors }] = await Promise.all([get("summary", source()), get("auditors")]);
+  return { ...summary, auditors };
+}
+
+async function identify() {
+  /** @type {Me} */
+  const found = await get("me");
+  const limit = found.offices.length > 0 ? ` for ${found.offices.join(", ")}` : "";
+  const leave = () => {
+    history.replaceState(null, "", location.pathname);
+    signOut();
+  };
+  fill(
+    part("user"),
+    span("muted", span("id", found.name), ` · ${found.role}${limit}`),
+    el("button", { onclick: leave }, "Sign out"),
+  );
+  return found;
+}
+
 /** @param {Summary} summary */
-function showRun(summary) {
-  // From here on the address names the run, so paging stays on it when a newer one is published.
-  amend({ run: summary.run });
+function isNamed(summary) {
+  const { run, interim } = source();
+  return summary.interim ? summary.interim.id === interim : String(summary.run) === run;
+}
+
+/**
+ * @param {Summary} summary
+ * @param {Me} user
+ */
+function showResult(summary, user) {
+  // From here on the address names the result, so paging stays on it when a newer one is published.
+  amend({ run: summary.interim ? undefined : summary.run, interim: summary.interim?.id });
   if (summary !== pinned) {
     pinned = summary;
-    fill(bannerBox, banner(summary));
-    refreshNews(summary.run);
+    document.title = summary.interim ? "INCOMPLETE · nearjoin review" : "nearjoin review";
+    fill(part("banner"), banner(summary), news);
+    refreshNews(summary);
   }
-  const name = place().view ?? "clusters";
+  const name = Object.keys(VIEWS).find((key) => key === place().view) ?? "clusters";
   fill(
-    tabs,
-    ...Object.entries(VIEWS).map(([key, label]) =>
-      el("a", { href: linkTo({ view: key }), ariaCurrent: String(key === name) }, label),
+    part("tabs"),
+    ...Object.entries(VIEWS).map(([key, [label]]) =>
+      el(
+        "a",
+        { id: `tab-${key}`, href: linkTo({ view: key }), ariaCurrent: String(key === name) },
+        label,
+      ),
     ),
-    signOutButton(),
   );
-  if (name === "charts") {
-    fill(view, chartsView(summary));
-  } else if (name === "exports") {
-    fill(view, exportsView(summary));
-  } else {
-    showClusters(summary);
-    if (!clustersView.isConnected) {
-      fill(view, clustersView);
-    }
+  const content = VIEWS[name][1](summary, user);
+  if (!content.isConnected) {
+    fill(view, content);
+  }
+  if (content === clustersView) {
+    showClusters(summary, user);
   }
 }
 
 /** @param {unknown} error */
 function showFailure(error) {
-  if (error instanceof ApiError && (error.status === 401 || error.status === 403)) {
-    const unknown = "This node does not know that credential.";
-    return showSignIn(
-      failure(error.status === 401 ? unknown : "That credential is not an auditor's."),
-    );
-  }
+  const { run, interim } = source();
   pinned = undefined;
-  fill(tabs, signOutButton());
-  fill(bannerBox);
-  fill(view, failure(error), place().run && el("a", { href: "#" }, "Open the latest run"));
-  refreshNews(0).then((news) => pinned || fill(bannerBox, news));
-}
-
-/** @param {Node} [refusal] */
-function showSignIn(refusal) {
-  signOut();
-  pinned = undefined;
-  const secret = el("input", {
-    type: "password",
-    required: true,
-    pattern: " *[!-~]+ *",
-    autocomplete: "off",
-  });
-  /** @param {SubmitEvent} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    signIn(secret.value.trim());
-    show();
-  };
-  fill(tabs);
-  fill(bannerBox);
+  fill(part("tabs"));
+  fill(part("banner"), news);
   fill(
     view,
-    el(
-      "form",
-      { className: "card sign-in", onsubmit },
-      el("h2", {}, "Sign in"),
-      el("p", { className: "muted" }, "An admin makes one with “nearjoin credential add”."),
-      el("label", {}, "Auditor's credential", secret),
-      refusal,
-      el("button", { className: "primary" }, "Sign in"),
-    ),
+    hasStatus(error, 404) && !run && !interim
+      ? notice("No run is complete yet. This page will open the first one.")
+      : failure(error),
+    (run || interim) && el("a", { href: "#" }, "Open the latest complete run"),
   );
-  secret.focus();
+  refreshNews();
 }
 
-function signOutButton() {
-  return el("button", { onclick: () => showSignIn() }, "Sign out");
+function refresh() {
+  if (document.hidden || credential() === null || me?.role === "clerk") {
+    return;
+  }
+  if (pinned) {
+    refreshNews(pinned);
+  } else {
+    show();
+  }
 }
 
 addEventListener("hashchange", show);
-setInterval(() => pinned && !document.hidden && refreshNews(pinned.run), NEWS_INTERVAL_MILLIS);
+document.addEventListener("visibilitychange", refresh);
+setInterval(refresh, NEWS_INTERVAL_MILLIS);
+listenForKeys();
 show();

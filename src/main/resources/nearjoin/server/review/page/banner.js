@@ -1,99 +1,71 @@
-/** Names the run on show, and says what has become of newer ones. */
+/** Names the result on show. An interim one says what it lacks. */
 
-import { get } from "./api.js";
-import { div, el, failure, fill, notice, span } from "./dom.js";
+import { div, el, notice, popup, span } from "./dom.js";
 import { count, counted, time } from "./format.js";
 
-/** @import { Run, Summary } from "./types.js" */
+/** @import { Interim, Summary } from "./types.js" */
 
-const RECENT_RUNS = 20;
-const NAMED_OFFICES = 8;
-
-const news = div("news");
-
-/** Numbers the refreshes, so that a slow answer cannot replace a later one. */
-let refreshes = 0;
+const NAMED = 8;
 
 /** @param {Summary} summary */
 export function banner(summary) {
+  const { run, interim, base } = summary;
   const offices = Object.keys(summary.cutoff);
   return el(
     "section",
     { ariaLabel: "Run" },
+    interim && incomplete(interim),
     div(
       "card facts",
-      fact("Run", String(summary.run)),
+      fact("Run", interim ? `${run}, incomplete` : String(run)),
       fact("Cutoff", time(summary.requested_at)),
       fact("Threshold", summary.threshold),
-      fact(
-        "Offices",
-        el(
-          "details",
-          {},
-          el("summary", {}, count(offices.length)),
-          div("card popup", offices.join(", ")),
-        ),
-      ),
-      fact("Records", count(summary.records)),
-      fact("Clusters", count(summary.clusters)),
-      fact("Pairs", count(summary.pairs)),
-      summary.base !== undefined &&
+      fact("Offices", popup(count(offices.length), offices.join(", "))),
+      !interim && fact("Records", count(summary.records)),
+      fact(interim ? "Clusters so far" : "Clusters", count(summary.clusters)),
+      fact(interim ? "Pairs so far" : "Pairs", count(summary.pairs)),
+      !interim &&
+        base !== undefined &&
         fact(
-          `Since run ${summary.base}`,
+          `Since run ${base}`,
           `${count(summary.new_pairs)} new, ${count(summary.gone_pairs)} gone`,
         ),
     ),
-    ...summary.losses.map(({ office, accepted_at }) =>
+    ...(summary.losses ?? []).map(({ office, accepted_at }) =>
       notice(`${office} lost records. An operator accepted that loss on ${time(accepted_at)}.`),
     ),
-    news,
   );
 }
 
 /**
- * Resolves to the box of notices, once it is up to date.
+ * The first few items in a sentence, and the rest a click away.
  *
- * @param {number} shown the run on show, or 0
+ * @param {string[]} items
+ * @param {string} noun
  */
-export async function refreshNews(shown) {
-  const ticket = ++refreshes;
-  const notices = await newsSince(shown).catch((error) => [shown > 0 && failure(error)]);
-  const fresh = div("news", ...notices);
-  // Unchanged notices stay, or a screen reader would repeat them and a click could miss its link.
-  if (ticket === refreshes && !fresh.isEqualNode(news)) {
-    fill(news, ...fresh.childNodes);
-  }
-  return news;
+export function listing(items, noun) {
+  const rest = items.slice(NAMED);
+  return span(
+    "",
+    items.slice(0, NAMED).join(", "),
+    rest.length > 0 && " and ",
+    rest.length > 0 && popup(counted(rest.length, `other ${noun}`), rest.join(", ")),
+  );
 }
 
-/** @param {number} shown */
-async function newsSince(shown) {
-  /** @type {{runs: Run[]}} */
-  const { runs } = await get("runs", { limit: RECENT_RUNS });
-  const complete = runs.find((run) => run.run > shown && run.state === "complete");
-  const later = runs.filter((run) => run.run > (complete?.run ?? shown));
-  const failed = later.find((run) => run.state === "failed");
-  const open = later.findLast((run) => run.state !== "failed");
-  return [
-    complete &&
-      notice(`Run ${complete.run} is newer. `, el("a", { href: `#run=${complete.run}` }, "Open it")),
-    failed && failure(`The newer run ${failed.run} failed: ${failed.failure}`),
-    open && notice(underWay(await get(`runs/${open.run}`))),
-  ];
-}
-
-/** @param {Run} run */
-function underWay({ run, progress }) {
-  const awaited = progress?.awaited ?? [];
-  if (awaited.length === 0) {
-    return `The newer run ${run} is under way${progress ? ` (${progress.phase})` : ""}.`;
-  }
-  const named = awaited
-    .slice(0, NAMED_OFFICES)
-    .map((it) => `${it.office} (since ${time(it.since)})`);
-  const others = awaited.length - named.length;
-  const rest = others > 0 ? ` and ${counted(others, "other office")}` : "";
-  return `The newer run ${run} is waiting for ${named.join(", ")}${rest}.`;
+/** @param {Interim} interim */
+export function incomplete({ run, made_at, lacking_offices, lacking_cells }) {
+  const cells = Object.entries(lacking_cells).map(([cell, owner]) => `${cell} (at ${owner})`);
+  return el(
+    "div",
+    { className: "notice incomplete", role: "status" },
+    el("strong", {}, "Incomplete. "),
+    `This is the interim result of run ${run}, as of ${time(made_at)}. Its pairs are verified, but others are missing. `,
+    el("a", { href: "#" }, "Open the latest complete run"),
+    lacking_offices.length > 0 &&
+      div("", "Offices that it lacks: ", listing(lacking_offices, "office")),
+    cells.length > 0 && div("", "Cells that it lacks: ", listing(cells, "cell")),
+  );
 }
 
 /**

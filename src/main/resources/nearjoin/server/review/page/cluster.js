@@ -1,18 +1,17 @@
 /** One cluster: its records, the chosen record's partners, and the chosen pair. */
 
-import { get } from "./api.js";
+import { call, get } from "./api.js";
 import { comparison } from "./comparison.js";
-import { div, el, eventually, failure, fill, pager, rowLink, span } from "./dom.js";
+import { div, el, eventually, failure, fill, keepingFocus, menu, notice, span } from "./dom.js";
 import { exportButton } from "./exports.js";
 import { count, counted, score } from "./format.js";
-import { NO_PARTNER, linkTo, place } from "./place.js";
+import { LIST_SIZE, memberList, partnerList } from "./members.js";
+import { pairFilters, place, source } from "./place.js";
 import { badges, verdictForm } from "./verdict.js";
 
-/** @import { ClusterRow, Page, PartnerRow, Query, RecordRow } from "./types.js" */
+/** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query } from "./types.js" */
 /** @import { Child } from "./dom.js" */
-/** @typedef {{card: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
-
-const PAGE_SIZE = 5;
+/** @typedef {{cluster: number, card: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
 
 export const clusterPane = el("section", { id: "cluster", ariaLabel: "Open cluster" });
 
@@ -28,15 +27,19 @@ export function describeCluster({ records, offices, lowest_percent, highest_perc
 /**
  * Shows the cluster that the address names, if any.
  *
+ * @param {string[]} auditors
  * @param {() => void} onVerdict
  */
-export async function showCluster(onVerdict) {
+export async function showCluster(auditors, onVerdict) {
   const address = location.hash;
   const cluster = Number(place().cluster);
-  const loaded = cluster ? await load(cluster, onVerdict).catch(failure) : undefined;
+  // On a slow link the last cluster stays on show for a while, and must not be judged by mistake.
+  clusterPane.inert = cluster !== shown?.cluster;
+  const loaded = cluster ? await load(cluster, auditors, onVerdict).catch(failure) : undefined;
   if (address !== location.hash) {
     return;
   }
+  clusterPane.inert = false;
   if (loaded && "card" in loaded) {
     display(loaded);
   } else {
@@ -51,13 +54,14 @@ export function closeCluster(reason) {
 }
 
 /**
- * A pair that is on show stays in place: she may be reading it, or typing a note on it.
+ * A pair that is on show stays in place: the auditor may be reading it, or typing a note on it.
  *
  * @param {OpenCluster} next
  */
 function display(next) {
-  if (shown && JSON.stringify(shown.pair) === JSON.stringify(next.pair)) {
-    shown.card.replaceWith(next.card);
+  const last = shown;
+  if (last && JSON.stringify(last.pair) === JSON.stringify(next.pair)) {
+    keepingFocus(() => last.card.replaceWith(next.card));
   } else {
     const sides = comparison(next.pair, () => shown?.onPairVerdict());
     fill(clusterPane, next.card, eventually("card comparison", sides));
@@ -67,96 +71,88 @@ function display(next) {
 
 /**
  * @param {number} cluster
+ * @param {string[]} auditors
  * @param {() => void} onVerdict
  * @returns {Promise<OpenCluster>}
  */
-async function load(cluster, onVerdict) {
-  const at = place();
-  /** @type {{summary: ClusterRow, members: Page<RecordRow>}} */
-  const { summary, members } = await get(`clusters/${cluster}`, {
-    run: at.run,
-    offset: at.members_from,
-    limit: PAGE_SIZE,
-  });
-  const a = { office: at.office_a ?? summary.first.office, id: at.id_a ?? summary.first.id };
+async function load(cluster, auditors, onVerdict) {
+  const { members_from, member_office, member_id, office_a, id_a, office_b, id_b, partners_from } =
+    place();
+  const result = source();
+  const members = { offset: members_from, limit: LIST_SIZE, member_office, member_id };
+  /** @type {ClusterDetail} */
+  const detail = await get(`clusters/${cluster}`, { ...result, ...pairFilters(), ...members });
+  const { summary, suggested } = detail;
+  // A cluster of two is its one pair, and shares that pair's verdict.
+  const large = summary.records > 2;
+  const a = { office: office_a ?? suggested.office_a, id: id_a ?? suggested.id_a };
   /** @returns {Promise<Page<PartnerRow>>} */
   const fetchPartners = () =>
-    get("partners", { run: at.run, ...a, offset: at.partners_from, limit: PAGE_SIZE });
-  const partners = await fetchPartners();
-  const best = partners.items[0]?.record;
+    get("partners", { ...result, ...a, offset: partners_from, limit: LIST_SIZE });
+  const partners = large || id_a ? await fetchPartners() : undefined;
+  const b = id_a ? partners?.items[0]?.record : { office: suggested.office_b, id: suggested.id_b };
   const pair = {
     office_a: a.office,
     id_a: a.id,
-    office_b: at.office_b ?? best?.office,
-    id_b: at.id_b ?? best?.id,
+    office_b: office_b ?? b?.office,
+    id_b: id_b ?? b?.id,
   };
-  const partnerBox = div("partners", ...partnerList(cluster, partners, pair));
+  const partnerBox = div("partners", ...(partners ? partnerList(cluster, partners, pair) : []));
   const onPairVerdict = async () => {
     onVerdict();
-    fill(partnerBox, ...partnerList(cluster, await fetchPartners(), pair));
+    if (large) {
+      const rows = await fetchPartners().then(
+        (page) => partnerList(cluster, page, pair),
+        (error) => [failure(error)],
+      );
+      fill(partnerBox, ...rows);
+    }
   };
-  // A cluster of two is its one pair, and shares that pair's verdict.
-  const large = summary.records > 2;
+  const onAssigned = () => {
+    closeCluster();
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  };
   const card = div(
     "card",
-    heading(summary),
-    large && div("lists", div("members", ...memberList(cluster, members, pair)), partnerBox),
-    large && verdictForm("cluster", { run: at.run, cluster }, summary.verdict, onVerdict),
+    heading(summary, assigneeMenu({ ...result, cluster }, summary.assignee, auditors, onAssigned)),
+    !detail.fits &&
+      !id_a &&
+      notice("No pair that fits the filters was found here, so the best one is shown."),
+    large && div("lists", div("members", ...memberList(detail, pair)), partnerBox),
+    large && verdictForm("cluster", { ...result, cluster }, summary, onVerdict),
   );
-  return { card, pair: { run: at.run, ...pair }, onPairVerdict };
+  return { cluster, card, pair: { ...result, ...pair }, onPairVerdict };
 }
 
-/** @param {ClusterRow} summary */
-function heading(summary) {
+/**
+ * @param {ClusterRow} summary
+ * @param {Child} assignee
+ */
+function heading(summary, assignee) {
   return div(
     "heading",
     el("h2", {}, `Cluster ${count(summary.cluster)}`, ...badges(summary.fresh, null)),
     span("muted", `${describeCluster(summary)} · ${counted(summary.pairs, "pair")}`),
-    exportButton("Export pairs", { cluster: summary.cluster, format: "csv" }),
+    assignee,
+    exportButton("Export pairs", () => ({ cluster: summary.cluster, format: "csv" })),
   );
 }
 
 /**
- * @param {number} cluster
- * @param {Page<RecordRow>} members
- * @param {Query} pair
+ * @param {Query} subject
+ * @param {string | null} assignee
+ * @param {string[]} auditors
+ * @param {() => void} onAssigned
  */
-function memberList(cluster, members, pair) {
-  const rows = members.items.map((row) =>
-    rowLink(
-      linkTo({ ...NO_PARTNER, cluster, office_a: row.office, id_a: row.id }),
-      row.office === pair.office_a && row.id === pair.id_a,
-      ...recordCells(row),
-      ...badges(row.fresh, null),
-      span("figure muted", counted(row.partners, "partner")),
-    ),
+function assigneeMenu(subject, assignee, auditors, onAssigned) {
+  const problem = span("");
+  const choices = [["", "Not assigned"], ...auditors.map((name) => [name, `Assigned to ${name}`])];
+  const select = menu("assign", choices, assignee ?? "", (name) =>
+    call("PUT", "assignments", subject, { assignee: name || null }).then(onAssigned, (error) => {
+      select.value = assignee ?? "";
+      fill(problem, failure(error));
+    }),
   );
-  return [el("h3", {}, "Records"), ...rows, pager(members, PAGE_SIZE, "members_from")];
-}
-
-/**
- * @param {number} cluster
- * @param {Page<PartnerRow>} partners
- * @param {Query} pair
- */
-function partnerList(cluster, partners, pair) {
-  const rows = partners.items.map(({ record, jaccard, verdict }) =>
-    rowLink(
-      linkTo({ ...pair, cluster, office_b: record.office, id_b: record.id }),
-      record.office === pair.office_b && record.id === pair.id_b,
-      ...recordCells(record),
-      ...badges(false, verdict),
-      span("figure", jaccard.toFixed(4)),
-    ),
-  );
-  return [
-    el("h3", {}, `Partners of ${pair.id_a}`),
-    ...rows,
-    pager(partners, PAGE_SIZE, "partners_from"),
-  ];
-}
-
-/** @param {RecordRow} record */
-function recordCells(record) {
-  return [span("muted", record.office), span("id", record.id)];
+  select.ariaLabel = "Assignee";
+  return span("figure", problem, select);
 }

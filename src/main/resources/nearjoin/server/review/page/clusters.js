@@ -1,22 +1,30 @@
 /** The main view: filters and a list of clusters, beside the cluster that is open. */
 
 import { get } from "./api.js";
+import { bulkButton } from "./bulk.js";
 import { closeCluster, clusterPane, describeCluster, showCluster } from "./cluster.js";
 import { div, el, failure, fill, pager, rowLink, span } from "./dom.js";
 import { filterBar } from "./filters.js";
 import { counted } from "./format.js";
-import { NO_RECORD, amend, filters, linkTo, place } from "./place.js";
+import { NO_RECORD, START_OVER, amend, filters, linkTo, place, source } from "./place.js";
 import { badges } from "./verdict.js";
 
-/** @import { ClusterRow, Page, RecordRow, Summary } from "./types.js" */
+/** @import { ClusterRow, Me, Page, RecordRow, Summary } from "./types.js" */
 /** @import { Child } from "./dom.js" */
+/** @typedef {{first: number, content: Child[]}} Listing */
 
 const PAGE_SIZE = 12;
+const KEYS =
+  "Keys: N next, P previous, D duplicate, X distinct, U unsure. With Shift, the whole cluster.";
 
 const controls = div("controls");
 const list = el("section", { id: "clusters", className: "card", ariaLabel: "Clusters" });
 
-export const clustersView = div("", controls, div("panes", list, clusterPane));
+export const clustersView = div(
+  "",
+  controls,
+  div("panes", div("", list, el("p", { className: "muted keys" }, KEYS)), clusterPane),
+);
 
 /** @type {Summary | undefined} */
 let shown;
@@ -24,71 +32,99 @@ let shown;
 /** What the filter bar was last built for. Building it again would lose a half-typed id. */
 let controlsKey = "";
 
-/** @param {Summary} summary */
-export async function showClusters(summary) {
+/**
+ * @param {Summary} summary
+ * @param {Me} me
+ */
+export async function showClusters(summary, me) {
   if (summary !== shown) {
     shown = summary;
     fill(list);
     closeCluster();
   }
-  showControls(summary);
+  const key = JSON.stringify([source(), filters(), place().find]);
+  if (key !== controlsKey) {
+    controlsKey = key;
+    fill(controls, filterBar(summary, me));
+  }
   const address = location.hash;
-  const first = await showList();
+  const listed = showList();
+  // The open cluster stays open when a verdict takes it off the list.
+  const cluster = place().cluster ?? ((await listed) || undefined);
   if (address === location.hash) {
-    // The open cluster stays open when a verdict takes it off the list.
-    amend({ cluster: place().cluster ?? (first || undefined) });
-    await showCluster(showList);
+    amend({ cluster });
+    await showCluster(summary.auditors, showList);
   }
 }
 
-/** @param {Summary} summary */
-function showControls(summary) {
-  const key = JSON.stringify([summary.run, filters(), place().show, place().find]);
-  if (key !== controlsKey) {
-    controlsKey = key;
-    const focused = document.activeElement?.id;
-    fill(controls, filterBar(summary));
-    document.getElementById(focused ?? "")?.focus();
+/**
+ * Opens the selected cluster after or before the open one, and turns the page if need be.
+ *
+ * @param {1 | -1} direction
+ */
+export async function stepCluster(direction) {
+  const address = location.hash;
+  const open = Number(place().cluster ?? 0);
+  const query = { ...source(), ...filters(), limit: 1, from: direction > 0 ? open + 1 : open };
+  /** @type {Page<ClusterRow>} */
+  const page = await get("clusters", query);
+  const cluster = direction > 0 ? page.items[0]?.cluster : page.previous_from;
+  if (cluster && address === location.hash) {
+    const from = document.getElementById(`cluster-${cluster}`) ? place().from : cluster;
+    location.hash = linkTo({ ...START_OVER, cluster, from });
   }
 }
 
 /** Resolves to the number of the first cluster listed, or 0. */
 async function showList() {
-  const address = location.hash;
+  const asked = JSON.stringify([source(), filters(), place().find, place().from]);
   const { first, content } = await (place().find ? lookUp() : clusters()).catch((error) => ({
     first: 0,
     content: [failure(error)],
   }));
-  if (address === location.hash) {
+  if (asked === JSON.stringify([source(), filters(), place().find, place().from])) {
     fill(list, ...content);
   }
   return first;
 }
 
-/** @returns {Promise<{first: number, content: Child[]}>} */
+/** @returns {Promise<Listing>} */
 async function clusters() {
-  const { run, show, from, cluster } = place();
   /** @type {Page<ClusterRow>} */
-  const page = await get("clusters", { run, show, ...filters(), offset: from, limit: PAGE_SIZE });
+  const page = await get("clusters", {
+    ...source(),
+    ...filters(),
+    from: place().from,
+    limit: PAGE_SIZE,
+  });
   const first = page.items[0]?.cluster ?? 0;
   const rows = page.items.map((row) =>
     rowLink(
+      `cluster-${row.cluster}`,
       linkTo({ ...NO_RECORD, cluster: row.cluster }),
-      row.cluster === Number(cluster ?? first),
+      row.cluster === Number(place().cluster ?? first),
       div("title", span("id", row.first.id), ...badges(row.fresh, row.verdict)),
-      div("muted", describeCluster(row)),
+      div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
     ),
   );
-  const heading = el("h2", {}, counted(page.total, "cluster"), span("muted", " · new first"));
+  const onJudged = () => {
+    closeCluster();
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  };
+  const heading = div(
+    "heading",
+    el("h2", {}, counted(page.total, "cluster")),
+    page.total > 0 && bulkButton(page.total, shown?.auditors ?? [], onJudged),
+  );
   return { first, content: [heading, ...rows, pager(page, PAGE_SIZE, "from")] };
 }
 
-/** @returns {Promise<{first: number, content: Child[]}>} */
+/** @returns {Promise<Listing>} */
 async function lookUp() {
   const address = location.hash;
-  const { run, find, from, office_a } = place();
+  const { find, from, office_a } = place();
   /** @type {Page<RecordRow>} */
-  const page = await get("lookup", { run, id: find, offset: from, limit: PAGE_SIZE });
+  const page = await get("lookup", { ...source(), id: find, offset: from, limit: PAGE_SIZE });
   /** @param {RecordRow} row */
   const link = (row) =>
     linkTo({ ...NO_RECORD, cluster: row.cluster, office_a: row.office, id_a: row.id });
@@ -97,25 +133,25 @@ async function lookUp() {
   }
   const rows = page.items.map((row) =>
     rowLink(
+      `found-${row.office}`,
       link(row),
       row.office === office_a,
       div("title", span("id", row.id), ...badges(row.fresh, null)),
       div("muted", `${row.office} · ${counted(row.partners, "partner")}`),
     ),
   );
-  const heading = page.total === 0 ? "No pair has a record" : counted(page.total, "record");
-  const back = el(
-    "a",
-    { href: linkTo({ ...NO_RECORD, find: "", from: "", cluster: "" }) },
-    "Back to all clusters",
-  );
+  const none = source().interim ? "No pair so far has a record" : "No pair has a record";
   return {
     first: 0,
     content: [
-      el("h2", {}, `${heading} with the id “${find}”`),
+      el(
+        "h2",
+        {},
+        `${page.total === 0 ? none : counted(page.total, "record")} with the id “${find?.trim()}”`,
+      ),
       ...rows,
       pager(page, PAGE_SIZE, "from"),
-      div("pager", back),
+      div("pager", el("a", { href: linkTo(START_OVER) }, "Back to all clusters")),
     ],
   };
 }

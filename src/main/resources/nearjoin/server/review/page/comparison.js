@@ -8,30 +8,40 @@ import { verdictForm } from "./verdict.js";
 /** @typedef {{name: string, fields: (Field | undefined)[]}} Row */
 
 /**
- * @param {Query} pair the run and both records
- * @param {() => void} onVerdict
+ * @param {Query} pair the result and both records
+ * @param {() => void} [onVerdict] without it, no verdict can be given
  */
 export async function comparison(pair, onVerdict) {
   /** @type {Comparison} */
-  const { sides, overlap, union, jaccard, verdict } = await get("comparison", pair);
-  const whole = sides.every((side) => side.notice === null);
+  const found = await get("comparison", pair);
+  const { sides, overlap, union, jaccard, why_not } = found;
+  const table = el(
+    "table",
+    {},
+    el("thead", {}, el("tr", {}, el("td", {}), ...sides.map(columnHead))),
+    el("tbody", {}, ...fieldsByRow(sides).map(fieldRow)),
+  );
+  /** @type {(selector: string, sample: Node, meaning: string) => Node | null} */
+  const legend = (selector, sample, meaning) =>
+    table.querySelector(selector) && span("", sample, ` ${meaning}`);
   return [
-    div(
-      "heading",
-      el("h2", { id: "fraction" }, `${overlap} / ${union} = ${jaccard.toFixed(4)}`),
-      span("muted", "tokens in both / tokens in either"),
-      whole &&
-        overlap < union &&
-        span("legend muted", el("mark", {}, "marked"), " words are not in the other record"),
-    ),
+    jaccard !== null &&
+      div(
+        "heading",
+        el("h2", { id: "fraction" }, `${overlap} / ${union} = ${jaccard.toFixed(4)}`),
+        span("muted", "tokens in both / tokens in either"),
+        span(
+          "legend muted",
+          legend("mark", el("mark", {}, "marked"), "not in the other record"),
+          legend(".moved", span("moved", "underlined"), "in another field there"),
+          legend(".unequal", span("unequal", "≠"), "written differently"),
+        ),
+      ),
+    why_not && notice(`No pair. ${why_not}`),
+    found.notice && notice(found.notice),
     ...sides.map((side) => side.notice !== null && notice(side.notice)),
-    el(
-      "table",
-      {},
-      el("thead", {}, el("tr", {}, el("td", {}), ...sides.map(columnHead))),
-      el("tbody", {}, ...fieldsByRow(sides).map(fieldRow)),
-    ),
-    verdictForm("pair", pair, verdict, onVerdict),
+    table,
+    onVerdict && !why_not && verdictForm("pair", pair, found, onVerdict),
   ];
 }
 
@@ -66,16 +76,20 @@ function fieldsByRow(sides) {
 /** @param {Row} row */
 function fieldRow({ name, fields }) {
   const ignored = fields.some((field) => field?.counted === false);
+  const texts = fields.map((field) => field?.parts.map((part) => part.text).join(""));
+  const unequal = !texts.includes(undefined) && texts[0] !== texts[1];
   return el(
     "tr",
     { className: ignored ? "muted" : "" },
-    el("th", { scope: "row" }, name, ignored && " (not counted)"),
+    el("th", { scope: "row" }, name, ignored && " (not counted)", unequal && span("unequal", "≠")),
     ...fields.map(cell),
   );
 }
 
 /** @param {Field | undefined} field */
 function cell(field) {
-  const parts = field?.parts ?? [];
-  return el("td", {}, ...parts.map(({ text, differs }) => (differs ? el("mark", {}, text) : text)));
+  const parts = (field?.parts ?? []).map(({ text, differs, moved }) =>
+    differs ? el("mark", {}, text) : moved ? span("moved", text) : text,
+  );
+  return el("td", {}, ...parts);
 }

@@ -19,12 +19,70 @@ export function el(tag, properties, ...children) {
   return element;
 }
 
+/** @param {string} id an element of index.html */
+export function part(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
 /**
  * @param {Element} parent
  * @param {Child[]} children
  */
 export function fill(parent, ...children) {
-  parent.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+  keepingFocus(() =>
+    parent.replaceChildren(...children.flatMap((child) => (child ? [child] : []))),
+  );
+}
+
+/**
+ * If the change removes the focused element, the focus goes to its successor with the same id.
+ *
+ * @param {() => void} change
+ */
+export function keepingFocus(change) {
+  const focused = document.activeElement;
+  change();
+  if (focused?.id && focused !== document.activeElement) {
+    document.getElementById(focused.id)?.focus({ preventScroll: true });
+  }
+}
+
+/**
+ * @param {string} label
+ * @param {string} text shown on a click
+ */
+export function popup(label, text) {
+  return el("details", {}, el("summary", {}, label), div("card popup", text));
+}
+
+/**
+ * @param {string} id
+ * @param {string[][]} choices each a value and its text
+ * @param {string | undefined} chosen
+ * @param {(value: string) => void} onChange
+ */
+export function menu(id, choices, chosen, onChange) {
+  // A bookmark may hold a value that is not on offer. It still applies, so it must show.
+  const all =
+    !chosen || choices.some(([value]) => value === chosen)
+      ? choices
+      : [...choices, [chosen, chosen]];
+  const select = el("select", { id }, ...all.map(([value, text]) => el("option", { value }, text)));
+  select.value = chosen ?? "";
+  select.onchange = () => onChange(select.value);
+  return select;
+}
+
+/**
+ * A submit handler that keeps the browser from loading another page.
+ *
+ * @param {() => unknown} action
+ */
+export function submitting(action) {
+  return (/** @type {SubmitEvent} */ event) => {
+    event.preventDefault();
+    action();
+  };
 }
 
 /**
@@ -45,7 +103,7 @@ export function span(className, ...children) {
 
 /** @param {Child[]} children */
 export function notice(...children) {
-  return el("p", { className: "notice", role: "status" }, ...children);
+  return el("div", { className: "notice", role: "status" }, ...children);
 }
 
 /** @param {unknown} error */
@@ -75,31 +133,34 @@ export function eventually(className, content) {
 /**
  * A row of a list that leads somewhere.
  *
+ * @param {string} id
  * @param {string} href
  * @param {boolean} chosen
  * @param {Child[]} children
  */
-export function rowLink(href, chosen, ...children) {
-  return el("a", { className: "row", href, ariaCurrent: String(chosen) }, ...children);
+export function rowLink(id, href, chosen, ...children) {
+  return el("a", { id, className: "row", href, ariaCurrent: String(chosen) }, ...children);
 }
 
 /**
  * @param {Page<unknown>} page
  * @param {number} size how many items a page holds
- * @param {string} parameter where the address keeps this list's offset
+ * @param {string} parameter where the address keeps the start of this list's page
  */
-export function pager({ offset, total, items }, size, parameter) {
+export function pager({ offset, total, items, previous_from, next_from }, size, parameter) {
   const end = offset + items.length;
   /** @type {(label: string, to: number, possible: boolean) => HTMLElement} */
   const step = (label, to, possible) =>
-    possible ? el("a", { href: linkTo({ [parameter]: to }) }, label) : span("muted", label);
+    possible
+      ? el("a", { id: `${parameter}-${label}`, href: linkTo({ [parameter]: to }) }, label)
+      : span("muted", label);
   return (
     (offset > 0 || end < total) &&
     div(
       "pager",
       span("muted", `${count(Math.min(offset + 1, end))}–${count(end)} of ${count(total)}`),
-      step("Previous", Math.max(0, offset - size), offset > 0),
-      step("Next", offset + size, end < total),
+      step("Previous", previous_from ?? Math.max(0, offset - size), offset > 0),
+      step("Next", next_from ?? offset + size, end < total),
     )
   );
 }

@@ -2,22 +2,24 @@
 
 import { call } from "./api.js";
 import { div, el, failure, fill, span } from "./dom.js";
-import { counted, score } from "./format.js";
-import { filters, place } from "./place.js";
+import { describeFilters } from "./filters.js";
+import { counted } from "./format.js";
+import { filters, source } from "./place.js";
 
 /** @import { Query, Summary } from "./types.js" */
+/** @import { Child } from "./dom.js" */
 
 const SPREADSHEET_ROWS = 1_048_576;
 
 /**
  * @param {string} label
- * @param {Query} query what to export from the run on show
+ * @param {() => Query} query what to export from the result on show
  */
 export function exportButton(label, query) {
   const problem = span("");
   const onclick = async () => {
     try {
-      const { url } = await call("POST", "exports", { run: place().run, ...query });
+      const { url } = await call("POST", "exports", { ...source(), ...query() });
       fill(problem);
       el("a", { href: url, download: "" }).click();
     } catch (error) {
@@ -27,46 +29,60 @@ export function exportButton(label, query) {
   return span("export", problem, el("button", { onclick }, label));
 }
 
-/** @param {Summary} summary */
-export function exportsView({ pairs, new_pairs, gone_pairs }) {
-  const { office, kind, min_percent } = filters();
-  const narrowed = [office, kind, min_percent && `${score(Number(min_percent))} or more`]
-    .filter(Boolean)
-    .join(" · ");
+/**
+ * @param {Summary} summary
+ * @param {{offices: string[]}} me
+ */
+export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, interim }, me) {
+  const narrowed = describeFilters();
+  const comparable = base === undefined || kept_runs.includes(base);
+  const fields = el("input", {
+    id: "fields",
+    placeholder: "Fields of both records, such as: owner, parcel",
+    ariaLabel: "Fields",
+  });
+  /** @param {number} count */
+  const size = (count) =>
+    me.offices.length > 0
+      ? "Those of your offices"
+      : counted(count, "pair") +
+        (count > SPREADSHEET_ROWS ? ": more than a spreadsheet holds" : "");
   return div(
     "card exports",
     el("h2", {}, "Exports"),
-    offer("All pairs", size(pairs), {}),
-    narrowed && offer("Pairs that pass your filters", narrowed, filters()),
-    offer("New pairs", size(new_pairs), { only: "new" }),
-    offer("Pairs that are gone", size(gone_pairs), { only: "gone" }),
-    offer("Verdicts", "Those that apply to this run, with their notes", { content: "verdicts" }),
+    offer(interim ? "All pairs so far" : "All pairs", size(pairs), () => ({})),
+    narrowed && offer("Pairs that pass your filters", narrowed, filters),
+    offer(
+      "Worklist",
+      div("worklist", `${narrowed || "All pairs"}, each with its cluster and verdict`, fields),
+      () => ({ ...filters(), content: "worklist", fields: fields.value }),
+    ),
+    comparable && offer("New pairs", interim ? "So far" : size(new_pairs), () => ({ only: "new" })),
+    comparable &&
+      !interim &&
+      offer("Pairs that are gone", size(gone_pairs), () => ({ only: "gone" })),
+    offer("Verdicts", "Those that apply to this run, with their notes", () => ({
+      content: "verdicts",
+    })),
     el(
       "p",
       { className: "muted" },
-      "A file's first line names its run, cutoff time, threshold and offices. In CSV, an apostrophe ",
-      "precedes any text that a spreadsheet might take for a formula. JSON Lines keeps text exact.",
+      "A file's name says its run and what it holds. In CSV, an apostrophe precedes any text that a ",
+      "spreadsheet might take for a formula. JSON Lines keeps text exact.",
     ),
-  );
-}
-
-/** @param {number} pairs */
-function size(pairs) {
-  return (
-    counted(pairs, "pair") + (pairs > SPREADSHEET_ROWS ? ": more than a spreadsheet holds" : "")
   );
 }
 
 /**
  * @param {string} title
- * @param {string} detail
- * @param {Query} query
+ * @param {Child} detail
+ * @param {() => Query} query
  */
 function offer(title, detail, query) {
   return div(
     "offer",
     div("", div("title", title), div("muted", detail)),
-    exportButton("CSV", { ...query, format: "csv" }),
-    exportButton("JSON Lines", { ...query, format: "jsonl" }),
+    exportButton("CSV", () => ({ ...query(), format: "csv" })),
+    exportButton("JSON Lines", () => ({ ...query(), format: "jsonl" })),
   );
 }

@@ -1,44 +1,92 @@
 /** The controls above the list of clusters. */
 
-import { el } from "./dom.js";
+import { div, el, menu, submitting } from "./dom.js";
 import { score } from "./format.js";
-import { NO_RECORD, linkTo, place } from "./place.js";
+import { START_OVER, filters, linkTo, place } from "./place.js";
 
-/** @import { Query, Summary } from "./types.js" */
+/** @import { Me, Query, Summary } from "./types.js" */
 
-const SCORE_STEPS = [50, 60, 70, 80, 85, 90, 95, 100];
+const SIZES = [
+  ["", "Any size"],
+  ["-2", "Two records"],
+  ["3-10", "3 to 10"],
+  ["11-", "More than 10"],
+];
 
-/** @param {Summary} summary */
-export function filterBar(summary) {
-  const find = el("input", {
+/**
+ * @param {Summary} summary
+ * @param {Me} me
+ */
+export function filterBar(summary, me) {
+  const { find, min_size = "", max_size = "" } = place();
+  const id = el("input", {
     id: "find",
     type: "search",
-    value: place().find ?? "",
+    value: find ?? "",
     placeholder: "Exact id",
   });
-  /** @param {SubmitEvent} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    startOver({ find: find.value });
-  };
   /** @param {string[]} names */
-  const asChoices = (names) => names.filter(Boolean).map((name) => [name, name]);
-  const scores = SCORE_STEPS.filter((percent) => percent / 100 > Number(summary.threshold)).map(
-    (percent) => [String(percent), percent === 100 ? "Identical" : `${score(percent)} or more`],
+  const named = (names) => names.filter(Boolean).map((name) => [name, name]);
+  const lowest = Math.floor(Math.round(Number(summary.threshold) * 10_000) / 100);
+  const scores = Array.from({ length: 100 - lowest }, (_, at) => lowest + at + 1).map((percent) => [
+    String(percent),
+    score(percent),
+  ]);
+  const size = menu(
+    "size",
+    SIZES,
+    min_size || max_size ? `${min_size}-${max_size}` : "",
+    (range) => {
+      const [least, most] = range.split("-");
+      startOver({ min_size: least, max_size: most });
+    },
   );
   return el(
     "form",
-    { className: "filters", onsubmit },
-    choice("Show", "show", "All clusters", [
-      ["new", "New or changed"],
-      ["unreviewed", "Without a verdict"],
+    { className: "filters", onsubmit: submitting(() => startOver({ find: id.value })) },
+    choice("Show", "show", "All clusters", [["new", "New or changed"]]),
+    choice("Verdict", "verdict", "Any or none", [
+      ["none", "Without a verdict"],
+      ["duplicate", "Duplicate"],
+      ["distinct", "Distinct"],
+      ["unsure", "Unsure"],
     ]),
-    choice("Office", "office", "Any office", asChoices(Object.keys(summary.cutoff))),
-    choice("Record kind", "kind", "Any kind", asChoices(summary.kinds)),
-    choice("Best score", "min_percent", "Any score", scores),
-    el("label", { className: "find" }, "Look up a record", find),
+    choice(
+      "Assigned to",
+      "assignee",
+      "Anyone",
+      named([...new Set([me.name, ...summary.auditors])]),
+    ),
+    choice("Office", "office", "Any office", named(Object.keys(summary.cutoff))),
+    choice("Record kind", "kind", "Any kind", named(summary.kinds)),
+    el("label", {}, "Size", size),
+    div(
+      "range",
+      choice("Score from", "min_percent", "Any", scores),
+      choice("to under", "below_percent", "Any", scores),
+    ),
+    el("label", { className: "find" }, "Look up a record", id),
     el("button", {}, "Find"),
   );
+}
+
+/** The filters in force, in words. Empty if there are none. */
+export function describeFilters() {
+  const it = filters();
+  return [
+    it.show === "new" && "new or changed",
+    (it.verdict === "none" || it.show === "unreviewed") && "without a verdict",
+    it.verdict !== "none" && it.verdict,
+    it.assignee && `assigned to ${it.assignee}`,
+    it.office,
+    it.kind,
+    it.min_size && `${it.min_size} records or more`,
+    it.max_size && `${it.max_size} records at most`,
+    it.min_percent && `from ${score(Number(it.min_percent))}`,
+    it.below_percent && `under ${score(Number(it.below_percent))}`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 /**
@@ -48,16 +96,16 @@ export function filterBar(summary) {
  * @param {string[][]} choices each a value and its text
  */
 function choice(label, parameter, unfiltered, choices) {
-  const options = [["", unfiltered], ...choices].map(([value, text]) =>
-    el("option", { value }, text),
+  const onChange = (/** @type {string} */ value) => startOver({ [parameter]: value });
+  return el(
+    "label",
+    {},
+    label,
+    menu(parameter, [["", unfiltered], ...choices], place()[parameter], onChange),
   );
-  const select = el("select", { id: parameter }, ...options);
-  select.value = place()[parameter] ?? "";
-  select.onchange = () => startOver({ find: undefined, [parameter]: select.value });
-  return el("label", {}, label, select);
 }
 
 /** @param {Query} changes */
 function startOver(changes) {
-  location.hash = linkTo({ ...NO_RECORD, cluster: undefined, from: undefined, ...changes });
+  location.hash = linkTo({ ...START_OVER, ...changes });
 }

@@ -26,7 +26,8 @@ export function bytes(number) {
  * @param {number} whole
  */
 export function share(part, whole) {
-  return whole === 0 ? "–" : `${((100 * part) / whole).toFixed(2)}%`;
+  const percent = (100 * part) / whole;
+  return whole === 0 ? "–" : `${percent.toFixed(percent < 1 ? 3 : 2)}%`;
 }
 
 /** @param {number} percent */

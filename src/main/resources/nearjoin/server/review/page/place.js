@@ -32,10 +32,27 @@ export const NO_RECORD = {
   office_a: undefined,
   id_a: undefined,
   members_from: undefined,
+  member_office: undefined,
+  member_id: undefined,
 };
 
-/** The filters in force, as the API takes them. */
+/** The changes that go back to the top of the list of clusters. */
+export const START_OVER = { ...NO_RECORD, cluster: undefined, from: undefined, find: undefined };
+
+/** The result on show, as the API names it. */
+export function source() {
+  const { run, interim } = place();
+  return { run, interim };
+}
+
+/** The filters that single pairs pass or fail. */
+export function pairFilters() {
+  const { office, kind, min_percent, below_percent } = place();
+  return { office, kind, min_percent, below_percent };
+}
+
+/** All the filters in force, as the API takes them. */
 export function filters() {
-  const { office, kind, min_percent } = place();
-  return { office, kind, min_percent };
+  const { show, verdict, assignee, min_size, max_size } = place();
+  return { ...pairFilters(), show, verdict, assignee, min_size, max_size };
 }

@@ -15,27 +15,62 @@
  */
 
 /**
- * @typedef {object} Findings
+ * @typedef {object} RunDetails
+ * @property {Interim} [interim]
+ * @property {number[]} kept_runs
+ * @property {string[]} auditors
  * @property {string} threshold
  * @property {Record<string, number>} cutoff
  * @property {number} records
  * @property {number} clusters
  * @property {number} gone_pairs
  * @property {string[]} kinds
- * @property {{office: string, accepted_at: string}[]} losses
+ * @property {{office: string, accepted_at: string}[]} [losses]
  * @property {Record<string, number>} bytes_by_phase
  * @property {Record<string, number>} pairs_by_percent
  * @property {Record<string, number>} pairs_by_office
  */
 
-/** @typedef {Run & Findings} Summary */
+/** @typedef {Run & RunDetails} Summary */
+
+/**
+ * @typedef {object} Interim
+ * @property {string} id
+ * @property {number} run
+ * @property {number} pairs
+ * @property {string} made_at
+ * @property {string[]} lacking_offices
+ * @property {Record<string, string>} lacking_cells each cell's owner
+ */
+
+/** @typedef {{name: string, role: string, offices: string[]}} Me */
 
 /**
  * @template T
- * @typedef {{run: number, total: number, offset: number, items: T[]}} Page
+ * @typedef {object} Page
+ * @property {number} run
+ * @property {Interim} [interim]
+ * @property {number} total
+ * @property {number} offset
+ * @property {T[]} items
+ * @property {number} [previous_from]
+ * @property {number} [next_from]
  */
 
 /** @typedef {{finding: string, note: string, by: string, at: string, run: number}} Verdict */
+/** @typedef {{verdict: Verdict | null, revision: number}} Standing */
+/** @typedef {{kind: string, at: string, by: string, verdict: (Verdict & {assignee?: string}) | null}} Change */
+
+/**
+ * @typedef {object} Finding
+ * @property {"confirmed" | "fixed"} state
+ * @property {string} office
+ * @property {string} id
+ * @property {string} other_office
+ * @property {string} other_id
+ * @property {number} records
+ * @property {Verdict} verdict
+ */
 
 /**
  * @typedef {object} RecordRow
@@ -58,17 +93,31 @@
  * @property {Record<string, number>} offices
  * @property {RecordRow} first
  * @property {Verdict | null} verdict
+ * @property {number} revision
+ * @property {string | null} assignee
+ */
+
+/**
+ * @typedef {object} ClusterDetail
+ * @property {ClusterRow} summary
+ * @property {Page<RecordRow>} members
+ * @property {{office_a: string, id_a: string, office_b: string, id_b: string}} suggested
+ * @property {boolean} fits whether the suggested pair passes the filters
  */
 
 /** @typedef {{record: RecordRow, jaccard: number, verdict: Verdict | null}} PartnerRow */
-/** @typedef {{name: string, counted: boolean, parts: {text: string, differs: boolean}[]}} Field */
+/** @typedef {{text: string, differs: boolean, moved: boolean}} Part */
+/** @typedef {{name: string, counted: boolean, parts: Part[]}} Field */
 /** @typedef {{office: string, id: string, fields: Field[], notice: string | null}} Side */
 
 /**
  * @typedef {object} Comparison
- * @property {number} overlap
- * @property {number} union
- * @property {number} jaccard
+ * @property {number | null} overlap
+ * @property {number | null} union
+ * @property {number | null} jaccard
+ * @property {string | null} why_not
+ * @property {string | null} notice
+ * @property {number} revision
  * @property {[Side, Side]} sides
  * @property {Verdict | null} verdict
  */

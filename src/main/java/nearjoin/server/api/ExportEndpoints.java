@@ -1,0 +1,123 @@
+package nearjoin.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.Role;
+import nearjoin.server.review.Export;
+import nearjoin.server.review.Review;
+import nearjoin.server.review.Worklist;
+import nearjoin.server.review.WorklistFields;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** Files for spreadsheets: streamed at once, or behind a link that a browser can follow. */
+final class ExportEndpoints {
+  private static final CSVFormat NAMES =
+      CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(true).get();
+
+  private enum Content {
+    PAIRS,
+    WORKLIST,
+    VERDICTS,
+    FINDINGS
+  }
+
+  private final Reviews reviews;
+  private final Downloads downloads = new Downloads(System::nanoTime);
+
+  ExportEndpoints(Reviews reviews) {
+    this.reviews = reviews;
+  }
+
+  void addTo(Router router) {
+    Router.Handler offer =
+        request -> Response.json(Map.of("url", "/v1/exports/" + downloads.offer(file(request))));
+    for (Route route :
+        List.of(
+            router.get("/v1/exports", Access.READ_FINDINGS, this::file),
+            router.post("/v1/exports", Access.READ_FINDINGS, offer))) {
+      route.takes(Reviews.SOURCE).takes(ResultQuery.LISTING).takes("content", "fields", "state");
+    }
+    router.get(
+        "/v1/exports/{ticket}", Access.TICKET, request -> downloads.take(request.path("ticket")));
+  }
+
+  private Response file(Request request) throws InterruptedException {
+    Content content = request.choice("content", Content.values()).orElse(Content.PAIRS);
+    if (request.caller().role() == Role.CLERK && content != Content.FINDINGS) {
+      throw new NearjoinException(ErrorCode.NOT_ALLOWED, "A clerk exports only findings.");
+    }
+    request.refuse(
+        meaninglessFor(content), "an export of " + content.name().toLowerCase(Locale.ROOT));
+    Review review = reviews.open(request);
+    Export export = export(content, review, request);
+    String name = URLEncoder.encode(export.fileName(), UTF_8);
+    return Reviews.labelled(
+        Response.stream(export.format().mediaType(), export::writeTo)
+            .withHeader(
+                "Content-Disposition",
+                "attachment; filename=\"" + name + "\"; filename*=UTF-8''" + name),
+        review);
+  }
+
+  private Export export(Content content, Review review, Request request)
+      throws InterruptedException {
+    ResultQuery query = new ResultQuery(request);
+    return switch (content) {
+      case PAIRS -> Export.ofPairs(review, query.format(), query.listing(reviews, review));
+      case VERDICTS -> Export.ofVerdicts(review, query.format());
+      case FINDINGS ->
+          Export.ofFindings(query.findings(review), query.findingState(), query.format());
+      case WORKLIST -> {
+        if (request.query("only").equals(Optional.of("gone"))) {
+          throw Request.badInput(
+              "Pairs that are gone have no cluster or verdict, so they make no worklist.");
+        }
+        WorklistFields fields =
+            new WorklistFields(
+                review, names(request.query("fields").orElse("")), request::noteRead);
+        yield Export.ofWorklist(
+            review,
+            query.format(),
+            new Worklist(review, query.listing(reviews, review), fields).checked());
+      }
+    };
+  }
+
+  private static List<String> meaninglessFor(Content content) {
+    Stream<String> listing = ResultQuery.LISTING.stream().filter(name -> !name.equals("format"));
+    return switch (content) {
+      case PAIRS -> List.of("fields", "state");
+      case WORKLIST -> List.of("state");
+      case VERDICTS -> Stream.concat(listing, Stream.of("fields", "state")).toList();
+      case FINDINGS ->
+          Stream.concat(listing.filter(name -> !name.equals("office")), Stream.of("fields"))
+              .toList();
+    };
+  }
+
+  /** A line of CSV, so that a name can hold a comma. */
+  private static List<String> names(String line) {
+    try (CSVParser parser = CSVParser.parse(line, NAMES)) {
+      return parser.stream()
+          .flatMap(CSVRecord::stream)
+          .filter(name -> !name.isEmpty())
+          .distinct()
+          .toList();
+    } catch (IOException | UncheckedIOException e) {
+      throw Request.badInput(
+          "'fields' has names with commas between them; a quote in it is not closed.");
+    }
+  }
+}

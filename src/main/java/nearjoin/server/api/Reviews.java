@@ -1,0 +1,111 @@
+package nearjoin.server.api;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.results.query.Result;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.PinnedInterim;
+import nearjoin.server.review.InterimLabel;
+import nearjoin.server.review.Review;
+
+/**
+ * Opens the result that a request names, as its caller may see it. The default is never interim.
+ */
+final class Reviews {
+  static final List<String> SOURCE = List.of("run", "interim");
+
+  private static final String NEWEST = "true";
+  private static final int INTERIM_STATES_KEPT = 4;
+
+  private final Node node;
+
+  /** By id, so that an auditor's page stays on one while offices come back. */
+  private final SequencedMap<String, PinnedInterim> recentInterims = new LinkedHashMap<>();
+
+  Reviews(Node node) {
+    this.node = node;
+  }
+
+  Review open(Request request) throws InterruptedException {
+    Optional<String> interim = request.query("interim");
+    if (interim.isPresent()) {
+      request.refuse(List.of("run"), "'interim'");
+      return Review.of(openInterim(interim.get()), node.control(), request.caller());
+    }
+    OptionalLong run = request.number("run").map(OptionalLong::of).orElseGet(OptionalLong::empty);
+    return Review.of(node.openResult(run), node.control(), request.caller());
+  }
+
+  /** By the time that a verdict arrives, the latest result may be another than the one on show. */
+  Review openNamed(Request request) throws InterruptedException {
+    if (request.query("interim").isEmpty()) {
+      request.required("run");
+    } else if (request.required("interim").equals(NEWEST)) {
+      throw Request.badInput("A verdict needs the id of the interim result that was looked at.");
+    }
+    return open(request);
+  }
+
+  /** The result against which a run's pairs are new or gone. */
+  Result baseOf(Review review) throws InterruptedException {
+    long base = review.pinned().report().base();
+    return base == 0 ? Result.EMPTY : node.openResult(OptionalLong.of(base)).result();
+  }
+
+  Optional<InterimLabel> newestInterim() throws InterruptedException {
+    try {
+      return Optional.of(InterimLabel.of(openInterim(NEWEST).facts()));
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Says which result an answer is from. An interim one never has the header of a complete run. */
+  static Response labelled(Response response, Review review) {
+    return review.interim() == null
+        ? response.withHeader("Nearjoin-Run", Long.toString(review.run()))
+        : response.withHeader("Nearjoin-Incomplete", review.interim().id());
+  }
+
+  private void forgetInterims() {
+    synchronized (recentInterims) {
+      recentInterims.clear();
+    }
+  }
+
+  /** An earlier state is served only while there is an interim result at all. */
+  private PinnedInterim openInterim(String id) throws InterruptedException {
+    PinnedInterim newest;
+    try {
+      newest = node.openInterim();
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        forgetInterims();
+      }
+      throw e;
+    }
+    synchronized (recentInterims) {
+      recentInterims.putLast(InterimLabel.of(newest.facts()).id(), newest);
+      if (recentInterims.size() > INTERIM_STATES_KEPT) {
+        recentInterims.pollFirstEntry();
+      }
+      PinnedInterim named = id.equals(NEWEST) ? newest : recentInterims.get(id);
+      if (named == null) {
+        throw new NearjoinException(
+            ErrorCode.NOT_FOUND,
+            "This voter has no interim result '"
+                + id
+                + "' any more. Ask for the newest, with interim=true.");
+      }
+      return named;
+    }
+  }
+}

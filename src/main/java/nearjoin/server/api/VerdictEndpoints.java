@@ -1,0 +1,140 @@
+package nearjoin.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Credentials;
+import nearjoin.config.access.Role;
+import nearjoin.server.review.PairName;
+import nearjoin.server.review.Review;
+import nearjoin.server.review.VerdictSubject;
+import nearjoin.server.review.Verdicts;
+import org.jspecify.annotations.Nullable;
+
+/** Judging and assigning pairs and clusters. */
+final class VerdictEndpoints {
+  private static final String VERDICTS = "/v1/verdicts";
+
+  private record Given(Verdict.Finding finding, @Nullable String note) {}
+
+  private record GivenToAll(
+      Verdict.@Nullable Finding finding, @Nullable String note, @Nullable String assignee) {}
+
+  private record Assignment(@Nullable String assignee) {}
+
+  private final Reviews reviews;
+  private final Credentials credentials;
+
+  VerdictEndpoints(Reviews reviews, Credentials credentials) {
+    this.reviews = reviews;
+    this.credentials = credentials;
+  }
+
+  void addTo(Router router) {
+    onSubject(router.get(VERDICTS, Access.READ_RESULTS, this::show));
+    onSubject(router.put(VERDICTS, Access.READ_RESULTS, this::give)).takes("revision");
+    onSubject(router.delete(VERDICTS, Access.READ_RESULTS, request -> judge(request, null, "")))
+        .takes("revision");
+    onSubject(router.delete("/v1/notes", Access.ADMIN, this::eraseNotes));
+    onSubject(router.put("/v1/assignments", Access.READ_RESULTS, this::assign));
+    router
+        .post(VERDICTS, Access.READ_RESULTS, this::giveToAll)
+        .takes(Reviews.SOURCE)
+        .takes(ResultQuery.FILTERS);
+    router.get(
+        "/v1/auditors", Access.READ_RESULTS, _ -> Response.json(Map.of("auditors", auditors())));
+  }
+
+  private static Route onSubject(Route route) {
+    return route.takes(Reviews.SOURCE).takes(ResultQuery.PAIR).takes("cluster");
+  }
+
+  private Response show(Request request) throws InterruptedException {
+    VerdictSubject subject = subject(request);
+    ObjectNode state = Json.MAPPER.valueToTree(subject.state());
+    return Response.json(state.putPOJO("history", subject.history()));
+  }
+
+  private Response give(Request request) throws IOException, InterruptedException {
+    Given given = request.json(Given.class);
+    return judge(request, given.finding, Objects.requireNonNullElse(given.note, ""));
+  }
+
+  private Response judge(Request request, Verdict.@Nullable Finding finding, String note)
+      throws InterruptedException {
+    return Response.json(
+        subject(request).judge(finding, note, request.number("revision").orElse(Verdicts.ANY)));
+  }
+
+  /** Two records need no longer be a pair, nor exist. */
+  private Response eraseNotes(Request request) throws InterruptedException {
+    String by = request.caller().name();
+    if (request.query("cluster").isPresent()) {
+      VerdictSubject cluster = subject(request);
+      cluster.review().verdicts().eraseNotes(cluster.records(), by);
+    } else {
+      Verdicts verdicts = reviews.open(request).verdicts();
+      PairName pair = new ResultQuery(request).pairName();
+      if (verdicts.history(pair).isEmpty()) {
+        throw new NearjoinException(ErrorCode.NOT_FOUND, "These two records never had a verdict.");
+      }
+      verdicts.eraseNotes(pair, by);
+    }
+    return Response.json(Map.of("erased", true));
+  }
+
+  private Response assign(Request request) throws IOException, InterruptedException {
+    String assignee = known(request.json(Assignment.class).assignee);
+    return Response.json(subject(request).assign(assignee));
+  }
+
+  private Response giveToAll(Request request) throws IOException, InterruptedException {
+    GivenToAll given = request.json(GivenToAll.class);
+    if (given.finding == null && given.assignee == null) {
+      throw Request.badInput("The body needs the field 'finding' or 'assignee'.");
+    }
+    Review review = reviews.openNamed(request);
+    long saved =
+        VerdictSubject.judgeAll(
+            review,
+            new ResultQuery(request).selection(review),
+            given.finding,
+            Objects.requireNonNullElse(given.note, ""),
+            known(given.assignee));
+    return Response.json(Map.of("saved", saved));
+  }
+
+  private VerdictSubject subject(Request request) throws InterruptedException {
+    Review review = reviews.openNamed(request);
+    Optional<Long> cluster = request.number("cluster");
+    if (cluster.isEmpty()) {
+      return VerdictSubject.ofPair(review, new ResultQuery(request).pairName());
+    }
+    request.refuse(ResultQuery.PAIR, "'cluster'");
+    return VerdictSubject.ofCluster(review, cluster.get());
+  }
+
+  private @Nullable String known(@Nullable String assignee) throws IOException {
+    if (assignee != null && !auditors().contains(assignee)) {
+      throw new NearjoinException(ErrorCode.NOT_FOUND, "No auditor is named '" + assignee + "'.");
+    }
+    return assignee;
+  }
+
+  private List<String> auditors() throws IOException {
+    return credentials.holders().stream()
+        .filter(it -> it.role() == Role.AUDITOR || it.role() == Role.ADMIN)
+        .map(Credential::name)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

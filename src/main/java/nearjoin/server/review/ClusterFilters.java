@@ -1,0 +1,61 @@
+package nearjoin.server.review;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.results.query.ClusterFilter;
+
+/** The filters of clusters that only auditors need. */
+final class ClusterFilters {
+  private ClusterFilters() {}
+
+  /** An empty list is no limit. */
+  static ClusterFilter withAnyOffice(List<String> offices) {
+    if (offices.isEmpty()) {
+      return ClusterFilter.ALL;
+    }
+    return (result, segment, clusters) -> {
+      BitSet passing = new BitSet();
+      for (String office : offices) {
+        BitSet ofOffice = (BitSet) clusters.clone();
+        ClusterFilter.withRecord(Optional.of(office), Optional.empty())
+            .narrow(result, segment, ofOffice);
+        passing.or(ofOffice);
+      }
+      clusters.and(passing);
+    };
+  }
+
+  static ClusterFilter sized(long least, long most) {
+    if (least <= 2 && most == Long.MAX_VALUE) {
+      return ClusterFilter.ALL;
+    }
+    return (_, segment, clusters) ->
+        segment.clusters().ranges().stream()
+            .filter(range -> range.size() < least || range.size() > most)
+            .forEach(range -> clusters.clear(range.from(), range.to()));
+  }
+
+  /** Those with a pair that scores under this. */
+  static ClusterFilter scoringBelow(int percent) {
+    if (percent == Selection.ABOVE_ALL_SCORES) {
+      return ClusterFilter.ALL;
+    }
+    return (_, segment, clusters) -> {
+      for (int at = clusters.nextSetBit(0); at >= 0; at = clusters.nextSetBit(at + 1)) {
+        if (segment.clusters().lowestPercent(at) >= percent) {
+          clusters.clear(at);
+        }
+      }
+    };
+  }
+
+  static ClusterFilter standing(Selection.Standing standing, Verdicts verdicts) {
+    if (standing == Selection.Standing.NONE) {
+      return verdicts.unreviewed();
+    }
+    Verdict.Finding finding = Verdict.Finding.valueOf(standing.name());
+    return verdicts.having(mark -> mark.finding() == finding);
+  }
+}

@@ -1,0 +1,81 @@
+package nearjoin.server.review;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.query.Cluster;
+import nearjoin.results.query.ClusterSet;
+import nearjoin.server.review.Window.Page;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster in a list.
+ *
+ * @param offices how many of its records each has
+ * @param revision what a conditional write of its verdict must name
+ * @param members as many of its records as were asked for
+ */
+public record ClusterRow(
+    int cluster,
+    int records,
+    long pairs,
+    boolean fresh,
+    int lowestPercent,
+    int highestPercent,
+    SortedMap<String, Integer> offices,
+    RecordRow first,
+    @Nullable Verdict verdict,
+    long revision,
+    @Nullable String assignee,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordRow> members) {
+
+  static ClusterRow of(Review review, Cluster cluster, int mostMembers) {
+    int[] all = cluster.records();
+    SortedMap<String, Integer> offices = new TreeMap<>();
+    Arrays.stream(all).forEach(at -> offices.merge(review.records().office(at), 1, Integer::sum));
+    List<RecordRow> members =
+        Arrays.stream(all)
+            .filter(review::sees)
+            .limit(Math.max(1, mostMembers))
+            .mapToObj(record -> RecordRow.of(review, record))
+            .toList();
+    VerdictState state = VerdictState.of(review, all);
+    return new ClusterRow(
+        cluster.number(),
+        all.length,
+        cluster.pairs(),
+        cluster.fresh(),
+        cluster.lowestPercent(),
+        cluster.highestPercent(),
+        offices,
+        members.getFirst(),
+        state.verdict(),
+        state.revision(),
+        state.assignee(),
+        mostMembers == 0 ? List.of() : members);
+  }
+
+  /**
+   * A page of the selected clusters, counted from the first whose number is {@code from} or more.
+   * Unlike an offset, a number keeps its meaning when a verdict takes clusters off the list.
+   */
+  public static Page<ClusterRow> page(
+      Review review, Selection selection, long from, Window window, int mostMembers) {
+    ClusterSet chosen = selection.clusters(review);
+    long start = NumberColumn.firstAtLeast(from, chosen.count(), chosen::number) + window.offset();
+    long end = start + window.limit();
+    long before = Math.min(chosen.count() - 1, Math.max(0, start - window.limit()));
+    return new Window(start, window.limit())
+        .of(
+            review,
+            chosen.count(),
+            at -> of(review, review.clusters().get(chosen.number(at)), mostMembers))
+        .between(
+            start > 0 && before >= 0 ? chosen.number((int) before) : null,
+            end < chosen.count() ? chosen.number((int) end) : null);
+  }
+}

@@ -1,0 +1,41 @@
+package nearjoin.server.review;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Version;
+import nearjoin.server.node.RecordsAtCutoff;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records of one office as they were in a run, fetched from their home.
+ *
+ * @param versions by id; a record that the run did not hold is left out
+ * @param failure why the office could not tell, as a sentence
+ */
+record HeldRecords(Map<String, Version> versions, @Nullable String failure) {
+
+  /** {@code onlyFields} is null for whole records. */
+  static HeldRecords fetch(
+      Review review, String office, List<String> ids, @Nullable List<String> onlyFields)
+      throws InterruptedException {
+    Position cutoff = review.pinned().report().cutoffs().get(office);
+    if (cutoff == null) {
+      return new HeldRecords(Map.of(), office + " is not in this run.");
+    }
+    try {
+      List<Version> found =
+          review.control().fetchRecords(office, new RecordsAtCutoff(ids, cutoff, onlyFields));
+      return new HeldRecords(found.stream().collect(Collectors.toMap(Version::id, it -> it)), null);
+    } catch (NearjoinException e) {
+      return new HeldRecords(
+          Map.of(),
+          e.code() == ErrorCode.UNREACHABLE
+              ? office + " is down or cut off, so its records cannot be shown now."
+              : office + " cannot show its records of this run: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package nearjoin.server.review;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import nearjoin.cluster.log.InterimResult;
+
+/**
+ * What every answer from an interim result says about it.
+ *
+ * @param id names this state of it, since its clusters are numbered anew as it grows
+ * @param lackingCells the owner of each cell whose pairs may be missing
+ */
+public record InterimLabel(
+    String id,
+    long run,
+    long pairs,
+    Instant madeAt,
+    List<String> lackingOffices,
+    SortedMap<Integer, String> lackingCells) {
+  private static final int DIGEST_CHARACTERS = 12;
+
+  public static InterimLabel of(InterimResult facts) {
+    return new InterimLabel(
+        facts.run() + "-" + facts.digest().substring(0, DIGEST_CHARACTERS),
+        facts.run(),
+        facts.pairs(),
+        Instant.ofEpochMilli(facts.atMillis()),
+        facts.lackingOffices(),
+        facts.lackingCells());
+  }
+}

@@ -1,0 +1,24 @@
+package nearjoin.server.review;
+
+import nearjoin.results.query.ResultRecords;
+
+/**
+ * A record in a list.
+ *
+ * @param fresh whether it is new to the results since the base run
+ * @param cluster 0 if the record is in no pair
+ */
+public record RecordRow(
+    String office, String id, String kind, boolean fresh, int cluster, int partners) {
+
+  static RecordRow of(Review review, int record) {
+    ResultRecords records = review.records();
+    return new RecordRow(
+        records.office(record),
+        records.id(record),
+        records.kind(record),
+        review.result().isFresh(record),
+        review.clusters().numberOf(record).orElse(0),
+        review.clusters().partnerCount(record));
+  }
+}

@@ -1,0 +1,80 @@
+package nearjoin.server.review;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
+
+/** How far the review has come, in records of each office. */
+public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
+  /**
+   * One office's records.
+   *
+   * @param open those in clusters that are neither confirmed nor cleared
+   */
+  public record Counts(long open, long confirmed, long fixed) {}
+
+  public static ReviewProgress of(Review review) throws InterruptedException {
+    List<String> offices =
+        review.pinned().report().cutoffs().keySet().stream().filter(review::sees).toList();
+    Map<String, Long> open = openRecords(review, offices);
+    Map<String, Long> confirmed = findings(review, Findings.State.CONFIRMED);
+    Map<String, Long> fixed = findings(review, Findings.State.FIXED);
+    SortedMap<String, Counts> counts = new TreeMap<>();
+    for (String office : offices) {
+      counts.put(
+          office,
+          new Counts(
+              open.getOrDefault(office, 0L),
+              confirmed.getOrDefault(office, 0L),
+              fixed.getOrDefault(office, 0L)));
+    }
+    return new ReviewProgress(review.run(), counts);
+  }
+
+  private static Map<String, Long> findings(Review review, Findings.State state)
+      throws InterruptedException {
+    return new Findings(review, Optional.empty())
+        .entries(state).stream()
+            .collect(Collectors.groupingBy(Findings.Entry::office, Collectors.counting()));
+  }
+
+  /** One pass over each segment's records, which lie by office. */
+  private static Map<String, Long> openRecords(Review review, List<String> offices) {
+    Segments segments = review.result().segments();
+    ClusterFilter decided =
+        review
+            .verdicts()
+            .having(
+                mark ->
+                    mark.finding() == Verdict.Finding.DUPLICATE
+                        || mark.finding() == Verdict.Finding.DISTINCT);
+    Map<String, Long> counts = new HashMap<>();
+    for (LiveSegment segment : segments.all()) {
+      BitSet open = segment.live().toBitSet();
+      BitSet closed = (BitSet) open.clone();
+      decided.narrow(segments, segment, closed);
+      open.andNot(closed);
+      segment.clusters().ranges().stream()
+          .filter(range -> range.size() < 2)
+          .forEach(range -> open.clear(range.from(), range.to()));
+      for (String office : offices) {
+        long records =
+            IntStream.range(segment.records().start(office), segment.records().end(office))
+                .filter(record -> open.get(segment.clusters().of(record)))
+                .count();
+        counts.merge(office, records, Long::sum);
+      }
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,105 @@
+package nearjoin.server.review;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pair or a whole cluster, as something to judge or assign.
+ *
+ * @param records ascending
+ */
+public record VerdictSubject(Review review, int[] records) {
+
+  public static VerdictSubject ofCluster(Review review, long number) {
+    return new VerdictSubject(review, review.cluster(number).records());
+  }
+
+  public static VerdictSubject ofPair(Review review, PairName name) {
+    return new VerdictSubject(
+        review,
+        review
+            .pair(name)
+            .orElseThrow(
+                () -> Review.notFound("These records are no pair in " + review.title() + ".")));
+  }
+
+  /**
+   * Fills in every selected cluster that has no verdict and that the user may judge. Returns how
+   * many.
+   */
+  public static long judgeAll(
+      Review review,
+      Selection selection,
+      Verdict.@Nullable Finding finding,
+      String note,
+      @Nullable String assignee)
+      throws InterruptedException {
+    Stream<int[]> subjects =
+        selection
+            .clusters(review)
+            .numbers()
+            .mapToObj(number -> new VerdictSubject(review, review.clusters().get(number).records()))
+            .filter(VerdictSubject::isWhollyVisible)
+            .map(VerdictSubject::records);
+    return review.verdicts().putAll(subjects, signed(review, finding, note, assignee));
+  }
+
+  public VerdictState state() {
+    return VerdictState.of(review, records);
+  }
+
+  public List<Verdicts.Change> history() {
+    return review.verdicts().history(records);
+  }
+
+  /**
+   * Gives a verdict, or withdraws it if the finding is null. The assignee stays.
+   *
+   * @param revision the one that the user saw, or {@link Verdicts#ANY}
+   */
+  public VerdictState judge(Verdict.@Nullable Finding finding, String note, long revision)
+      throws InterruptedException {
+    return put(signed(review, finding, note, state().assignee()), revision);
+  }
+
+  /** The verdict stays as it is, with its author. */
+  public VerdictState assign(@Nullable String assignee) throws InterruptedException {
+    VerdictState now = state();
+    Verdict old = now.verdict();
+    return put(
+        old == null
+            ? signed(review, null, "", assignee)
+            : new Verdict(old.finding(), old.note(), old.by(), old.at(), old.run(), assignee),
+        now.revision());
+  }
+
+  private VerdictState put(Verdict verdict, long revision) throws InterruptedException {
+    if (!isWhollyVisible()) {
+      throw review.beyondScope();
+    }
+    Verdict stored = verdict.finding() == null && verdict.assignee() == null ? null : verdict;
+    return VerdictState.of(
+        stored, review.verdicts().put(records, stored, revision, review.user().name()));
+  }
+
+  /** A pair joins two offices, so with one foreign office each pair has a record of the user's. */
+  private boolean isWhollyVisible() {
+    return Arrays.stream(records)
+            .filter(it -> !review.sees(it))
+            .mapToObj(review.records()::office)
+            .distinct()
+            .count()
+        <= 1;
+  }
+
+  private static Verdict signed(
+      Review review, Verdict.@Nullable Finding finding, String note, @Nullable String assignee) {
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    return new Verdict(finding, note, review.user().name(), now, review.run(), assignee);
+  }
+}

@@ -1,0 +1,141 @@
+/** Confirmed duplicates, as an office's list of records to correct, and those that it has fixed. */
+
+import { get } from "./api.js";
+import { incomplete } from "./banner.js";
+import { comparison } from "./comparison.js";
+import { div, el, eventually, failure, fill, menu, pager, rowLink, span } from "./dom.js";
+import { exportButton } from "./exports.js";
+import { counted, time } from "./format.js";
+import { interimOffer } from "./news.js";
+import { linkTo, place, source } from "./place.js";
+
+/** @import { Finding, Me, Page } from "./types.js" */
+
+const PAGE_SIZE = 12;
+const STATES = [
+  ["", "To correct"],
+  ["fixed", "Fixed"],
+];
+
+/**
+ * @param {Me} me
+ * @param {string[]} allOffices
+ */
+export function findingsView(me, allOffices) {
+  const { state, office, findings_from } = place();
+  const offices = (me.offices.length > 0 ? me.offices : allOffices).map((name) => [name, name]);
+  /** @type {(parameter: string) => (value: string) => void} */
+  const choose = (parameter) => (value) => {
+    location.hash = linkTo({ [parameter]: value, findings_from: undefined, finding: undefined });
+  };
+  /** @type {Promise<Page<Finding>>} */
+  const page = get("findings", {
+    ...source(),
+    state,
+    office,
+    offset: findings_from,
+    limit: PAGE_SIZE,
+  });
+  // A clerk has no banner.
+  const about = div("");
+  if (me.role === "clerk") {
+    page
+      .catch(() => undefined)
+      .then(async (it) =>
+        fill(about, it?.interim && incomplete(it.interim), await interimOffer(it?.interim)),
+      )
+      .catch((error) => fill(about, failure(error)));
+  }
+  return div(
+    "",
+    about,
+    div(
+      "filters",
+      el(
+        "label",
+        {},
+        "Findings",
+        menu("state", source().interim ? STATES.slice(0, 1) : STATES, state, choose("state")),
+      ),
+      offices.length > 1 &&
+        el(
+          "label",
+          {},
+          "Office",
+          menu("office", [["", "Any office"], ...offices], office, choose("office")),
+        ),
+      exportButton("Export this list", () => ({
+        content: "findings",
+        state,
+        office,
+        format: "csv",
+      })),
+    ),
+    eventually("panes", page.then(panes)),
+  );
+}
+
+/** @param {Page<Finding>} page */
+function panes(page) {
+  const chosen = Math.max(0, Number(place().finding ?? 0) - page.offset);
+  const open = page.items[chosen] ?? page.items[0];
+  const rows = page.items.map((it, at) =>
+    rowLink(
+      `finding-${at}`,
+      linkTo({ finding: page.offset + at }),
+      it === open,
+      div("title", span("id", it.id), span("muted", it.office)),
+      div("muted", `duplicates ${it.other_office} ${it.other_id}`),
+    ),
+  );
+  const heading = el(
+    "h2",
+    {},
+    counted(page.total, "finding"),
+    span("muted", ` · as of run ${page.run}${page.interim ? ", incomplete" : ""}`),
+  );
+  return [
+    el(
+      "section",
+      { id: "findings", className: "card" },
+      heading,
+      ...rows,
+      pager(page, PAGE_SIZE, "findings_from"),
+    ),
+    open && details(open, page),
+  ];
+}
+
+/**
+ * @param {Finding} finding
+ * @param {Page<Finding>} page
+ */
+function details(
+  { state, office, id, other_office, other_id, records, verdict },
+  { run, interim },
+) {
+  const result = interim ? { interim: interim.id } : { run };
+  const pair = { ...result, office_a: office, id_a: id, office_b: other_office, id_b: other_id };
+  return el(
+    "section",
+    { id: "cluster" },
+    div(
+      "card",
+      el(
+        "h2",
+        {},
+        `Confirmed by ${verdict.by} on ${time(verdict.at)}`,
+        records > 2 && `, in a cluster of ${records}`,
+      ),
+      verdict.note && el("p", {}, `“${verdict.note}”`),
+      el(
+        "p",
+        { className: "muted" },
+        state === "fixed"
+          ? "These records no longer match: one was corrected or deleted."
+          : "Correct or delete the record where your office keeps it. The next run then closes this finding.",
+      ),
+    ),
+    state !== "fixed" && eventually("card comparison", comparison(pair)),
+  );
+}

@@ -1,0 +1,25 @@
+/** The form that asks for a credential. */
+
+import { el, failure, submitting } from "./dom.js";
+import { signIn, takeRefusal } from "./session.js";
+
+export function signInForm() {
+  const refusal = takeRefusal();
+  const secret = el("input", {
+    type: "password",
+    required: true,
+    pattern: "\\s*[!-~]+\\s*",
+    autocomplete: "off",
+    autofocus: true,
+  });
+  const onsubmit = submitting(() => signIn(secret.value.trim()));
+  return el(
+    "form",
+    { className: "card sign-in", onsubmit },
+    el("h2", {}, "Sign in"),
+    el("p", { className: "muted" }, "An admin makes a credential with “nearjoin credential add”."),
+    el("label", {}, "Auditor's or clerk's credential", secret),
+    refusal && failure(refusal),
+    el("button", { className: "primary" }, "Sign in"),
+  );
+}

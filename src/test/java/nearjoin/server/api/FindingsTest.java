@@ -1,0 +1,130 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.cluster.log.Settings;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.server.node.SideBySide;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SideBySide
+class FindingsTest {
+  private AuditedCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private static final String DUPLICATE = "{'finding':'duplicate'}";
+  private static final String D1_D2 = "office_a=a&id_a=d1&office_b=b&id_b=d2";
+  private static final String D1_D3 = "office_a=a&id_a=d1&office_b=c&id_b=d3";
+
+  @Test
+  void aClerkSeesItsOfficesConfirmedDuplicatesAndNothingElse() throws Exception {
+    String clerk = cluster.add(new Credential("cleo", Role.CLERK, "b"));
+    cluster.assertRefused(clerk, "GET comparison?" + D1_D2, "", 403, "only confirmed");
+    cluster.call(cluster.secret, "POST verdicts?run=1", DUPLICATE);
+
+    JsonNode findings = cluster.call(clerk, "GET findings", "");
+    assertThat(findings.findValuesAsText("id")).containsExactly("d2");
+    assertThat(findings.findValuesAsText("other_id")).containsExactly("d1");
+    assertThat(cluster.call(clerk, "GET comparison?" + D1_D2, "").toString()).contains("Meier");
+    assertThat(cluster.send(clerk, "GET exports?content=findings", "").body().lines()).hasSize(2);
+    for (String call :
+        List.of(
+            "GET comparison?" + D1_D3,
+            "GET findings?office=a",
+            "GET pairs",
+            "GET clusters",
+            "GET summary",
+            "GET exports",
+            "GET exports?content=worklist",
+            "PUT verdicts?run=1&" + D1_D2)) {
+      cluster.assertRefused(clerk, call, DUPLICATE, 403, "NOT_ALLOWED");
+    }
+  }
+
+  @Test
+  void aLimitedAuditorSeesOnlyPairsWithARecordOfItsOffices() throws Exception {
+    String limited = cluster.add(Credential.of("lim", Role.AUDITOR, List.of("b"), null));
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
+
+    assertThat(cluster.call(limited, "GET clusters?members=9", "").findValuesAsText("id"))
+        .containsOnly("d2");
+    assertThat(cluster.call(limited, "GET clusters/1", "").path("members").findValuesAsText("id"))
+        .containsOnly("d2");
+    assertThat(cluster.call(limited, "GET lookup?id=d1", "").path("items")).isEmpty();
+    assertThat(cluster.call(limited, "GET findings", "").path("items")).isEmpty();
+    assertThat(cluster.send(limited, "GET exports?content=verdicts", "").body().lines()).hasSize(1);
+    for (String listing :
+        List.of(
+            "pairs", "pairs?only=new", "pairs?cluster=1", "exports?content=worklist&fields=text")) {
+      assertThat(cluster.send(limited, "GET " + listing, "").body().lines().skip(1))
+          .hasSize(2)
+          .allMatch(line -> line.contains("d2"));
+    }
+    assertThat(
+            cluster
+                .call(limited, "GET comparison?office_a=b&id_a=d2&office_b=d&id_b=007", "")
+                .toString())
+        .doesNotContain("onerror");
+    for (String call :
+        List.of(
+            "GET clusters/2",
+            "GET pairs?cluster=2",
+            "GET partners?office=a&id=d1",
+            "GET comparison?" + D1_D3,
+            "GET verdicts?run=1&" + D1_D3,
+            "PUT verdicts?run=1&cluster=1")) {
+      cluster.assertRefused(limited, call, DUPLICATE, 403, "limited to b");
+    }
+    assertThat(cluster.call(limited, "POST verdicts?run=1", DUPLICATE).path("saved").asInt())
+        .isZero();
+    cluster.call(limited, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
+  }
+
+  @Test
+  void aFindingIsFixedByACorrectionButNotByAnEditThatStillMatchesOrByANewThreshold()
+      throws Exception {
+    cluster.putPairs(3);
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=parcel", DUPLICATE);
+    assertThat(progress("b")).isEqualTo("{\"open\":1,\"confirmed\":3,\"fixed\":0}");
+
+    cluster.put("b", "p0", "parcel", "Corrected");
+    cluster.put("b", "p1", "parcel", "w0x1 w1x1 w2x1 w3x1 w4x1 w5x1 w6x1 w7x1 edited");
+    cluster.nodes.completeRun("a");
+    assertThat(progress("b")).isEqualTo("{\"open\":2,\"confirmed\":1,\"fixed\":1}");
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
+        .containsExactly("p0", "p0");
+
+    MatchSettings stricter = new MatchSettings(Threshold.parse("0.95"), "words", List.of());
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(
+            it -> new Settings(stricter, it.nightly(), it.keepRuns(), it.deadlineSeconds()));
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
+        .doesNotContain("p1", "p2");
+  }
+
+  private String progress(String office) throws Exception {
+    return cluster.get("progress").path("offices").path(office).toString();
+  }
+}
