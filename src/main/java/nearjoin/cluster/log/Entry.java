@@ -170,6 +170,11 @@ public sealed interface Entry {
     }
   }
 
+  /** Points that offices' histories have passed since their last cutoffs. */
+  @JsonTypeName("LodgePositions")
+  record LodgePositions(@JsonProperty("positions") Map<String, Position> positions)
+      implements Entry {}
+
   @JsonTypeName("Decide")
   record Decide(
       @JsonProperty("attempt") Attempt attempt,

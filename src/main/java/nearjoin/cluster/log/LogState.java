@@ -167,7 +167,8 @@ public final class LogState {
         coveredUntilMillis = start;
       }
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings);
-      case Entry.LogCutoffs cutoffs -> positions.putAll(runs.logCutoffs(cutoffs));
+      case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::advance);
+      case Entry.LodgePositions lodged -> lodged.positions().forEach(this::advance);
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);
@@ -279,6 +280,17 @@ public final class LogState {
     roster = roster.at(members.clusterVersion(roster));
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
     runs.leaveOut(office);
+  }
+
+  /** Only an accepted loss takes a position back, or into another incarnation. */
+  private void advance(String office, Position reached) {
+    positions.merge(
+        office,
+        reached,
+        (known, _) ->
+            known.incarnation() == reached.incarnation() && known.sequence() < reached.sequence()
+                ? reached
+                : known);
   }
 
   private void acceptLoss(AcceptedLoss loss, Position surviving) {

@@ -88,6 +88,13 @@ final class StatusEndpoint {
     } else if (newest == null && status.leader() != null) {
       steps.add("Write records with `nearjoin load` or `sync`, then `nearjoin run`.");
     }
+    named(status, node -> status.mirroredOnOneDisk().contains(node.office()))
+        .ifPresent(
+            offices ->
+                steps.add(
+                    "One failed disk would take both store and mirror at "
+                        + offices
+                        + ". Put the mirror on a second disk."));
     return steps;
   }
 

@@ -15,6 +15,10 @@ final class AnyVoter {
   private final KnownRoster roster;
   private volatile @Nullable String lastHelpful;
 
+  interface Question<A> {
+    A putTo(String voter) throws InterruptedException;
+  }
+
   AnyVoter(NodeContext parts, KnownRoster roster) {
     this.parts = parts;
     this.roster = roster;
@@ -25,10 +29,15 @@ final class AnyVoter {
   }
 
   <Q, A> A askEachOnce(Call<Q, A> call, Q question) throws InterruptedException {
+    return askEachOnce(
+        voter -> call.ask(parts.transport(), voter, question, parts.timing().briefPatience()));
+  }
+
+  <A> A askEachOnce(Question<A> question) throws InterruptedException {
     List<String> reasons = new ArrayList<>();
     for (String voter : inTurn()) {
       try {
-        A answer = call.ask(parts.transport(), voter, question, parts.timing().briefPatience());
+        A answer = question.putTo(voter);
         lastHelpful = voter;
         return answer;
       } catch (NearjoinException e) {

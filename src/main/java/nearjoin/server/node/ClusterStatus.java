@@ -3,6 +3,7 @@ package nearjoin.server.node;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.RunReport;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one look finds it. Reports are brief.
  *
  * @param leader null if none could be reached; the rest is then what the asked node can see
+ * @param mirroredOnOneDisk the offices whose store and mirror share a file system
  * @param newestRun the last one asked for, in any state
  * @param bytesSoFar what the nodes that answered have sent for the run under way
  * @param clusterVersion the highest that every member's release has reached
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     @Nullable String leader,
     List<NodeStatus> nodes,
+    Set<String> mirroredOnOneDisk,
     @Nullable RunReport latestComplete,
     @Nullable RunReport newestRun,
     @Nullable Progress progress,

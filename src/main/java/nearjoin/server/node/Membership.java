@@ -78,7 +78,7 @@ final class Membership {
                 () ->
                     new NearjoinException(
                         ErrorCode.BAD_INPUT,
-                        "No run has seen " + office + ", so no loss is known."));
+                        "The voters know of no write at " + office + ", so no loss is known."));
     Position left;
     try {
       left = NodeCalls.GIVE_UP_ON.ask(seat.transport(), office, logged, seat.timing().patience());

@@ -77,6 +77,7 @@ public final class Node implements AutoCloseable {
     }
     post = own(new VoterLifecycle(parts, guarded, roster, meter, joins));
     gate = own(new WriteGate(parts, store, roster, voters, duplicates));
+    own(new PositionLodger(parts, store, gate, voters));
     credentials = new ClusterCredentials(parts, roster, voters, post);
     control = new NodeControl(parts, roster, voters, post);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
@@ -72,6 +73,10 @@ record StatusRound(Roster roster, Replies<Health> health) {
         roster.members().values().stream()
             .map(member -> row(member, roles(member, leader, overview), overview, usualClock))
             .toList(),
+        health.answers().entrySet().stream()
+            .filter(node -> node.getValue().vitals().mirrorSharesDisk())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet()),
         overview.latestComplete(),
         overview.newestRun(),
         overview.progress(),

@@ -19,6 +19,7 @@ public record Vitals(
     @JsonProperty("release") Release release,
     @JsonProperty("clockMillis") long clockMillis,
     @JsonProperty("disks") List<DiskSpace> disks,
+    @JsonProperty("mirrorSharesDisk") boolean mirrorSharesDisk,
     @JsonProperty("certificatesEndMillis") @Nullable Long certificatesEndMillis) {
   private static final long FULL_BYTES = 1 << 20;
   private static final long AMPLE_BYTES = 1 << 30;

@@ -36,6 +36,7 @@ public final class VitalsProbe {
                 spaceOf("run-log", parts.runLogFolder()))
             .flatMap(Optional::stream)
             .toList(),
+        mirrorSharesDisk(),
         certificateEnds.stream()
             .map(end -> end.get().toEpochMilli())
             .min(Long::compare)
@@ -50,6 +51,16 @@ public final class VitalsProbe {
           new DiskSpace(use, folder.toString(), parts.disk().freeBytes(folder), total));
     } catch (IOException _) {
       return Optional.empty();
+    }
+  }
+
+  /** It sees only file systems: two partitions of one disk pass for two disks. */
+  private boolean mirrorSharesDisk() {
+    try {
+      return Files.getAttribute(parts.storeFolder(), "unix:dev")
+          .equals(Files.getAttribute(parts.mirror(), "unix:dev"));
+    } catch (IOException _) {
+      return false;
     }
   }
 }

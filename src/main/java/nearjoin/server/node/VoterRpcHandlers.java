@@ -27,6 +27,7 @@ record VoterRpcHandlers(VoterContext seat) {
 
   void serve(Transport offices, Transport anyone) {
     NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
+    new PositionRegister(seat).serve(offices);
     NodeCalls.START.serve(offices, (_, start) -> start(start));
     NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
     NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));

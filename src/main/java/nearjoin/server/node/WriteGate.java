@@ -30,6 +30,7 @@ final class WriteGate implements AutoCloseable {
   private final boolean knownDisk;
   private final long startNanos = System.nanoTime();
   private volatile @Nullable NearjoinException refusal;
+  private volatile @Nullable Position lastLogged;
 
   WriteGate(
       NodeContext parts,
@@ -72,6 +73,15 @@ final class WriteGate implements AutoCloseable {
     return Optional.ofNullable(refusal);
   }
 
+  /** This office's position in the run log, as far as it knows. */
+  @Nullable Position logged() {
+    return lastLogged;
+  }
+
+  void noteLogged(Position position) {
+    lastLogged = position;
+  }
+
   boolean hasRefused() {
     return refusal != null;
   }
@@ -99,6 +109,7 @@ final class WriteGate implements AutoCloseable {
     CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.hello());
     roster.adopt(answer.news());
     refusal = answer.member() ? lossAgainst(answer.logged()) : outsider();
+    lastLogged = answer.logged();
     unchecked.countDown();
     if (refusal == null && !roster.isSaved()) {
       roster.save();

@@ -28,6 +28,7 @@ class VitalsTest {
 
   private static Vitals vitals(long freeBytes, int certificateDays) {
     Vitals.DiskSpace disk = new Vitals.DiskSpace("data", "/data", freeBytes, 100 * GIB);
-    return new Vitals(Release.THIS, 0, List.of(disk), Duration.ofDays(certificateDays).toMillis());
+    return new Vitals(
+        Release.THIS, 0, List.of(disk), false, Duration.ofDays(certificateDays).toMillis());
   }
 }

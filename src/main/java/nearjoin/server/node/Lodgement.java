@@ -1,0 +1,44 @@
+package nearjoin.server.node;
+
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.net.transport.Route;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An office's request that the run log hold a later position for it.
+ *
+ * <pre>
+ * version (1)   position   follows (4)
+ * </pre>
+ *
+ * The answer is one flag: whether the position was logged.
+ *
+ * @param follows the {@link #tag} of the logged position that the office has found in its history.
+ *     If another is logged by now, the office must check that one first
+ */
+record Lodgement(Position position, int follows) {
+  static final Route ROUTE = Route.toAnyProcess(48, "positions");
+
+  private static final int VERSION = 1;
+
+  static int tag(@Nullable Position logged) {
+    return logged == null ? 0 : (int) logged.runningHash();
+  }
+
+  byte[] encode() {
+    return position
+        .write(new ByteWriter().oneByte(VERSION))
+        .fixed(follows, Integer.BYTES)
+        .toBytes();
+  }
+
+  static Lodgement decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (in.oneByte() != VERSION) {
+      throw ByteReader.malformed("a lodgement of another version");
+    }
+    return new Lodgement(Position.read(in), (int) in.fixed(Integer.BYTES));
+  }
+}

@@ -1,0 +1,67 @@
+package nearjoin.server.node;
+
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+
+/**
+ * Tells the voters how far this office has written, so that its next start notices if store and
+ * mirror have both gone back. It waits first: one message then covers a burst of writes, and none
+ * is needed if a run takes its cutoff meanwhile. An office that does not write sends nothing.
+ */
+final class PositionLodger implements AutoCloseable {
+  private final NodeContext parts;
+  private final RecordStore store;
+  private final WriteGate gate;
+  private final AnyVoter voters;
+  private final BackgroundTask task;
+
+  PositionLodger(NodeContext parts, RecordStore store, WriteGate gate, AnyVoter voters) {
+    this.parts = parts;
+    this.store = store;
+    this.gate = gate;
+    this.voters = voters;
+    task = new BackgroundTask(parts.office() + " lodges its position", parts.timing(), this::step);
+    task.start();
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private boolean step() throws InterruptedException {
+    if (!isAhead()) {
+      Thread.sleep(parts.timing().patience().dividedBy(10));
+      return false;
+    }
+    Thread.sleep(parts.timing().patience().multipliedBy(3).dividedBy(2));
+    if (isAhead() && !lodge()) {
+      gate.checkIn();
+      var _ = isAhead() && lodge();
+    }
+    return false;
+  }
+
+  private boolean isAhead() {
+    Position logged = gate.logged();
+    return gate.obstacle().isEmpty()
+        && store.position().sequence() > (logged == null ? 0 : logged.sequence());
+  }
+
+  private boolean lodge() throws InterruptedException {
+    Lodgement lodgement = new Lodgement(store.position(), Lodgement.tag(gate.logged()));
+    byte[] answer =
+        voters.askEachOnce(
+            voter ->
+                parts
+                    .transport()
+                    .call(voter, Lodgement.ROUTE, lodgement.encode(), parts.timing().patience()));
+    boolean logged = new ByteReader(answer).flag();
+    if (logged) {
+      gate.noteLogged(lodgement.position());
+    }
+    return logged;
+  }
+}

@@ -1,0 +1,110 @@
+package nearjoin.server.node;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
+import nearjoin.common.codec.Fuzz;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Position;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SideBySide
+class LodgedPositionsTest {
+  @TempDir Path folder;
+
+  @Test
+  void aWriteLostWithBothCopiesIsNoticedThoughNoRunHasSeenIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("a", "1", 1);
+      cluster.completeRun("a");
+      cluster.stop("b");
+      Path beforeTheWrite = cluster.copy("b");
+      cluster.up().write("b", "1", 1);
+      awaitLodged(cluster, "b");
+      cluster.stop("b");
+      cluster.putBack("b", beforeTheWrite);
+      cluster.start("b");
+
+      assertFails(ErrorCode.RECORDS_LOST, "before write 1", () -> cluster.write("b", "2", 2));
+      long run = cluster.startRun("a", Duration.ofSeconds(1));
+      assertThat(cluster.awaitEnd("a", run).failure()).isNotNull();
+      assertThat(cluster.control("a").acceptLoss("b", "restored").loggedSequence()).isOne();
+      cluster.write("b", "1", 1);
+      awaitLodged(cluster, "b");
+      assertThat(cluster.completeRun("a").facts().pairs()).isOne();
+    }
+  }
+
+  @Test
+  void anOfficeThatDoesNotWriteSendsNothing() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("b", "1", 1);
+      awaitLodged(cluster, "b");
+      AtomicInteger lodgements = new AtomicInteger();
+      cluster.network.intercept(
+          (_, _, route) -> {
+            lodgements.addAndGet(route.equals(Lodgement.ROUTE) ? 1 : 0);
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+      Thread.sleep(TestCluster.TIMING.patience().multipliedBy(3));
+      assertThat(lodgements).hasValue(0);
+    }
+  }
+
+  @Test
+  void statusNamesTheOfficesWhoseMirrorIsOnTheStoresDisk() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
+      assertThat(cluster.control("a").status().mirroredOnOneDisk()).containsExactly("a");
+    }
+  }
+
+  @Test
+  void aLoggedPositionNeverGoesBack() {
+    LogState state = new LogState();
+    Position latest = new Position(1, 5, 55, 5, 50);
+    for (Position lodged :
+        List.of(
+            new Position(1, 3, 33, 3, 30),
+            latest,
+            new Position(1, 4, 44, 4, 40),
+            new Position(0, 9, 99, 9, 90))) {
+      state.apply(new Entry.LodgePositions(Map.of("b", lodged)));
+    }
+    assertThat(state.position("b")).contains(latest);
+  }
+
+  @Test
+  void aMangledLodgementIsReadOrRefused() {
+    Lodgement lodgement = new Lodgement(new Position(0, 50_000, -7, 49_000, 30_000_000), -3);
+    assertThat(Lodgement.decode(lodgement.encode())).isEqualTo(lodgement);
+    Fuzz.DEFAULT.check(lodgement.encode(), Lodgement::decode);
+  }
+
+  /** Asks as the office does at a start. */
+  private static void awaitLodged(TestCluster cluster, String office) throws Exception {
+    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS);
+    NodeContext parts = cluster.parts(office);
+    await(
+        office + " has lodged its position",
+        () ->
+            cluster
+                .node(office)
+                .store()
+                .position()
+                .equals(
+                    NodeCalls.CHECK_IN
+                        .ask(parts.transport(), "a", hello, Duration.ofMinutes(1))
+                        .logged()));
+  }
+}
