@@ -199,6 +199,31 @@
             </manifest>
           </archive>
         </configuration>
+        <!-- The lab is packed apart, so that a node does not load it. ArchitectureTest sees that nothing else uses it. -->
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>nearjoin/lab/**</exclude>
+                <exclude>META-INF/services/nearjoin.cli.LabExtension</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>lab-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>lab</classifier>
+              <includes>
+                <include>nearjoin/lab/**</include>
+                <include>META-INF/services/nearjoin.cli.LabExtension</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

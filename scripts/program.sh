@@ -1,9 +1,11 @@
 # Sourced by the launcher. Each build goes into a folder of its own, and the link target/program
 # moves when it is complete. So a build never changes the jars under a running node or command.
 
-# Sets `options` to what the JVM needs to run the jars in a folder.
+# Sets `options` to what the JVM needs to run the jars in a folder. A second argument names the command:
+# any but `node` also gets the lab's jar.
 use_program() {
   local jars=("$1"/*.jar)
+  [[ ${2:-} == node ]] || jars+=("$1/lab/nearjoin-lab.jar")
   options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     -Xlog:disable "-Xlog:all=warning,aot*=off:stderr" -cp "$(IFS=: && echo "${jars[*]}")")
   # Given a cache of older jars, JDK 25.0.3 would run their code.
@@ -15,7 +17,8 @@ use_program() {
 # Records the classes that short commands load, for the jars in a folder and this very JDK.
 cache_classes() {
   rm -f "$1/classes.aot"
-  use_program "$1"
+  # A cache also fits a longer class path than its own, so this one fits all commands.
+  use_program "$1" node
   # The rehearsal has a cluster of its own, which the admin's settings would not fit.
   env -u NEARJOIN_URL -u NEARJOIN_CREDENTIAL_FILE -u NEARJOIN_CA \
     "$JAVA_HOME/bin/java" "${options[@]}" "-XX:AOTCacheOutput=$1/pending.aot" \
@@ -42,9 +45,10 @@ build() (
   mkdir "$folder"
   trap 'rm -rf "$folder"' EXIT
   touch "$folder/begun"
-  rm -rf lib nearjoin.jar
+  rm -rf lib nearjoin.jar nearjoin-lab.jar
   (cd "$root" && mvn -B -q -Djansi.noreset=true -Dmaven.test.skip package) || exit 1
   cp nearjoin.jar lib/*.jar "$folder"
+  mkdir "$folder/lab" && cp nearjoin-lab.jar "$folder/lab"
 
   cache_classes "$(readlink -f "$folder")" 2>/dev/null || echo "Made no class cache, so commands start more slowly."
   trap - EXIT

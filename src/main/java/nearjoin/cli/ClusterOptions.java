@@ -13,14 +13,13 @@ import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ClusterAccess;
-import nearjoin.lab.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** How a command reaches a cluster: a local cluster's folder, or the addresses of nodes. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
@@ -56,13 +55,11 @@ final class ClusterOptions {
   Duration patience = Patience.DEFAULT.total();
 
   /** The cluster's processes, if the folder is one that {@code cluster up} made. */
-  Optional<LocalCluster> local() throws IOException {
-    return folder != null && LocalCluster.exists(folder)
-        ? Optional.of(LocalCluster.open(folder))
-        : Optional.empty();
+  Optional<LocalNodes> local() throws IOException {
+    return folder == null ? Optional.empty() : LabExtension.localNodes(folder);
   }
 
-  ClusterClient client() throws IOException {
+  public ClusterClient client() throws IOException {
     Patience waiting =
         new Patience(Patience.DEFAULT.silence(), patience, Main.terminalOf(spec)::progress);
     String secret = credentialFile == null ? null : Files.readString(credentialFile).strip();

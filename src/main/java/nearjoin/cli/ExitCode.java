@@ -3,18 +3,18 @@ package nearjoin.cli;
 import nearjoin.common.error.ErrorCode;
 
 /** What a command tells the shell. The numbers are stable. */
-final class ExitCode {
-  static final int OK = 0;
+public final class ExitCode {
+  public static final int OK = 0;
   static final int BUG = 1;
-  static final int BAD_INPUT = 2;
-  static final int NOT_FOUND = 3;
+  public static final int BAD_INPUT = 2;
+  public static final int NOT_FOUND = 3;
   static final int NOT_ALLOWED = 4;
   static final int UNAVAILABLE = 5;
-  static final int RUN_FAILED = 6;
+  public static final int RUN_FAILED = 6;
   static final int DATA_AT_RISK = 7;
   static final int DISK_FAILED = 8;
   static final int OVER_LIMIT = 9;
-  static final int CHECK_FAILED = 10;
+  public static final int CHECK_FAILED = 10;
 
   /** As if by SIGPIPE, which is how other tools end under {@code | head}. */
   static final int OUTPUT_CLOSED = 141;

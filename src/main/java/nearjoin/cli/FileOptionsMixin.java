@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a command reads a folder of offices' files. */
-final class FileOptionsMixin {
+public final class FileOptionsMixin {
   @Mixin RowOptionsMixin rows;
 
   @Option(
@@ -56,7 +56,7 @@ final class FileOptionsMixin {
       description = "Keep the last record of an id that a file repeats, instead of refusing it.")
   boolean lastWins;
 
-  FileOptions options() {
+  public FileOptions options() {
     if (delimiter != null && "\"\r\n".indexOf(delimiter) >= 0) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "A quote or a line break cannot be the delimiter.");

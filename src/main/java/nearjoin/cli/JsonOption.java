@@ -3,12 +3,12 @@ package nearjoin.cli;
 import picocli.CommandLine.Option;
 
 /** The {@code --json} option. With it, an error is printed as JSON too. */
-final class JsonOption {
+public final class JsonOption {
   @Option(names = "--json", description = "Print the result as JSON.")
-  boolean wanted;
+  public boolean wanted;
 
   /** Prints the value as JSON if that was asked for, and otherwise lets {@code forPeople} print. */
-  void print(Terminal terminal, Object value, Runnable forPeople) {
+  public void print(Terminal terminal, Object value, Runnable forPeople) {
     if (wanted) {
       terminal.json(value);
     } else {

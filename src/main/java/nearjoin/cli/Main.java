@@ -10,6 +10,8 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,10 +27,8 @@ import picocli.CommandLine.ScopeType;
     footer = "%nNew here? Try `nearjoin demo`. Each command has --help; the manual is in docs/.")
 public final class Main {
   /** In the order in which a new user meets them. */
-  static final List<Class<?>> COMMANDS =
+  private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
-          ClusterCommand.class,
           LoadCommand.class,
           SyncCommand.class,
           RecordCommand.class,
@@ -50,11 +50,7 @@ public final class Main {
           AuthorityCommand.class,
           CredentialCommand.class,
           TrailCommand.class,
-          ConfigCommand.class,
-          GenerateCommand.class,
-          FeedCommand.class,
-          VerifyCommand.class,
-          BenchCommand.class);
+          ConfigCommand.class);
 
   /** What Java puts in place of an argument's bytes that it cannot decode. */
   private static final char UNDECODABLE = 0xfffd;
@@ -105,10 +101,24 @@ public final class Main {
   /** The parser is slow to read a command's options, so it gets only the one named, if any is. */
   private static List<Class<?>> commandsFor(String[] arguments) {
     String first = arguments.length == 0 ? "" : arguments[0];
-    return COMMANDS.stream()
-        .filter(command -> command.getAnnotation(Command.class).name().equals(first))
+    return named(first, COMMANDS).or(() -> named(first, commands())).orElseGet(Main::commands);
+  }
+
+  private static Optional<List<Class<?>>> named(String name, List<Class<?>> commands) {
+    return commands.stream()
+        .filter(command -> command.getAnnotation(Command.class).name().equals(name))
         .findFirst()
-        .<List<Class<?>>>map(List::of)
+        .map(List::of);
+  }
+
+  /** With the lab's, if its jar is on the class path. */
+  static List<Class<?>> commands() {
+    return LabExtension.find()
+        .map(
+            lab ->
+                Stream.of(lab.firstCommands(), COMMANDS, lab.lastCommands())
+                    .flatMap(List::stream)
+                    .toList())
         .orElse(COMMANDS);
   }
 

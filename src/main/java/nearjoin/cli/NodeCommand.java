@@ -3,7 +3,6 @@ package nearjoin.cli;
 import java.nio.file.Path;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.config.NodeConfig;
-import nearjoin.lab.local.HeapTrimmer;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.ApiServer;
 import nearjoin.server.node.Node;

@@ -11,7 +11,6 @@ import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
-import nearjoin.lab.local.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -101,7 +100,7 @@ final class OfficeCommand {
 
     private JsonNode joinLocally(Terminal terminal, ClusterClient client)
         throws IOException, InterruptedException {
-      LocalCluster local =
+      LocalNodes local =
           cluster
               .local()
               .orElseThrow(
@@ -133,7 +132,7 @@ final class OfficeCommand {
         throw new NearjoinException(ErrorCode.NOT_FOUND, office + " is not a member.");
       }
       JsonNode members = client.voters().send("DELETE", Target.of("members", office), Map.of());
-      Optional<LocalCluster> local = cluster.local();
+      Optional<LocalNodes> local = cluster.local();
       if (local.isPresent() && local.get().offices().contains(office)) {
         local.get().remove(office);
       }

@@ -8,7 +8,6 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.NodeConfig;
-import nearjoin.lab.local.LocalCluster;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Restore;
 import nearjoin.server.node.NodeContext;
@@ -91,7 +90,12 @@ final class RestoreCommand extends Subcommand {
     Path path =
         place.cluster == null
             ? Objects.requireNonNull(place.config)
-            : LocalCluster.open(place.cluster).configFile(office);
+            : LabExtension.localNodes(place.cluster)
+                .orElseThrow(
+                    () ->
+                        new NearjoinException(
+                            ErrorCode.NOT_FOUND, "That folder holds no local cluster."))
+                .configFile(office);
     NodeConfig config = NodeConfig.read(path);
     if (!config.office().equals(office)) {
       throw new NearjoinException(

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which result a command reads. */
-final class RunOption {
+public final class RunOption {
   @Option(names = "--run", paramLabel = "N", description = "A complete run. Default: the latest.")
-  @Nullable Long number;
+  public @Nullable Long number;
 
   @Option(
       names = "--interim",

@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs and their progress, for people. */
-final class RunText {
+public final class RunText {
   private static final int NAMED_OFFICES = 5;
 
   private RunText() {}
 
-  static boolean isComplete(JsonNode run) {
+  public static boolean isComplete(JsonNode run) {
     return run.path("state").asText().equals("complete");
   }
 
-  static String headline(JsonNode run) {
+  public static String headline(JsonNode run) {
     String name = "Run " + run.path("run").asLong();
     return switch (run.path("state").asText()) {
       case "complete" ->
@@ -40,7 +40,7 @@ final class RunText {
         .formatted(Units.bytes(moved), Units.percent(moved, data), Units.bytes(data));
   }
 
-  static void print(Terminal terminal, JsonNode run) {
+  public static void print(Terminal terminal, JsonNode run) {
     terminal.line(headline(run));
     if (!isComplete(run)) {
       return;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Prints a run's progress on standard error when it changes, and now and then when it does not. */
-final class RunWatcher implements Consumer<JsonNode> {
+public final class RunWatcher implements Consumer<JsonNode> {
   private static final Duration REMINDER = Duration.ofSeconds(30);
 
   private final Terminal terminal;
@@ -15,7 +15,7 @@ final class RunWatcher implements Consumer<JsonNode> {
   private long shownNanos = startNanos;
   private List<String> shown = List.of();
 
-  RunWatcher(Terminal terminal) {
+  public RunWatcher(Terminal terminal) {
     this.terminal = terminal;
   }
 

@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
-import nearjoin.lab.local.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,7 +22,7 @@ final class StatusCommand extends ClusterCall {
   @Override
   void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
     JsonNode status = client.voters().get(Target.of("status"));
-    Optional<LocalCluster> local = cluster.local();
+    Optional<LocalNodes> local = cluster.local();
     if (local.isPresent()) {
       addPids(status, local.get());
     }
@@ -33,7 +32,7 @@ final class StatusCommand extends ClusterCall {
     }
   }
 
-  private static void addPids(JsonNode status, LocalCluster local) throws IOException {
+  private static void addPids(JsonNode status, LocalNodes local) throws IOException {
     for (JsonNode node : status.path("nodes")) {
       ((ObjectNode) node).put("pid", local.pid(node.path("office").asText()).orElse(null));
     }

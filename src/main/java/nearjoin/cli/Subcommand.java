@@ -6,12 +6,12 @@ import picocli.CommandLine.Spec;
 
 /** What every command shares. One that returns normally exits 0, unless it set another code. */
 abstract class Subcommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
+  @Spec protected CommandSpec spec;
   private int exitCode = ExitCode.OK;
 
   abstract void execute(Terminal terminal) throws Exception;
 
-  final void exitWith(int code) {
+  protected final void exitWith(int code) {
     exitCode = code;
   }
 

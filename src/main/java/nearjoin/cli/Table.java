@@ -5,18 +5,18 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Rows of text in aligned columns. */
-final class Table {
+public final class Table {
   private final List<List<String>> rows = new ArrayList<>();
 
-  Table(String... header) {
+  public Table(String... header) {
     row((Object[]) header);
   }
 
-  void row(Object... cells) {
+  public void row(Object... cells) {
     rows.add(Arrays.stream(cells).map(cell -> Terminal.inert(cell.toString())).toList());
   }
 
-  void print(Terminal terminal) {
+  public void print(Terminal terminal) {
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));

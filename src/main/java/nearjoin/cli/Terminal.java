@@ -14,7 +14,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 
 /** A command's standard streams. Text printed by line cannot steer the terminal. */
-final class Terminal {
+public final class Terminal {
   /** The reader of standard output has gone, as {@code head} does when it has enough. */
   static final class OutputClosedException extends RuntimeException {}
 
@@ -41,7 +41,7 @@ final class Terminal {
   }
 
   /** Standard output, for exact bytes. It is flushed when the command ends. */
-  OutputStream out() {
+  public OutputStream out() {
     return new OutputStream() {
       @Override
       public void write(int oneByte) {
@@ -65,16 +65,16 @@ final class Terminal {
     return outIsFile;
   }
 
-  PrintStream err() {
+  public PrintStream err() {
     return err;
   }
 
   /** Prints a line of a result. */
-  void line(String text) {
+  public void line(String text) {
     rawLine(inert(text).getBytes(UTF_8));
   }
 
-  void json(Object value) {
+  public void json(Object value) {
     rawLine(Json.bytes(value));
   }
 
@@ -84,11 +84,11 @@ final class Terminal {
   }
 
   /** Prints a line of progress, or of an error, on standard error. */
-  void progress(String text) {
+  public void progress(String text) {
     err.println(inert(text));
   }
 
-  void flush() {
+  public void flush() {
     try {
       out.flush();
     } catch (IOException e) {

@@ -6,11 +6,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Prints a line of progress every two seconds, when there is a new one, until it is closed. */
-final class Ticker implements AutoCloseable {
+public final class Ticker implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private String last = "";
 
-  Ticker(Terminal terminal, Supplier<String> progress) {
+  public Ticker(Terminal terminal, Supplier<String> progress) {
     var _ =
         timer.scheduleWithFixedDelay(() -> print(terminal, progress.get()), 2, 2, TimeUnit.SECONDS);
   }

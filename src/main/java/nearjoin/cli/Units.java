@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
 /** Counts, sizes and times as people write them. */
-final class Units {
+public final class Units {
   private static final Pattern DURATION =
       Pattern.compile(
           "(?=.)(?:([0-9]{1,5})d)?(?:([0-9]{1,6})h)?(?:([0-9]{1,7})m)?(?:([0-9]{1,9})s)?");
@@ -16,16 +16,16 @@ final class Units {
 
   private Units() {}
 
-  static String count(long count) {
+  public static String count(long count) {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
   /** With a noun whose plural ends in s: {@code 1 pair}, {@code 1,200 pairs}. */
-  static String count(long count, String noun) {
+  public static String count(long count, String noun) {
     return count(count) + " " + noun + (count == 1 ? "" : "s");
   }
 
-  static String bytes(long bytes) {
+  public static String bytes(long bytes) {
     if (bytes < 1000) {
       return bytes + " B";
     }
@@ -38,7 +38,7 @@ final class Units {
     return whole == 0 ? "-" : String.format(Locale.ROOT, "%.2f%%", 100.0 * part / whole);
   }
 
-  static String seconds(double seconds) {
+  public static String seconds(double seconds) {
     long whole = Math.round(seconds);
     if (whole < 120) {
       return String.format(Locale.ROOT, "%.1f s", seconds);

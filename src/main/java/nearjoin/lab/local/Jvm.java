@@ -91,9 +91,11 @@ final class Jvm {
     return classPathEntries().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
   }
 
+  /** This program's, less the lab's own jar. */
   static Stream<Path> classPathEntries() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath());
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .filter(entry -> !entry.endsWith("nearjoin-lab.jar"));
   }
 
   /** At a fixed address, so that all processes share the cache's pages. */

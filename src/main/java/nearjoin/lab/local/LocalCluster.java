@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import nearjoin.cli.LocalNodes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
@@ -21,7 +22,7 @@ import nearjoin.lab.local.Startup.Stage;
 import nearjoin.net.pki.TlsContexts;
 
 /** A cluster in a folder. Its processes outlive this object, and the JVM that started them. */
-public final class LocalCluster {
+public final class LocalCluster implements LocalNodes {
   private static final Duration STOP_GRACE = Duration.ofSeconds(10);
 
   /** From this many nodes on one machine, a shared class cache saves more than it costs to make. */
@@ -52,6 +53,7 @@ public final class LocalCluster {
     return new LocalCluster(new FolderLayout(folder.toRealPath()));
   }
 
+  @Override
   public List<String> offices() {
     return manifest.nodes().stream().map(LocalNode::office).toList();
   }
@@ -72,11 +74,12 @@ public final class LocalCluster {
     return manifest.ports();
   }
 
+  @Override
   public Path configFile(String office) {
     return process(office).configFile();
   }
 
-  /** The office's process, if it runs on this machine. */
+  @Override
   public Optional<Long> pid(String office) throws IOException {
     return process(office).find().map(ProcessHandle::pid);
   }
@@ -86,7 +89,7 @@ public final class LocalCluster {
     up(offices(), true, progress);
   }
 
-  /** Starts these nodes if they are down, and returns when they are ready, or else listening. */
+  @Override
   public void up(List<String> offices, boolean awaitReady, Consumer<String> progress)
       throws IOException, InterruptedException {
     Jvm jvm = new Jvm(layout.run());
@@ -134,10 +137,7 @@ public final class LocalCluster {
     return count;
   }
 
-  /**
-   * Gives one more office its files, like those of the last one, or finds that it has them. The
-   * caller then tells the voters of it, and starts it.
-   */
+  @Override
   public synchronized BootstrapConfig.Member add(String office) {
     if (!offices().contains(office)) {
       LocalPlan.checkNames(Stream.concat(offices().stream(), Stream.of(office)).toList());
@@ -169,7 +169,7 @@ public final class LocalCluster {
     return manifest.member(manifest.node(office));
   }
 
-  /** Stops a retired office, and starts it no more. Its files stay. */
+  @Override
   public synchronized void remove(String office) throws IOException, InterruptedException {
     down(List.of(office));
     relist(

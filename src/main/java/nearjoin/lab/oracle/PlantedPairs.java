@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlantedPairs {
   private static final int MOST_NAMED = 20;
+  private static final int SMALL_CLUSTER = 1_000;
 
   /**
    * What the check found.
@@ -45,6 +46,14 @@ public final class PlantedPairs {
       officeNumbers.put(office, pairedCopies.size());
       pairedCopies.add(new BitSet());
     }
+  }
+
+  /**
+   * No planted pair is in a larger cluster, so the storm's billions of pairs need not be read. The
+   * largest planted cluster has about a twentieth of the square root of the records.
+   */
+  public long largestCluster() {
+    return SMALL_CLUSTER + (long) Math.sqrt((double) workload.spec().records()) / 4;
   }
 
   /** Of the workload's last day. */

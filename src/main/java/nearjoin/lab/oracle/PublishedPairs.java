@@ -46,11 +46,16 @@ public final class PublishedPairs implements PairSource {
   }
 
   public static PublishedPairs of(ClusterClient client, long run, Consumer<String> progress) {
+    return of(client, Target.of("pairs").with("run", run), progress);
+  }
+
+  /** The pairs that a request for {@code pairs} selects. */
+  public static PublishedPairs of(
+      ClusterClient client, Target selection, Consumer<String> progress) {
     return new PublishedPairs(
         () ->
             new ZstdInputStreamNoFinalizer(
-                client.voters().stream(
-                    Target.of("pairs").with("run", run).with("compression", "zstd"))),
+                client.voters().stream(selection.with("compression", "zstd"))),
         progress);
   }
 

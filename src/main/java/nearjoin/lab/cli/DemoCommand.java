@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -6,6 +6,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Locale;
+import nearjoin.cli.ExitCode;
+import nearjoin.cli.ExtensionCommand;
+import nearjoin.cli.JsonOption;
+import nearjoin.cli.RunText;
+import nearjoin.cli.RunWatcher;
+import nearjoin.cli.Table;
+import nearjoin.cli.Terminal;
+import nearjoin.cli.Ticker;
+import nearjoin.cli.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.client.ingest.FileOptions;
@@ -34,7 +43,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = "Start ten nodes, load generated records, find the pairs, and clean up.")
-final class DemoCommand extends Subcommand {
+final class DemoCommand extends ExtensionCommand {
   private static final int OFFICES = 10;
   private static final int SHOWN_PAIRS = 5;
   private static final int PROMISED_FROM_RECORDS_AN_OFFICE = 50_000;
@@ -54,7 +63,7 @@ final class DemoCommand extends Subcommand {
   @Mixin JsonOption json;
 
   @Override
-  void execute(Terminal terminal) throws IOException, InterruptedException {
+  protected void run(Terminal terminal) throws IOException, InterruptedException {
     Workload workload = new Workload(WorkloadSpec.of(records, OFFICES, Profile.REGIONAL, SEED));
     try (ScratchCluster cluster = new ScratchCluster()) {
       terminal.progress(

@@ -1,10 +1,19 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.cli.ClusterOptions;
+import nearjoin.cli.ExitCode;
+import nearjoin.cli.ExtensionCommand;
+import nearjoin.cli.FileOptionsMixin;
+import nearjoin.cli.JsonOption;
+import nearjoin.cli.RunOption;
+import nearjoin.cli.RunText;
+import nearjoin.cli.Terminal;
+import nearjoin.cli.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.RunsClient;
 import nearjoin.client.Target;
@@ -30,7 +39,10 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description =
         "Join the records again on this machine, and compare. Exits 10 if a run is wrong.")
-final class VerifyCommand extends ClusterCall {
+final class VerifyCommand extends ExtensionCommand {
+  @Mixin ClusterOptions cluster;
+  @Mixin JsonOption json;
+
   @Parameters(paramLabel = "FOLDER", description = "All that were loaded before the run, in order.")
   List<Path> folders = List.of();
 
@@ -47,7 +59,14 @@ final class VerifyCommand extends ClusterCall {
   @Nullable WorkloadOptions generated;
 
   @Override
-  void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
+  protected void run(Terminal terminal) throws Exception {
+    try (ClusterClient client = cluster.client()) {
+      run(terminal, client);
+    }
+  }
+
+  private void run(Terminal terminal, ClusterClient client)
+      throws IOException, InterruptedException {
     if (planted) {
       checkPlanted(terminal, client);
     } else {
@@ -62,9 +81,12 @@ final class VerifyCommand extends ClusterCall {
           ErrorCode.BAD_INPUT, "--planted needs --records and --offices, and no folder.");
     }
     JsonNode run = completeRun(client);
-    PlantedPairs.Report report =
-        new PlantedPairs(generated.workload(), RunsClient.settingsOf(run))
-            .check(PublishedPairs.of(client, run.path("run").asLong(), terminal::progress));
+    var check = new PlantedPairs(generated.workload(), RunsClient.settingsOf(run));
+    Target pairs =
+        Target.of("pairs")
+            .with("run", run.path("run").asLong())
+            .with("max_size", check.largestCluster());
+    PlantedPairs.Report report = check.check(PublishedPairs.of(client, pairs, terminal::progress));
     json.print(terminal, report, () -> ExactnessText.print(terminal, report));
     exitWith(report.missing() == 0 ? ExitCode.OK : ExitCode.CHECK_FAILED);
   }

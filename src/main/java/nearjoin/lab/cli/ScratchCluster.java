@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;

@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import static nearjoin.cli.Units.bytes;
 import static nearjoin.cli.Units.count;
@@ -6,6 +6,8 @@ import static nearjoin.cli.Units.seconds;
 
 import java.util.List;
 import java.util.Locale;
+import nearjoin.cli.Table;
+import nearjoin.cli.Terminal;
 import nearjoin.lab.bench.BenchReport;
 import nearjoin.lab.bench.BenchReport.Alternative;
 import nearjoin.lab.bench.BenchReport.Compressed;

@@ -1,7 +1,12 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.util.List;
 import java.util.Map;
+import nearjoin.cli.ClusterOptions;
+import nearjoin.cli.ExtensionCommand;
+import nearjoin.cli.JsonOption;
+import nearjoin.cli.Terminal;
+import nearjoin.cli.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -13,7 +18,10 @@ import picocli.CommandLine.Option;
 
 /** Writes one day of a synthetic workload to the nodes, with no files in between. */
 @Command(name = "feed", description = "Generate one day's records straight into their offices.")
-final class FeedCommand extends ClusterCall {
+final class FeedCommand extends ExtensionCommand {
+  @Mixin ClusterOptions cluster;
+  @Mixin JsonOption json;
+
   @Mixin WorkloadOptions options;
 
   @Option(names = "--day", paramLabel = "N", description = "Default: 0.")
@@ -27,7 +35,13 @@ final class FeedCommand extends ClusterCall {
   List<String> offices = List.of();
 
   @Override
-  void execute(Terminal terminal, ClusterClient client) throws Exception {
+  protected void run(Terminal terminal) throws Exception {
+    try (ClusterClient client = cluster.client()) {
+      run(terminal, client);
+    }
+  }
+
+  private void run(Terminal terminal, ClusterClient client) throws Exception {
     Workload workload = options.workload();
     if (day < 0 || day > workload.lastDay()) {
       throw new NearjoinException(

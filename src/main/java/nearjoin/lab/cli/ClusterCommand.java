@@ -1,10 +1,13 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import nearjoin.cli.ExtensionCommand;
+import nearjoin.cli.JsonOption;
+import nearjoin.cli.Terminal;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.lab.local.LocalCluster;
@@ -27,7 +30,7 @@ final class ClusterCommand {
       sortOptions = false,
       description =
           "Make a cluster in DIR and start it, or start those of its nodes that are down.")
-  static final class Up extends Subcommand {
+  static final class Up extends ExtensionCommand {
     private static final Set<String> ON_EVERY_START =
         Set.of("--offices", "--offices-from", "--host", "--no-wait", "--json");
 
@@ -45,7 +48,7 @@ final class ClusterCommand {
     @Mixin JsonOption json;
 
     @Override
-    void execute(Terminal terminal) throws IOException, InterruptedException {
+    protected void run(Terminal terminal) throws IOException, InterruptedException {
       LocalCluster cluster = openOrCreate(terminal);
       List<String> offices = share(cluster);
       cluster.up(offices, !noWait, terminal::progress);
@@ -93,14 +96,14 @@ final class ClusterCommand {
   }
 
   @Command(name = "down", description = "Stop the cluster's nodes on this machine. All files stay.")
-  static final class Down extends Subcommand {
+  static final class Down extends ExtensionCommand {
     @Parameters(paramLabel = "DIR", description = "The cluster's folder.")
     Path folder;
 
     @Mixin JsonOption json;
 
     @Override
-    void execute(Terminal terminal) throws IOException, InterruptedException {
+    protected void run(Terminal terminal) throws IOException, InterruptedException {
       int stopped = LocalCluster.open(folder).down();
       json.print(
           terminal,

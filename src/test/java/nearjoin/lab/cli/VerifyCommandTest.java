@@ -1,9 +1,11 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import nearjoin.cli.Cli;
 import nearjoin.cli.Cli.Outcome;
+import nearjoin.cli.ExitCode;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

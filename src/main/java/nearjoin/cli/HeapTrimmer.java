@@ -1,4 +1,4 @@
-package nearjoin.lab.local;
+package nearjoin.cli;
 
 import java.time.Duration;
 
@@ -6,14 +6,14 @@ import java.time.Duration;
  * Hands a lean node's garbage back to the machine. The serial collector grows the heap to its limit
  * before it collects the old generation, so a thousand nodes with 14 MB live would keep 64 MB each.
  */
-public final class HeapTrimmer {
+final class HeapTrimmer {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final long TOLERATED_GROWTH_BYTES = 8 << 20;
 
   private HeapTrimmer() {}
 
   /** Runs until it is interrupted. A node that allocates nothing is never collected. */
-  public static void run() throws InterruptedException {
+  static void run() throws InterruptedException {
     Runtime runtime = Runtime.getRuntime();
     long settledBytes = runtime.totalMemory();
     boolean confirming = false;

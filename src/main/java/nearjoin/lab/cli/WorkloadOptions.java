@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.util.List;
 import nearjoin.lab.workload.DayKind;

@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.time.Duration;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -7,6 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import nearjoin.cli.ExitCode;
+import nearjoin.cli.ExtensionCommand;
+import nearjoin.cli.JsonOption;
+import nearjoin.cli.Main;
+import nearjoin.cli.Terminal;
 import nearjoin.common.disk.Folders;
 import nearjoin.lab.bench.Baselines;
 import nearjoin.lab.bench.Bench;
@@ -23,12 +28,12 @@ import picocli.CommandLine.Mixin;
     name = "bench",
     description =
         "Run files or a synthetic workload on a new local cluster; check and measure every run.")
-final class BenchCommand extends Subcommand {
+final class BenchCommand extends ExtensionCommand {
   @Mixin BenchOptions options;
   @Mixin JsonOption json;
 
   @Override
-  void execute(Terminal terminal) throws IOException, InterruptedException {
+  protected void run(Terminal terminal) throws IOException, InterruptedException {
     if (options.baselinesOnly) {
       compress(terminal);
       return;

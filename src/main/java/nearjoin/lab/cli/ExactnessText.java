@@ -1,5 +1,7 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
+import nearjoin.cli.Terminal;
+import nearjoin.cli.Units;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.oracle.PlantedPairs;
 

@@ -1,8 +1,12 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import nearjoin.cli.ExtensionCommand;
+import nearjoin.cli.JsonOption;
+import nearjoin.cli.Terminal;
+import nearjoin.cli.Units;
 import nearjoin.lab.workload.DayFolders;
 import nearjoin.lab.workload.Workload;
 import picocli.CommandLine.Command;
@@ -11,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 /** Writes a synthetic workload to files. */
 @Command(name = "generate", description = "Write synthetic land records, as folders for load.")
-final class GenerateCommand extends Subcommand {
+final class GenerateCommand extends ExtensionCommand {
   @Parameters(paramLabel = "FOLDER", description = "New or empty. Gets day-0, day-1, ...")
   Path folder;
 
@@ -19,7 +23,7 @@ final class GenerateCommand extends Subcommand {
   @Mixin JsonOption json;
 
   @Override
-  void execute(Terminal terminal) throws IOException {
+  protected void run(Terminal terminal) throws IOException {
     Workload workload = options.workload();
     DayFolders.write(workload, folder, terminal::progress);
     String summary =

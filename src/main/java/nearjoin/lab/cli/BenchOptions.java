@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import nearjoin.cli.FileOptionsMixin;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.lab.bench.BenchInput;

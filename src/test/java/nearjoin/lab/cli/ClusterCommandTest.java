@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import nearjoin.cli.Cli;
 import nearjoin.cli.Cli.Outcome;
+import nearjoin.cli.ExitCode;
 import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;

@@ -1,0 +1,11 @@
+package nearjoin.cli;
+
+/** A command that is written outside this package. */
+public abstract class ExtensionCommand extends Subcommand {
+  protected abstract void run(Terminal terminal) throws Exception;
+
+  @Override
+  final void execute(Terminal terminal) throws Exception {
+    run(terminal);
+  }
+}

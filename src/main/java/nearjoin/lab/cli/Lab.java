@@ -1,0 +1,28 @@
+package nearjoin.lab.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.cli.LabExtension;
+import nearjoin.cli.LocalNodes;
+import nearjoin.lab.local.LocalCluster;
+
+/** The lab's part of the command line. */
+public final class Lab implements LabExtension {
+  @Override
+  public List<Class<?>> firstCommands() {
+    return List.of(DemoCommand.class, ClusterCommand.class);
+  }
+
+  @Override
+  public List<Class<?>> lastCommands() {
+    return List.of(
+        GenerateCommand.class, FeedCommand.class, VerifyCommand.class, BenchCommand.class);
+  }
+
+  @Override
+  public Optional<LocalNodes> open(Path folder) throws IOException {
+    return LocalCluster.exists(folder) ? Optional.of(LocalCluster.open(folder)) : Optional.empty();
+  }
+}
