@@ -73,6 +73,15 @@ final class SpellingNotes {
           dates that are written alike. Say which comes first: --dates dmy, or --dates mdy."""
               .formatted(date.office, field, date.value));
     }
+    Example day = seen.get(Spelling.DAY_NUMBER);
+    Example iso = seen.get(Spelling.ISO_DATE);
+    if (day != null && iso != null) {
+      notes.add(
+          """
+          %s: '%s' has %s, where %s has dates such as %s. If that is a spreadsheet's number for a day, \
+          format the column as dates and export it again."""
+              .formatted(day.office, field, day.value, iso.office, iso.value));
+    }
     Example comma = seen.get(Spelling.DECIMAL_COMMA);
     Example either = seen.get(Spelling.GROUP_OR_FRACTION);
     if (comma != null && either != null && !rules.decimalComma()) {

@@ -18,7 +18,9 @@ final class ValueSurvey {
   private static final int MAX_FIELDS = 500;
 
   private static final Set<String> NULL_WORDS =
-      Set.of("NULL", "null", "(null)", "\\N", "NaN", "nan", "#N/A", "N/A", "NA", "None");
+      Set.of(
+          "NULL", "null", "(null)", "\\N", "NaN", "nan", "#N/A", "N/A", "n/a", "NA", "None",
+          "#DIV/0!", "#VALUE!", "#REF!");
   private static final Pattern ISO_DATE = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}.*");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern GROUP_OR_FRACTION = Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
@@ -30,6 +32,8 @@ final class ValueSurvey {
     ISO_DATE,
     YEAR_LAST,
     DAY_OR_MONTH,
+    /** Could be a spreadsheet's number for a day from 1927 to 2064. */
+    DAY_NUMBER,
     DECIMAL_COMMA,
     GROUP_OR_FRACTION,
     ZERO_PADDED,
@@ -64,6 +68,9 @@ final class ValueSurvey {
         fields.computeIfAbsent(field.toLowerCase(Locale.ROOT), _ -> new EnumMap<>(Spelling.class));
     Matcher date = CellRules.YEAR_LAST.matcher(value);
     if (DIGITS.matcher(value).matches()) {
+      if (value.length() == 5 && value.charAt(0) >= '1' && value.charAt(0) <= '5') {
+        seen.putIfAbsent(Spelling.DAY_NUMBER, value);
+      }
       if (value.charAt(0) == '0' && value.length() > 1) {
         seen.putIfAbsent(Spelling.ZERO_PADDED, value);
       } else if (!value.equals("0")) {

@@ -3,19 +3,25 @@ package nearjoin.records.sources;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Optional;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 import nearjoin.common.json.Json;
 
-/** One value in a sealed file that an office can carry on without. */
-record JsonFile<T>(SealedFile file, Class<T> type) {
+/** One value, behind its office's stamp, in a sealed file that an office can carry on without. */
+record JsonFile<T>(SealedFile file, Stamp stamp, Class<T> type) {
   private static final System.Logger LOG = System.getLogger(JsonFile.class.getName());
 
   Optional<T> read() {
     try {
-      return file.exists()
-          ? Optional.of(Json.MAPPER.readValue(file.read(), type))
-          : Optional.empty();
+      if (!file.exists()) {
+        return Optional.empty();
+      }
+      ByteReader in = new ByteReader(file.read());
+      stamp.requireSame(Stamp.read(in), file.path());
+      return Optional.of(Json.MAPPER.readValue(in.bytes(), type));
     } catch (NearjoinException | IOException e) {
       LOG.log(Level.WARNING, "{0} is passed over: {1}", file.path(), e.getMessage());
       return Optional.empty();
@@ -23,7 +29,7 @@ record JsonFile<T>(SealedFile file, Class<T> type) {
   }
 
   void write(T value) {
-    file.write(Json.bytes(value));
+    file.write(stamp.write(new ByteWriter()).bytes(Json.bytes(value)).toBytes());
   }
 
   /** A full disk must stop neither a start nor a cutoff. */

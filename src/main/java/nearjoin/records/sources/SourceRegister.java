@@ -13,6 +13,7 @@ import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 
 /** An office's sources and its latest loads. A change is on disk before it shows. */
 public final class SourceRegister {
@@ -27,11 +28,18 @@ public final class SourceRegister {
 
   private final JsonFile<Saved> file;
   private final InstantSource clock;
+  private final Runnable afterImport;
   private volatile Saved saved;
 
-  /** Forgets what lies beyond the store's {@code sequence}, as it may after a restore. */
-  public SourceRegister(SealedFile file, InstantSource clock, long sequence) {
-    this.file = new JsonFile<>(file, Saved.class);
+  /**
+   * Forgets what lies beyond the store's {@code sequence}, as it may after a restore.
+   *
+   * @param afterImport runs once a load or a good pass has been noted
+   */
+  public SourceRegister(
+      SealedFile file, Stamp stamp, InstantSource clock, long sequence, Runnable afterImport) {
+    this.afterImport = afterImport;
+    this.file = new JsonFile<>(file, stamp, Saved.class);
     this.clock = clock;
     saved = this.file.read().orElse(new Saved(List.of(), List.of()));
     if (saved.sources.stream().anyMatch(source -> source.owned().last() > sequence)
@@ -60,7 +68,12 @@ public final class SourceRegister {
   }
 
   /** Notes a good pass, and forgets the sources that this one has taken over from. */
-  public synchronized void put(Source source, Collection<String> replaced) {
+  public void put(Source source, Collection<String> replaced) {
+    replace(source, replaced);
+    afterImport.run();
+  }
+
+  private synchronized void replace(Source source, Collection<String> replaced) {
     List<Source> others =
         sources().stream()
             .filter(
@@ -75,7 +88,7 @@ public final class SourceRegister {
   }
 
   public synchronized void markFailing(String name) {
-    put(find(name).failed(), List.of());
+    replace(find(name).failed(), List.of());
   }
 
   public synchronized void forget(String name) {
@@ -99,7 +112,12 @@ public final class SourceRegister {
     return saved.loads.stream().filter(load -> load.digest().equals(digest)).findAny();
   }
 
-  public synchronized void add(LoadedFiles load) {
+  public void add(LoadedFiles load) {
+    remember(load);
+    afterImport.run();
+  }
+
+  private synchronized void remember(LoadedFiles load) {
     Stream<LoadedFiles> earlier =
         saved.loads.stream().filter(other -> !other.digest().equals(load.digest()));
     save(sources(), Stream.concat(Stream.of(load), earlier).limit(REMEMBERED_LOADS).toList());

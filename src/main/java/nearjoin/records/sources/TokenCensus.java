@@ -9,6 +9,7 @@ import java.util.Optional;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
@@ -23,6 +24,9 @@ import nearjoin.records.tokens.Tokeniser;
 public final class TokenCensus {
   public static final FileFormat FORMAT = new FileFormat("token-census", 1);
 
+  /** A few seconds' work, for which a client can wait. */
+  private static final long MAX_WRITES_AHEAD = 5_000_000;
+
   /**
    * The last count.
    *
@@ -30,6 +34,7 @@ public final class TokenCensus {
    */
   private record Count(
       @JsonProperty("rules") String rules,
+      @JsonProperty("settings") MatchSettings settings,
       @JsonProperty("position") Position position,
       @JsonProperty("without_tokens") byte[] withoutTokens,
       @JsonProperty("missing_fields") List<String> missingFields) {}
@@ -37,9 +42,19 @@ public final class TokenCensus {
   private final JsonFile<Count> file;
   private final RecordStore store;
 
-  public TokenCensus(SealedFile file, RecordStore store) {
-    this.file = new JsonFile<>(file, Count.class);
+  public TokenCensus(SealedFile file, Stamp stamp, RecordStore store) {
+    this.file = new JsonFile<>(file, stamp, Count.class);
     this.store = store;
+  }
+
+  /** Counts now, under the last settings, so that the next cutoff has little left to read. */
+  public synchronized void countAhead() {
+    Optional<Count> last = file.read();
+    Position now = store.position();
+    if (now.sequence() - last.map(count -> count.position.sequence()).orElse(0L)
+        <= MAX_WRITES_AHEAD) {
+      at(now, last.map(Count::settings).orElse(MatchSettings.DEFAULT), Map.of());
+    }
   }
 
   public synchronized InputReport at(
@@ -68,8 +83,8 @@ public final class TokenCensus {
           }
           missing.removeIf(field -> Fields.text(version.fields(), field).isPresent());
         });
-    if (cutoff.sequence() > counted) {
-      file.tryToWrite(new Count(rules, cutoff, without.toByteArray(), missing));
+    if (cutoff.sequence() > counted || last.isEmpty()) {
+      file.tryToWrite(new Count(rules, settings, cutoff, without.toByteArray(), missing));
     }
     return new InputReport(sources, without.cardinality(), missing);
   }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import org.jsoup.parser.Parser;
 
 /**
- * Removes what web forms and workbooks leave in text. An HTML parser would take {@code
+ * Removes what web forms, workbooks and terminals leave in text. An HTML parser would take {@code
  * <unsurveyed>} for a tag and lose the word, so only the usual tags count as such.
  */
 final class Markup {
@@ -17,18 +17,19 @@ final class Markup {
       Pattern.compile(
           "(?i)&(?:amp;){0,3}(#[0-9]{1,7}|#x[0-9a-f]{1,6}|[a-z][a-z0-9]{1,31});|_x([0-9a-f]{4})_");
 
+  private static final char ESCAPE_KEY = 0x1B;
   private static final String WITHIN_WORDS = "a|b|big|em|font|i|small|span|strong|sub|sup|u";
   private static final String BETWEEN_WORDS =
       "blockquote|body|br|center|div|h[1-6]|hr|html|img|li|ol|p|pre|table|tbody|td|th|thead|tr|ul";
   private static final Pattern TAG =
       Pattern.compile(
-          "(?i)</?(?:(%s)|%s)(?:\\s++[a-z-]++=[^<>]*+|\\s*+/?)>"
+          "(?i)</?(?:(%s)|%s)(?:\\s++[a-z-]++=[^<>]*+|\\s*+/?)>|(\\e\\[[0-9;]*+m)"
               .formatted(WITHIN_WORDS, BETWEEN_WORDS));
 
   private Markup() {}
 
   static boolean mayStartAt(char c) {
-    return c == '&' || c == '<' || c == '_';
+    return c == '&' || c == '<' || c == '_' || c == ESCAPE_KEY;
   }
 
   static MappedText remove(MappedText text) {
@@ -37,7 +38,7 @@ final class Markup {
         return replaceAll(
             replaceAll(text, ESCAPE, Markup::unescape),
             TAG,
-            tag -> tag.group(1) == null ? " " : "");
+            tag -> tag.group(1) == null && tag.group(2) == null ? " " : "");
       }
     }
     return text;

@@ -31,10 +31,10 @@ final class ValueScanner {
   private void scan(char[] text, int from, int to, @Nullable Places places, boolean mayBeJson) {
     int start = from;
     int end = to;
-    while (start < end && text[start] <= ' ') {
+    while (start < end && isBlank(text[start])) {
       start++;
     }
-    while (start < end && text[end - 1] <= ' ') {
+    while (start < end && isBlank(text[end - 1])) {
       end--;
     }
     if (start == end) {
@@ -102,6 +102,10 @@ final class ValueScanner {
 
   private static @Nullable Places spanning(@Nullable Places places, int start, int end) {
     return places == null ? null : (_, _) -> places.add(start, end);
+  }
+
+  private static boolean isBlank(char c) {
+    return c <= ' ' && !Markup.mayStartAt(c);
   }
 
   private static boolean isBracketed(char first, char last) {

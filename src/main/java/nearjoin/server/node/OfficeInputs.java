@@ -15,11 +15,13 @@ record OfficeInputs(SourceRegister sources, TokenCensus census) {
   static OfficeInputs open(NodeContext parts, RecordStore store) {
     var sources =
         new SealedFile(parts.disk(), parts.data().resolve("sources"), SourceRegister.FORMAT);
-    var census =
+    var counts =
         new SealedFile(parts.disk(), parts.data().resolve("token-census"), TokenCensus.FORMAT);
+    TokenCensus census = new TokenCensus(counts, parts.stamp(), store);
+    long sequence = store.position().sequence();
     return new OfficeInputs(
-        new SourceRegister(sources, parts.clock(), store.position().sequence()),
-        new TokenCensus(census, store));
+        new SourceRegister(sources, parts.stamp(), parts.clock(), sequence, census::countAhead),
+        census);
   }
 
   /** Null if there is nothing to tell. Null settings are the default ones. */

@@ -18,6 +18,10 @@ class SpellingNotesTest {
         .singleElement()
         .asString()
         .contains("west", "--dates");
+    assertThat(notes("2021-07-19", "44396"))
+        .singleElement()
+        .asString()
+        .contains("number for a day");
   }
 
   @Test

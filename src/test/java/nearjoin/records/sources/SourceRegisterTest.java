@@ -9,11 +9,13 @@ import java.time.Instant;
 import java.util.List;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedFile;
+import nearjoin.common.identity.Stamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SourceRegisterTest {
   @TempDir Path folder;
+  private String office = "north";
   private Instant now = Instant.EPOCH;
 
   @Test
@@ -43,12 +45,19 @@ class SourceRegisterTest {
     assertThatThrownBy(register::requireFresh).hasMessageContaining("sync --forget deeds");
   }
 
+  @Test
+  void anotherOfficesFileGivesNoRightToDelete() {
+    open(9).put(source(0, 9), List.of());
+    office = "south";
+    assertThat(open(9).sources()).isEmpty();
+  }
+
   private static Source source(long... owned) {
     return new Source("deeds", "", 0, null, false, new SequenceRanges(owned));
   }
 
   private SourceRegister open(long sequence) {
     var file = new SealedFile(Disk.REAL, folder.resolve("sources"), SourceRegister.FORMAT);
-    return new SourceRegister(file, () -> now, sequence);
+    return new SourceRegister(file, Stamps.of(office), () -> now, sequence, () -> {});
   }
 }

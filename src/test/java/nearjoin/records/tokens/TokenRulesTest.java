@@ -78,6 +78,7 @@ class TokenRulesTest {
           臺北市中正區中山南路21號 | 台北市 中正 區 中山南路 21 號
           R&amp;D &amp;#233;t&eacute;&NBSP;x | R D ETE X
           <p class="a">Ol<i>ga</i></p>x<br/>y | OLGA X Y
+          a \033[1;32mgreen\033[0m one       | A GREEN ONE
           a_x000A_b                        | A B
           B&B; <vacant> <a lot> x<y        | B VACANT A LOT X Y
           {"k": ["Ren\\u00e9", 4.0, null]} | RENE 4

@@ -50,7 +50,7 @@ public final class LoneOffice implements AutoCloseable {
             })
         .addTo(router);
     var file = new SealedFile(disk, folder.resolve("sources"), SourceRegister.FORMAT);
-    sources = new SourceRegister(file, InstantSource.system(), 0);
+    sources = new SourceRegister(file, Stamps.of(name), InstantSource.system(), 0, () -> {});
     new SourceEndpoints(name, sources).addTo(router);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);

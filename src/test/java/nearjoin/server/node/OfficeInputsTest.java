@@ -8,11 +8,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.SequenceRanges;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.Change;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.RunJson;
 import org.junit.jupiter.api.Test;
@@ -61,8 +64,24 @@ class OfficeInputsTest {
           .hasToString("{\"b\":2}");
 
       put(cluster, "2", "Ines");
+      // A pass has the office count ahead of the cutoff.
+      pass(cluster.node("b").sources(), Duration.ZERO);
       assertThat(json(cluster.completeRun("a")).path("records_without_tokens"))
           .hasToString("{\"b\":1}");
+    }
+  }
+
+  @Test
+  void aRunNamesAFieldThatNoRecordHas() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("a", "1", 1);
+      put(cluster, "1", "Ines");
+      var match = new MatchSettings(Threshold.DEFAULT, "words", List.of("owner", "onwer"));
+      cluster.control("a").changeSettings(_ -> new Settings(match, null, 2, 60));
+
+      JsonNode run = json(cluster.completeRun("a"));
+      assertThat(run.path("fields_in_no_record")).hasToString("[\"onwer\"]");
+      assertThat(run.path("records_without_tokens")).hasToString("{\"a\":1}");
     }
   }
 
