@@ -1,5 +1,6 @@
 package nearjoin.faults;
 
+import java.time.Duration;
 import java.nio.file.Path;
 import java.util.List;
 import nearjoin.config.BootstrapConfig;
@@ -25,6 +26,21 @@ public interface Cluster {
   void cut(String from, String to);
 
   void mend(String from, String to);
+
+  /** Whether this kind of cluster can suffer it. */
+  default boolean supports(Fault fault) {
+    return true;
+  }
+
+  /** Makes every write that needs room fail, or ends that. It ends with the node, too. */
+  void setDiskFull(String office, boolean full);
+
+  void setOutOfDescriptors(String office, boolean out);
+
+  void setClockError(String office, Duration error);
+
+  /** A stopped voter's run log from another cluster. */
+  Path foreignRunLog();
 
   Path dataFolder(String office);
 

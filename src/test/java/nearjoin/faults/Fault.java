@@ -2,7 +2,7 @@ package nearjoin.faults;
 
 import java.util.Random;
 
-/** What can happen to a node. The last three crash it, and harm a part of it while it is down. */
+/** What can happen to a node. The last four crash it, and harm a part of it while it is down. */
 public enum Fault {
   CRASH,
   PAUSE,
@@ -15,6 +15,15 @@ public enum Fault {
   /** The offices fall into two random sides. */
   SPLIT,
   CRASH_ALL,
+  FULL_DISK,
+  /** Every disk is full, and each node is then killed before there is room again. */
+  FULL_DISKS_AND_CRASH,
+  /** It can open no more files. */
+  NO_DESCRIPTORS,
+  /** Its clock is a year off, either way. That may fail a run, by its deadline. */
+  WRONG_CLOCK,
+  /** A voter is given the run log of another cluster with the same offices and authority. */
+  FOREIGN_LOG,
   WIPE,
   ROLL_BACK,
   DAMAGE;

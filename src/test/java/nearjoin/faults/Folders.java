@@ -46,6 +46,18 @@ public final class Folders {
     }
   }
 
+  public static void emptyTermFile(Path runLog) {
+    try {
+      for (Path file : walk(runLog)) {
+        if (file.endsWith("raft-meta")) {
+          Files.write(file, new byte[0]);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Flips a bit in one file, cuts it short or removes it, and says which. */
   public static String damage(Path folder, Random random) {
     try {

@@ -35,6 +35,7 @@ public final class Nemesis {
   private final Map<String, Integer> copiesTaken = new HashMap<>();
   private CountDownLatch healing = new CountDownLatch(0);
   private boolean copyHarmedTonight;
+  private boolean runMayFail;
 
   /** The listener hears each line of the diary as it is written. */
   public Nemesis(Cluster cluster, Path oldCopies, Consumer<String> listener) {
@@ -44,7 +45,7 @@ public final class Nemesis {
   }
 
   /** Copies every node's folders, to roll back to on a later night, and lets faults strike. */
-  void beginNight() {
+  void beginNight(boolean runMayFail) {
     for (String office : cluster.offices()) {
       int copy = copiesTaken.getOrDefault(office, 0);
       for (Part part : List.of(Part.DATA_DISK, Part.MIRROR)) {
@@ -55,6 +56,7 @@ public final class Nemesis {
       }
     }
     synchronized (this) {
+      this.runMayFail = runMayFail;
       copyHarmedTonight = false;
       healing = new CountDownLatch(1);
     }
@@ -63,11 +65,12 @@ public final class Nemesis {
   /** Takes effect before it returns. It does nothing, and says so, if the victim is not free. */
   public synchronized boolean strike(
       Fault fault, String victim, Duration lasting, Random random, String occasion) {
-    if (!isNight() || stricken.contains(victim) || !copiesTaken.containsKey(victim)) {
+    if (!isNight() || stricken.contains(victim) || !copiesTaken.containsKey(victim) || !fits(fault, victim)) {
       return false;
     }
+    boolean toAll = fault == Fault.CRASH_ALL || fault == Fault.FULL_DISKS_AND_CRASH;
     List<String> victims =
-        new ArrayList<>(fault == Fault.CRASH_ALL ? copiesTaken.keySet() : List.of(victim));
+        new ArrayList<>(toAll ? copiesTaken.keySet() : List.of(victim));
     victims.removeAll(stricken);
     note(fault + " " + victims + " for " + lasting.toMillis() + " ms " + occasion);
     for (String office : victims) {
@@ -101,10 +104,38 @@ public final class Nemesis {
     return String.join("\n", diary);
   }
 
+  private boolean fits(Fault fault, String victim) {
+    return switch (fault) {
+      case WRONG_CLOCK -> runMayFail;
+      case FOREIGN_LOG -> !copyHarmedTonight && cluster.service().voters().contains(victim);
+      default -> true;
+    };
+  }
+
   private Undo inflict(Fault fault, String victim, Random random) {
     return switch (fault) {
       case CRASH, CRASH_ALL -> crash(victim, () -> {});
       case WIPE, ROLL_BACK, DAMAGE -> harm(fault, victim, random);
+      case FOREIGN_LOG -> {
+        copyHarmedTonight = true;
+        yield crash(victim, () -> Folders.replace(folder(victim, Part.RUN_LOG), cluster.foreignRunLog()));
+      }
+      case FULL_DISK -> {
+        cluster.setDiskFull(victim, true);
+        yield () -> cluster.setDiskFull(victim, false);
+      }
+      case FULL_DISKS_AND_CRASH -> {
+        cluster.setDiskFull(victim, true);
+        yield () -> crash(victim, () -> {}).run();
+      }
+      case NO_DESCRIPTORS -> {
+        cluster.setOutOfDescriptors(victim, true);
+        yield () -> cluster.setOutOfDescriptors(victim, false);
+      }
+      case WRONG_CLOCK -> {
+        cluster.setClockError(victim, Duration.ofDays(random.nextBoolean() ? 365 : -365));
+        yield () -> cluster.setClockError(victim, Duration.ZERO);
+      }
       case PAUSE -> {
         cluster.pause(victim);
         yield () -> cluster.resume(victim);

@@ -1,5 +1,6 @@
 package nearjoin.faults;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -92,6 +93,36 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   @Override
   public void mend(String from, String to) {
     relays.mend(host(from), host(to));
+  }
+
+  /** A process's clock cannot be set, and a log under another authority waits for an operator. */
+  @Override
+  public boolean supports(Fault fault) {
+    return fault != Fault.WRONG_CLOCK && fault != Fault.FOREIGN_LOG;
+  }
+
+  @Override
+  public void setDiskFull(String office, boolean full) {
+    limits(office).setDiskFull(full);
+  }
+
+  @Override
+  public void setOutOfDescriptors(String office, boolean out) {
+    limits(office).setOutOfDescriptors(out);
+  }
+
+  @Override
+  public void setClockError(String office, Duration error) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Path foreignRunLog() {
+    throw new UnsupportedOperationException();
+  }
+
+  private ProcessLimits limits(String office) {
+    return new ProcessLimits(processes.get(office).pid());
   }
 
   @Override

@@ -101,7 +101,7 @@ public final class Scenario {
     boolean outage = random.nextInt(4) == 0;
     Duration deadline = outage ? timing.shortDeadline() : timing.pace().patience();
     nemesis.note("night " + night + (outage ? ", with an outage" : ""));
-    nemesis.beginNight();
+    nemesis.beginNight(outage);
     striker.beginNight(
         night, new Lasting(outage ? deadline : Duration.ZERO, timing.longestFault()));
     if (night > 0) {

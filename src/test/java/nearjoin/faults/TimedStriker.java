@@ -1,5 +1,6 @@
 package nearjoin.faults;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,7 +65,7 @@ final class TimedStriker implements Scenario.Striker, AutoCloseable {
     for (int struck = 0; struck < faultsARound; ) {
       Thread.sleep(random.nextLong(longestGap.toMillis()));
       if (deck.isEmpty()) {
-        deck.addAll(List.of(Fault.values()));
+        Stream.of(Fault.values()).filter(cluster::supports).forEach(deck::add);
         Collections.shuffle(deck, random);
       }
       Random draws = new Random(random.nextLong());

@@ -1,5 +1,7 @@
 package nearjoin.simulation;
 
+import nearjoin.server.node.TestCluster;
+import java.util.UUID;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -177,6 +179,35 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   @Override
   public void mend(String from, String to) {
     network.mend(from, to);
+  }
+
+  @Override
+  public void setDiskFull(String office, boolean full) {
+    nodes.get(office).setDiskFull(full);
+  }
+
+  @Override
+  public void setOutOfDescriptors(String office, boolean out) {
+    disk(office).setOutOfDescriptors(out);
+  }
+
+  @Override
+  public void setClockError(String office, Duration error) {
+    nodes.get(office).setClockError(error);
+  }
+
+  /** Founded just now, so that by Raft's rules it is better than this cluster's own. */
+  @Override
+  public Path foreignRunLog() {
+    List<String> voters = founding.voters().stream().map(BootstrapConfig.Member::office).toList();
+    try (SimulatedCluster other = new SimulatedCluster(root.resolveSibling("foreign-" + UUID.randomUUID()), voters, voters.size(), 0)) {
+      other.startAll();
+      TestCluster.persistently(
+          () -> other.ask(voters.getFirst(), node -> node.control().revoke("f0e1")));
+      return other.dataFolder(voters.getFirst()).resolve("run-log");
+    } catch (Exception e) {
+      throw new AssertionError("The other cluster did not start.", e);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package nearjoin.simulation;
 
+import java.time.Instant;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -34,6 +35,9 @@ final class SimulatedNode {
   private final CompletableFuture<Node> node = new CompletableFuture<>();
   private volatile CompletableFuture<Void> exited = new CompletableFuture<>();
 
+  private volatile Duration clockError = Duration.ZERO;
+  private volatile boolean diskFull;
+
   SimulatedNode(
       BootstrapConfig founding,
       Path data,
@@ -57,7 +61,7 @@ final class SimulatedNode {
             disk,
             TIMING,
             logSizes,
-            InstantSource.system(),
+            () -> Instant.now().plus(clockError),
             joins);
   }
 
@@ -79,11 +83,29 @@ final class SimulatedNode {
       network.down(parts.transport().self());
       Path runLogAsItWas = parts.data().resolveSibling("run-log-at-power-cut");
       Folders.replace(runLogAsItWas, parts.runLogFolder());
+      if (diskFull) {
+        Folders.emptyTermFile(runLogAsItWas);
+      }
       disk.crash();
       exited =
           node.thenAcceptAsync(Node::close, Thread::startVirtualThread)
               .exceptionally(_ -> null)
               .thenRun(() -> Folders.replace(parts.runLogFolder(), runLogAsItWas));
+    }
+  }
+
+  void setClockError(Duration error) {
+    clockError = error;
+  }
+
+  /** Ratis writes past this disk, so a power cut then empties its term file as a full disk would. */
+  void setDiskFull(boolean full) {
+    diskFull = full;
+    if (full) {
+      disk.limitRoom(parts.data(), 0);
+      disk.limitRoom(parts.mirror(), 0);
+    } else {
+      disk.heal();
     }
   }
 

@@ -1,5 +1,6 @@
 package nearjoin.cluster.resultstore;
 
+import nearjoin.common.retry.RetryPolicy;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.RunLog;
@@ -42,10 +43,10 @@ public record Publisher(ResultStore store, Waits waits) {
             .orElse(Renaming.Judge.NONE);
     UpdateOptions options = UpdateOptions.of(before, delta, run.settings().threshold());
     ResultStore.Built built =
-        store.build(before, delta, options.newSince(nightBefore), judge, false);
+        onOwnDisk(() -> store.build(before, delta, options.newSince(nightBefore), judge, false));
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
     replicate(built.result().digest(), baseDigest, built.update());
-    return new Prepared(built.result(), rerun, PairDiffCounts.between(nightBefore, built.result()));
+    return new Prepared(built.result(), rerun, onOwnDisk(() -> PairDiffCounts.between(nightBefore, built.result())));
   }
 
   /**
@@ -60,14 +61,14 @@ public record Publisher(ResultStore store, Waits waits) {
 
   /** Replicates a file of the join's, and returns its digest. */
   public String saveFile(byte[] content) throws InterruptedException {
-    String digest = store.addFile(content);
+    String digest = onOwnDisk(() -> store.addFile(content));
     replicate(digest, null, List.of());
     return digest;
   }
 
   /** Empty if no voter has the file any more. */
   public Optional<byte[]> file(String digest) throws InterruptedException {
-    return waits.insist(store.context().self(), () -> store.file(digest));
+    return onOwnDisk(() -> store.file(digest));
   }
 
   private void replicate(String digest, @Nullable String base, List<String> update)
@@ -86,8 +87,7 @@ public record Publisher(ResultStore store, Waits waits) {
     }
     String digest = run.get().facts().digest();
     try {
-      return waits
-          .insist(store.context().self(), () -> store.secure(digest))
+      return onOwnDisk(() -> store.secure(digest))
           .map(result -> new Base(run.get(), result));
     } catch (NearjoinException e) {
       throw new NearjoinException(
@@ -97,6 +97,11 @@ public record Publisher(ResultStore store, Waits waits) {
               .formatted(run.get().run(), e.getMessage(), digest),
           e);
     }
+  }
+
+  /** A full disk holds a run up until there is room, and does not fail it. */
+  private <T> T onOwnDisk(RetryPolicy.Request<T> work) throws InterruptedException {
+    return waits.insist(store.context().self(), work);
   }
 
   private static Result resultOf(Optional<Base> base) {

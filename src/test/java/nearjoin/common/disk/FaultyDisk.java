@@ -1,5 +1,6 @@
 package nearjoin.common.disk;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -42,6 +43,7 @@ public final class FaultyDisk implements Disk {
   private boolean ignoringSyncs;
   private boolean keepingNothing;
   private boolean crashed;
+  private boolean outOfDescriptors;
   private volatile Consumer<Path> syncWatcher = _ -> {};
 
   public FaultyDisk(long seed) {
@@ -113,6 +115,10 @@ public final class FaultyDisk implements Disk {
     syncWatcher = watcher;
   }
 
+  public synchronized void setOutOfDescriptors(boolean out) {
+    outOfDescriptors = out;
+  }
+
   /** Ends the limits on room and the failing of syncs. */
   public synchronized void heal() {
     roomBytes.clear();
@@ -122,6 +128,9 @@ public final class FaultyDisk implements Disk {
   @Override
   public synchronized FileChannel open(Path file, OpenOption... options) throws IOException {
     requirePower();
+    if (outOfDescriptors) {
+      throw new FileSystemException(file.toString(), null, "Too many open files");
+    }
     Path path = file.toAbsolutePath();
     boolean existed = Files.exists(path);
     List<OpenOption> kept = new ArrayList<>(Arrays.asList(options));
