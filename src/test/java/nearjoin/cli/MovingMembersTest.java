@@ -1,21 +1,18 @@
 package nearjoin.cli;
 
-import java.nio.file.Files;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.Timing;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
-import nearjoin.net.transport.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +47,14 @@ class MovingMembersTest {
     call("office", "retire", "d");
     call("office", "join", "d");
     JsonNode d = member("d");
-    call("office", "join", "d", "--address", d.path("address").asText(), "--api", d.path("api").asText());
+    call(
+        "office",
+        "join",
+        "d",
+        "--address",
+        d.path("address").asText(),
+        "--api",
+        d.path("api").asText());
     assertThat(member("d").path("owner_fit").asBoolean()).isTrue();
 
     local.down(VOTERS);
@@ -60,7 +64,9 @@ class MovingMembersTest {
     local.up(_ -> {});
 
     for (String voter : VOTERS) {
-      await(voter + " has logged its move", () -> member(voter).path("address").asText().startsWith("127.0.0.2:"));
+      await(
+          voter + " has logged its move",
+          () -> member(voter).path("address").asText().startsWith("127.0.0.2:"));
     }
     assertThat(call("run", "--json").json().path("pairs").asInt()).isEqualTo(1);
   }
@@ -71,7 +77,8 @@ class MovingMembersTest {
     NodeConfig config = NodeConfig.read(file);
     String old = '"' + config.listen().toString() + '"';
     for (Path edited : List.of(file, config.founding())) {
-      Files.writeString(edited, Files.readString(edited).replace(old, old.replace("127.0.0.1", "127.0.0.2")));
+      Files.writeString(
+          edited, Files.readString(edited).replace(old, old.replace("127.0.0.1", "127.0.0.2")));
     }
   }
 

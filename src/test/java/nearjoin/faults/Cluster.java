@@ -1,7 +1,7 @@
 package nearjoin.faults;
 
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.history.Service;

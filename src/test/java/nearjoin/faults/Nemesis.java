@@ -65,12 +65,14 @@ public final class Nemesis {
   /** Takes effect before it returns. It does nothing, and says so, if the victim is not free. */
   public synchronized boolean strike(
       Fault fault, String victim, Duration lasting, Random random, String occasion) {
-    if (!isNight() || stricken.contains(victim) || !copiesTaken.containsKey(victim) || !fits(fault, victim)) {
+    if (!isNight()
+        || stricken.contains(victim)
+        || !copiesTaken.containsKey(victim)
+        || !fits(fault, victim)) {
       return false;
     }
     boolean toAll = fault == Fault.CRASH_ALL || fault == Fault.FULL_DISKS_AND_CRASH;
-    List<String> victims =
-        new ArrayList<>(toAll ? copiesTaken.keySet() : List.of(victim));
+    List<String> victims = new ArrayList<>(toAll ? copiesTaken.keySet() : List.of(victim));
     victims.removeAll(stricken);
     note(fault + " " + victims + " for " + lasting.toMillis() + " ms " + occasion);
     for (String office : victims) {
@@ -118,7 +120,8 @@ public final class Nemesis {
       case WIPE, ROLL_BACK, DAMAGE -> harm(fault, victim, random);
       case FOREIGN_LOG -> {
         copyHarmedTonight = true;
-        yield crash(victim, () -> Folders.replace(folder(victim, Part.RUN_LOG), cluster.foreignRunLog()));
+        yield crash(
+            victim, () -> Folders.replace(folder(victim, Part.RUN_LOG), cluster.foreignRunLog()));
       }
       case FULL_DISK -> {
         cluster.setDiskFull(victim, true);

@@ -1,10 +1,10 @@
 package nearjoin.faults;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Starves a running process that a test has started, by its soft limits. */
 public record ProcessLimits(long pid) {

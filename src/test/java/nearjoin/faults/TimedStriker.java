@@ -1,12 +1,12 @@
 package nearjoin.faults;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 
 /**
  * Strikes at random moments early in each night, and as often again once the run is asked for: in a

@@ -1,13 +1,12 @@
 package nearjoin.simulation;
 
-import nearjoin.server.node.TestCluster;
-import java.util.UUID;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -25,6 +24,7 @@ import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.server.node.JoinFactory;
+import nearjoin.server.node.TestCluster;
 
 /** Real nodes on a network in memory, each with a disk that loses unsynced writes in a crash. */
 final class SimulatedCluster implements Cluster, AutoCloseable {
@@ -200,7 +200,9 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   @Override
   public Path foreignRunLog() {
     List<String> voters = founding.voters().stream().map(BootstrapConfig.Member::office).toList();
-    try (SimulatedCluster other = new SimulatedCluster(root.resolveSibling("foreign-" + UUID.randomUUID()), voters, voters.size(), 0)) {
+    try (SimulatedCluster other =
+        new SimulatedCluster(
+            root.resolveSibling("foreign-" + UUID.randomUUID()), voters, voters.size(), 0)) {
       other.startAll();
       TestCluster.persistently(
           () -> other.ask(voters.getFirst(), node -> node.control().revoke("f0e1")));

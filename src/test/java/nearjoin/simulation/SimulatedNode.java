@@ -1,9 +1,8 @@
 package nearjoin.simulation;
 
-import java.time.Instant;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import nearjoin.cluster.log.LogSizes;
@@ -98,7 +97,9 @@ final class SimulatedNode {
     clockError = error;
   }
 
-  /** Ratis writes past this disk, so a power cut then empties its term file as a full disk would. */
+  /**
+   * Ratis writes past this disk, so a power cut then empties its term file as a full disk would.
+   */
   void setDiskFull(boolean full) {
     diskFull = full;
     if (full) {

@@ -1,11 +1,11 @@
 package nearjoin.cluster.resultstore;
 
-import nearjoin.common.retry.RetryPolicy;
 import java.util.List;
 import java.util.Optional;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
@@ -46,7 +46,10 @@ public record Publisher(ResultStore store, Waits waits) {
         onOwnDisk(() -> store.build(before, delta, options.newSince(nightBefore), judge, false));
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
     replicate(built.result().digest(), baseDigest, built.update());
-    return new Prepared(built.result(), rerun, onOwnDisk(() -> PairDiffCounts.between(nightBefore, built.result())));
+    return new Prepared(
+        built.result(),
+        rerun,
+        onOwnDisk(() -> PairDiffCounts.between(nightBefore, built.result())));
   }
 
   /**
@@ -56,7 +59,8 @@ public record Publisher(ResultStore store, Waits waits) {
   public Result interim(Optional<Base> base, ResultDelta delta, Threshold threshold)
       throws InterruptedException {
     UpdateOptions options = UpdateOptions.of(resultOf(base), delta, threshold).withoutCompaction();
-    return store.build(resultOf(base), delta, options, Renaming.Judge.NONE, true).result();
+    return onOwnDisk(() -> store.build(resultOf(base), delta, options, Renaming.Judge.NONE, true))
+        .result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
@@ -87,8 +91,7 @@ public record Publisher(ResultStore store, Waits waits) {
     }
     String digest = run.get().facts().digest();
     try {
-      return onOwnDisk(() -> store.secure(digest))
-          .map(result -> new Base(run.get(), result));
+      return onOwnDisk(() -> store.secure(digest)).map(result -> new Base(run.get(), result));
     } catch (NearjoinException e) {
       throw new NearjoinException(
           e.code(),

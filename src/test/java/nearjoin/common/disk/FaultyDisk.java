@@ -1,9 +1,9 @@
 package nearjoin.common.disk;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
