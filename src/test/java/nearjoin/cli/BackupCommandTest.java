@@ -42,13 +42,15 @@ class BackupCommandTest {
   }
 
   @Test
-  void aBackupRestoresIntoItsOwnOfficeOnly() throws IOException {
+  void aBackupRestoresIntoItsOwnOfficeOnlyAndIntoAnotherClusterOnRequest() throws IOException {
     Path cluster = home.resolve("cluster");
     LocalCluster.create(cluster, LocalPlan.of(List.of("north", "south")));
 
-    assertThat(Cli.run("restore", "north", file, "--cluster", cluster).succeeded().out())
+    assertThat(Cli.run("restore", "north", file, "--cluster", cluster).err())
+        .contains("belongs to north of cluster", "--adopt");
+    assertThat(Cli.run("restore", "north", file, "--adopt", "--cluster", cluster).succeeded().out())
         .contains("of north, up to write 1.");
-    assertThat(Cli.run("restore", "south", file, "--cluster", cluster).err())
+    assertThat(Cli.run("restore", "south", file, "--adopt", "--cluster", cluster).err())
         .contains("holds the records of north, not those of south");
   }
 
