@@ -16,7 +16,7 @@ final class CellAccount {
   CellProgress progress = CellProgress.STARTING;
   private long mark;
   private long stamp;
-  private long lastToken = Nonce.next() >>> 16;
+  private long lastToken = Nonce.next() >>> 1;
 
   /** Findings under an earlier assignment may name other offices, or other lineages. */
   private long firstValidToken = lastToken + 1;
@@ -64,7 +64,7 @@ final class CellAccount {
   }
 
   Poll poll(int cell, Duration hold) {
-    return new Poll(cell, stamp, mark, hold.toMillis());
+    return new Poll(cell, firstValidToken, stamp, mark, hold.toMillis());
   }
 
   /** Returns whether the findings have changed. */

@@ -22,10 +22,12 @@ final class StatusBoard {
   /** See {@link CellStatus}. The pages follow the mark {@code start}. */
   record Report(long token, long firstUndecided, long start, List<Page> pages) {}
 
+  private static final Report NO_REPORT = new Report(0, 0, 0, List.of());
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Set<String> lost = new TreeSet<>();
-  private Report report = new Report(0, 0, 0, List.of());
+  private Report report = NO_REPORT;
   private CellProgress progress = CellProgress.STARTING;
   private long stamp = Nonce.next() >>> 32;
 
@@ -52,13 +54,13 @@ final class StatusBoard {
       while (poll.stamp() == stamp && left > 0) {
         left = changed.awaitNanos(left);
       }
-      return statusAfter(poll.findings());
+      return statusAfter(poll.findings(), poll.wants(report.token()) ? report : NO_REPORT);
     } finally {
       lock.unlock();
     }
   }
 
-  private CellStatus statusAfter(long mark) {
+  private CellStatus statusAfter(long mark, Report report) {
     List<Page> all = report.pages();
     int next = all.stream().map(Page::mark).toList().indexOf(mark) + 1;
     boolean restart = report.start() != 0 && next == 0 && mark != report.start();
