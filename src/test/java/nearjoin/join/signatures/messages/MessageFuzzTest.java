@@ -1,0 +1,131 @@
+package nearjoin.join.signatures.messages;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Fuzz;
+import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A message comes back as it was sent. A mangled one decodes or is refused, within a cap. */
+class MessageFuzzTest {
+  private static final Position POSITION = new Position(0, 9, -5, 8, 99);
+  private static final long[] RISING = {0, 3, 3, 900, 1L << 31, 1L << 41};
+
+  /** The round trip decodes a message and encodes it again. */
+  record Message(
+      String name, byte[] valid, UnaryOperator<byte[]> roundTrip, Consumer<byte[]> decoder) {
+    static <T> Message of(T message, Function<T, byte[]> encode, Function<byte[], T> decode) {
+      return new Message(
+          message.getClass().getSimpleName(),
+          encode.apply(message),
+          bytes -> encode.apply(decode.apply(bytes)),
+          bytes -> assertThat(decode.apply(bytes)).isNotNull());
+    }
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static Stream<Message> messages() {
+    long[] versions = {
+      VersionId.of(0, 7), VersionId.of(0, 90), VersionId.of(4, 1), VersionId.of(9, 1L << 35)
+    };
+    FindingsPage page =
+        new FindingsPage(
+            new FindingsPage.Pairs(
+                versions, versions, new int[] {1, 2, 70, 9}, new int[] {1, 2, 80, 10}),
+            List.of(versions));
+    CellProgress progress =
+        new CellProgress(
+            CellProgress.Stage.JOIN, 40, "", Map.of("a", "away"), new CellProgress.Counts(1, 2, 3));
+    SortedMap<String, Assignment.Owed> owed =
+        new TreeMap<>(
+            Map.of(
+                "a",
+                Assignment.Owed.UNKNOWN,
+                "b",
+                new Assignment.Owed(5, List.of(new Assignment.Head(3, -8)))));
+    Differences query = new Differences();
+    return Stream.of(
+        Message.of(
+            new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new Cut(3, POSITION))),
+            PrepareRequest::encode,
+            PrepareRequest::decode),
+        Message.of(
+            new OfficeStatement(
+                3, true, List.of(new CutStatement(2, -4, new long[] {1, -2}, RISING))),
+            OfficeStatement::encode,
+            OfficeStatement::decode),
+        Message.of(new Batch(7, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
+        Message.of(new BatchRequest(2, 0, -9), BatchRequest::encode, BatchRequest::decode),
+        Message.of(
+            new BatchPage(11, List.of(new byte[] {1}, new byte[3])),
+            BatchPage::encode,
+            BatchPage::decode),
+        Message.of(
+            new Assignment(4, -1, 2, 0, 6, 2, 13, 3, true, owed),
+            Assignment::encode,
+            Assignment::decode),
+        Message.of(new Poll(1, 2, 3, 4, 5000), Poll::encode, Poll::decode),
+        Message.of(
+            new CellStatus(
+                1,
+                2,
+                3,
+                progress,
+                List.of("c"),
+                new CellStatus.Findings(true, 9, List.of(page.encode()))),
+            CellStatus::encode,
+            CellStatus::decode),
+        Message.of(page, FindingsPage::encode, FindingsPage::decode),
+        Message.of(
+            new NameRequest<>(-3, new long[] {4, 9}, List.of(List.of("deed"), List.<String>of())),
+            it -> it.encode(query),
+            bytes -> NameRequest.decode(bytes, query)),
+        Message.of(
+            NameAnswers.of(1, new ByteWriter().text("deed").text("007")),
+            NameAnswers::encode,
+            NameAnswers::decode),
+        Message.of(
+            new SampleRequest(MatchSettings.DEFAULT, POSITION, new byte[2]),
+            SampleRequest::encode,
+            SampleRequest::decode),
+        Message.of(new PlanRequest(-7, "a"), PlanRequest::encode, PlanRequest::decode),
+        Message.of(
+            new CapacityReport(new OwnerCapacity("a", 1, 2, 3, 4)),
+            CapacityReport::encode,
+            CapacityReport::decode));
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void itDecodesOrIsRefused(Message message) {
+    assertThat(message.roundTrip().apply(message.valid())).isEqualTo(message.valid());
+    new Fuzz(2000, 40 << 20).check(message.valid(), message.decoder()::accept);
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void aLaterVersionIsRefusedAsSuch(Message message) {
+    byte[] later = message.valid().clone();
+    later[0]++;
+    assertThatThrownBy(() -> message.decoder().accept(later)).hasMessageContaining("reads version");
+  }
+}
