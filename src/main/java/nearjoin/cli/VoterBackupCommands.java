@@ -31,8 +31,11 @@ final class VoterBackupCommands {
     }
 
     String inWords() {
-      return "the results of %d runs, %,d changes to verdicts, the settings and %d members"
-          .formatted(runs.size(), verdictEvents, members);
+      return "the results of %s, %s to verdicts, the settings and %s"
+          .formatted(
+              Units.count(runs.size(), "run"),
+              Units.count(verdictEvents, "change"),
+              Units.count(members, "member"));
     }
   }
 

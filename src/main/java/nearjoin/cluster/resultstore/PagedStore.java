@@ -43,8 +43,9 @@ public final class PagedStore {
   private final Disk disk;
   private final Path folder;
   private final Map<String, Opened> opened = new ConcurrentHashMap<>();
+  private volatile long expiredAtNanos = System.nanoTime();
 
-  private record Opened(PagedFile file, List<Object> attributes, long checkedAtNanos) {}
+  private record Opened(PagedFile file, List<Object> attributes) {}
 
   public PagedStore(Disk disk, Path folder) {
     this.disk = disk;
@@ -69,10 +70,6 @@ public final class PagedStore {
       Opened known = opened.get(digest);
       if (known == null || known.file().isDamaged() || !known.attributes().equals(attributes)) {
         return verify(digest, path, attributes);
-      }
-      if (System.nanoTime() - known.checkedAtNanos() > CHECKS_HOLD_FOR.toNanos()) {
-        known.file().forgetChecks();
-        opened.replace(digest, known, new Opened(known.file(), attributes, System.nanoTime()));
       }
       return Optional.of(known.file());
     } catch (NoSuchFileException _) {
@@ -108,6 +105,14 @@ public final class PagedStore {
               content.get(from, part);
               return part;
             });
+  }
+
+  /** Call it often. Once a second, it has every page checked again when it is next read. */
+  public void expireChecks() {
+    if (System.nanoTime() - expiredAtNanos > CHECKS_HOLD_FOR.toNanos()) {
+      expiredAtNanos = System.nanoTime();
+      opened.values().forEach(it -> it.file().forgetChecks());
+    }
   }
 
   /** Lets go of all other files. A reader that has one open goes on reading it. */
@@ -156,8 +161,7 @@ public final class PagedStore {
 
   private PagedFile remember(String digest, ByteBuffer content, List<Object> attributes) {
     return opened
-        .computeIfAbsent(
-            digest, _ -> new Opened(new PagedFile(digest, content), attributes, System.nanoTime()))
+        .computeIfAbsent(digest, _ -> new Opened(new PagedFile(digest, content), attributes))
         .file();
   }
 

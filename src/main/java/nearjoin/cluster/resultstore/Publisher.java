@@ -36,20 +36,18 @@ public record Publisher(ResultStore store, Waits waits) {
   public Prepared prepare(RunReport run, Optional<Base> base, ResultDelta delta)
       throws InterruptedException {
     boolean rerun = log().read(state -> state.runs().isRerun(run, state.settings().nightly()));
-    Result nightBefore = nightBefore(rerun);
-    Result before = resultOf(base);
     Renaming.Judge judge =
-        base.<Renaming.Judge>map(it -> new RenamingJudge(store.context(), it.report(), run))
-            .orElse(Renaming.Judge.NONE);
-    UpdateOptions options = UpdateOptions.of(before, delta, run.settings().threshold());
-    ResultStore.Built built =
-        onOwnDisk(() -> store.build(before, delta, options.newSince(nightBefore), judge, false));
+        base.map(it -> judge(it.report(), run, delta)).orElse(Renaming.Judge.NONE);
+    UpdateOptions options =
+        UpdateOptions.of(resultOf(base), delta, run.settings().threshold())
+            .newSince(nightBefore(rerun));
+    ResultStore.Built built = build(base, delta, options, judge, false);
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
     replicate(built.result().digest(), baseDigest, built.update());
     return new Prepared(
         built.result(),
         rerun,
-        onOwnDisk(() -> PairDiffCounts.between(nightBefore, built.result())));
+        onOwnDisk(() -> PairDiffCounts.between(nightBefore(rerun), built.result())));
   }
 
   /**
@@ -59,8 +57,7 @@ public record Publisher(ResultStore store, Waits waits) {
   public Result interim(Optional<Base> base, ResultDelta delta, Threshold threshold)
       throws InterruptedException {
     UpdateOptions options = UpdateOptions.of(resultOf(base), delta, threshold).withoutCompaction();
-    return onOwnDisk(() -> store.build(resultOf(base), delta, options, Renaming.Judge.NONE, true))
-        .result();
+    return build(base, delta, options, Renaming.Judge.NONE, true).result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
@@ -73,6 +70,40 @@ public record Publisher(ResultStore store, Waits waits) {
   /** Empty if no voter has the file any more. */
   public Optional<byte[]> file(String digest) throws InterruptedException {
     return onOwnDisk(() -> store.file(digest));
+  }
+
+  /**
+   * From one run to the next, the signature protocol renames a record only if its tokens changed,
+   * or if its office starts afresh. Asking any other office would waste bytes.
+   */
+  private Renaming.Judge judge(RunReport base, RunReport run, ResultDelta delta) {
+    boolean namesLast =
+        log().read(state -> state.runs().areOverlapping())
+            && !delta.fromNothing()
+            && run.run() == base.run() + 1;
+    return new RenamingJudge(
+        store.context(),
+        base,
+        run,
+        office -> !namesLast || delta.droppedOffices().contains(office));
+  }
+
+  /** The base may have been open for hours. It is opened again, and so repaired if need be. */
+  private ResultStore.Built build(
+      Optional<Base> base,
+      ResultDelta delta,
+      UpdateOptions options,
+      Renaming.Judge judge,
+      boolean interim)
+      throws InterruptedException {
+    return onOwnDisk(
+        () ->
+            store.build(
+                resultOf(open(base.map(Base::report)).or(() -> base)),
+                delta,
+                options,
+                judge,
+                interim));
   }
 
   private void replicate(String digest, @Nullable String base, List<String> update)

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
@@ -15,12 +16,14 @@ import nearjoin.results.update.Renaming;
  * Asks offices whether records have the tokens that they had in an earlier run. If one does not
  * answer, its records count as changed, which only marks their clusters new.
  */
-record RenamingJudge(StoreContext context, RunReport before, RunReport now)
+record RenamingJudge(
+    StoreContext context, RunReport before, RunReport now, Predicate<String> worthAsking)
     implements Renaming.Judge {
   @Override
   public Set<Renaming> unchanged(Set<Renaming> renamed) {
     Map<String, List<String>> ids =
         renamed.stream()
+            .filter(it -> worthAsking.test(it.office()))
             .filter(
                 it ->
                     before.cutoffs().containsKey(it.office())

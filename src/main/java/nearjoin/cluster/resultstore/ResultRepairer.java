@@ -33,6 +33,7 @@ public final class ResultRepairer implements AutoCloseable {
   }
 
   private boolean catchUp() throws InterruptedException {
+    store.expireChecks();
     long index = context.log().applied();
     if (index != seenIndex && context.log().obstacle().isEmpty()) {
       Holdings wanted = context.log().read(state -> Holdings.of(state.runs()));

@@ -112,6 +112,11 @@ public final class ResultStore {
         });
   }
 
+  /** For those who hold a result for long, as a run holds its base. */
+  void expireChecks() {
+    files.pages().expireChecks();
+  }
+
   void sweep() throws InterruptedException {
     changing.take(
         () -> {
@@ -134,11 +139,9 @@ public final class ResultStore {
           ResultUpdate update =
               ResultUpdate.prepare(base, delta, options, judge, files.pages()::add);
           Result result = results.add(update.result());
-          sweeper.spareResult(result.digest(), interim);
           List<String> parts =
-              interim
-                  ? List.of()
-                  : update.parts().stream().map(files::addBlob).map(sweeper::spareFile).toList();
+              interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
+          sweeper.spareResult(result.digest(), parts, interim);
           return new Built(result, parts);
         });
   }
@@ -157,7 +160,7 @@ public final class ResultStore {
             if (files.localBlob(digest).isEmpty() || results.open(digest).isEmpty()) {
               Parallel.onPlatformThread(() -> apply(leader, holding));
             }
-            sweeper.spareResult(digest, false);
+            sweeper.spareResult(digest, List.of(), false);
           }
           return NOTHING;
         });

@@ -3,6 +3,7 @@ package nearjoin.cluster.resultstore;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,10 +24,12 @@ final class ResultSweeper {
   /** By file name, and by a result's digest: the runs for which each was saved. */
   private final Map<String, Set<Long>> sparedFiles = new HashMap<>();
 
-  private final Map<String, Set<Long>> sparedResults = new HashMap<>();
+  private final Map<String, Unpublished> sparedResults = new HashMap<>();
   private final Set<String> restoring = new HashSet<>();
   private @Nullable String newestInterim;
   private boolean sweptBefore;
+
+  private record Unpublished(Set<Long> runs, List<String> update) {}
 
   private record View(Holdings named, Sweeper.Mark mark, boolean passedMark) {}
 
@@ -45,11 +48,11 @@ final class ResultSweeper {
     restoring.add(name);
   }
 
-  void spareResult(String digest, boolean interim) {
+  void spareResult(String digest, List<String> update, boolean interim) {
     if (interim) {
       newestInterim = digest;
     } else {
-      sparedResults.put(digest, unfinished());
+      sparedResults.put(digest, new Unpublished(unfinished(), update));
     }
   }
 
@@ -63,7 +66,8 @@ final class ResultSweeper {
     }
     sweptBefore = true;
     sparedFiles.values().removeIf(runs -> Collections.disjoint(runs, named.unfinished()));
-    sparedResults.values().removeIf(runs -> Collections.disjoint(runs, named.unfinished()));
+    sparedResults.values().removeIf(it -> Collections.disjoint(it.runs(), named.unfinished()));
+    sparedResults.keySet().removeAll(named.results());
     newestInterim = named.unfinished().isEmpty() ? null : newestInterim;
 
     Set<String> wanted = new HashSet<>(named.results());
@@ -84,6 +88,7 @@ final class ResultSweeper {
     if (!named.results().isEmpty()) {
       restoring.clear();
     }
+    sparedResults.values().forEach(it -> wanted.addAll(it.update()));
     wanted.addAll(restoring);
     wanted.addAll(named.files());
     wanted.addAll(sparedFiles.keySet());

@@ -60,6 +60,7 @@ final class VerdictFiles {
 
   /** Throws {@code DAMAGED} if no voter has it. */
   PagedFile open(String digest) throws InterruptedException {
+    pages.expireChecks();
     Optional<PagedFile> local = pages.get(digest);
     return local.isPresent()
         ? local.get()

@@ -1,6 +1,7 @@
 package nearjoin.cluster.resultstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.File;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -20,12 +22,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.VerdictsTest;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
 import nearjoin.results.update.WholeResultFile;
 import nearjoin.results.update.WholeResultFileTest;
 import nearjoin.server.node.Review;
@@ -198,14 +202,41 @@ class ResultStoreTest {
               .resultsFolder()
               .resolve(PagedStore.fileName(before.segments().all().getFirst().item().segment()));
       byte[] intact = Files.readAllBytes(segment);
-      try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-        channel.write(ByteBuffer.wrap(new byte[] {(byte) ~intact[9000]}), 9000);
-      }
+      flip(segment, 9000);
 
       Result after = TestCluster.persistently(() -> Review.at(cluster, "b")).pinned().result();
 
       assertThat(after.records().all().mapToObj(after.records()::ref)).isEqualTo(records);
       assertThat(segment).hasBinaryContent(intact);
+    }
+  }
+
+  @Test
+  void aSegmentThatRotsWhileItIsHeldOpenIsNoticedThoughItsTimeStays() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      VerdictsTest.publishPairs(cluster, 2000);
+      ResultRecords held = Review.at(cluster, "a").pinned().result().records();
+      assertThat(held.all().mapToObj(held::ref)).hasSize(4000);
+      try (Stream<Path> files = Files.list(cluster.parts("a").resultsFolder())) {
+        Path segment = files.filter(it -> it.toString().endsWith(".pages")).findAny().orElseThrow();
+        FileTime written = Files.getLastModifiedTime(segment);
+        flip(segment, 9000);
+        Files.setLastModifiedTime(segment, written);
+      }
+
+      TestCluster.await(
+          "a read fails",
+          () ->
+              catchThrowable(() -> held.all().mapToObj(held::ref).toList())
+                  instanceof NearjoinException);
+      assertThat(cluster.completeRun("a").facts().pairs()).as("from nothing").isEqualTo(2000);
+    }
+  }
+
+  private static void flip(Path file, int offset) throws IOException {
+    byte flipped = (byte) ~Files.readAllBytes(file)[offset];
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {flipped}), offset);
     }
   }
 

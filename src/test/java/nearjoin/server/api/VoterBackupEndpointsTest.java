@@ -1,0 +1,66 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import nearjoin.cli.Cli;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.Review;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VoterBackupEndpointsTest {
+  @TempDir Path folder;
+
+  @Test
+  void theCommandsSaveAndRestoreWhatTheVotersHold() throws Exception {
+    Path file = folder.resolve("voters.zip");
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
+      cluster.write("b", "1", 1);
+      cluster.write("c", "1", 1);
+      cluster.completeRun("a");
+      Review.at(cluster, "a").judge("1", "saved");
+      assertThat(call(cluster, Role.AUDITOR, "backup", file).exitCode()).isNotZero();
+      assertThat(call(cluster, Role.ADMIN, "backup", file).succeeded().out()).contains("1 run,");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
+      assertThat(call(cluster, Role.ADMIN, "restore", file).err()).contains("Nothing was changed");
+
+      cluster.stop("a");
+      cluster.wipe("a");
+      cluster.up();
+      call(cluster, Role.ADMIN, "restore", file).succeeded();
+
+      assertThat(Review.at(cluster, "a").noteOn("1")).contains("saved");
+    }
+  }
+
+  private Cli.Outcome call(TestCluster cluster, Role role, String command, Path file)
+      throws IOException {
+    Path own = Files.createTempDirectory(folder, "call");
+    Path credentials = own.resolve("credentials.json");
+    String secret = CredentialFile.add(credentials, new Credential("ada", role, null));
+    Router router = new Router(_ -> {});
+    new VoterBackupEndpoints(cluster.control("a")).addTo(router);
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (ApiServer server = new ApiServer(anyPort, null, new CredentialFile(credentials), router)) {
+      Path secretFile = Files.writeString(own.resolve("secret"), secret);
+      return Cli.run(
+          "voter",
+          command,
+          file,
+          "--url",
+          "http://127.0.0.1:" + server.port(),
+          "--credential-file",
+          secretFile);
+    }
+  }
+}
