@@ -53,6 +53,7 @@ public final class Api {
     new MemberEndpoints(node.office(), node.control()).addTo(router);
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));
+    new AuditEndpoint(node::openResult, node.audits()).addTo(router);
     return router;
   }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.LogSizes;
@@ -41,6 +42,7 @@ public final class Node implements AutoCloseable {
   private final WriteGate gate;
   private final VoterLifecycle post;
   private final Control control;
+  private final Audits audits;
   private final ClusterCredentials credentials;
   private final VitalsProbe vitals;
 
@@ -83,6 +85,13 @@ public final class Node implements AutoCloseable {
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
     vitals = new VitalsProbe(parts);
+    audits =
+        own(
+            new Audits(
+                new AuthorizingTransport(parts.transport(), roster::requireVoter),
+                store,
+                parts.traffic(),
+                parts.timing()));
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 
@@ -144,6 +153,10 @@ public final class Node implements AutoCloseable {
 
   public VitalsProbe vitals() {
     return vitals;
+  }
+
+  public Audits audits() {
+    return audits;
   }
 
   public Traffic traffic() {

@@ -288,6 +288,38 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Saved"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/audits:
+    post:
+      summary: Check a complete run on a random sample. Voters only
+      x-access: ADMIN
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                run: {type: integer, description: "Default: the latest."}
+                sample: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+                seed: {type: integer, description: "Default: a random one."}
+      responses:
+        "200":
+          description: The report.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  agrees: {type: boolean}
+                  disagreements: {type: array, items: {type: string}}
+                  sampled: {type: integer}
+                  wrong_records_bound: {type: number}
+                  miss_rate_bound: {type: number}
+                  bytes_moved: {type: integer}
+        "202":
+          description: Still under way. Ask again with the same key, which this call requires.
+        default: {$ref: "#/components/responses/Error"}
   /v1/runs:
     post:
       summary: Start a run

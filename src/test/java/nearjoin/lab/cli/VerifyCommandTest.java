@@ -2,7 +2,10 @@ package nearjoin.lab.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.Cli.Outcome;
 import nearjoin.cli.ExitCode;
@@ -21,7 +24,19 @@ class VerifyCommandTest {
     Cli.run("generate", data, "--records=2000", "--offices=2", "--days=1").succeeded();
     Cli.run("cluster", "up", cluster, "--offices=2", "--threshold=0.9").succeeded();
     Cli.run("load", "--cluster", cluster, data.resolve("day-0")).succeeded();
-    Cli.run("load", "--cluster", cluster, data.resolve("day-1")).succeeded();
+    for (String office : List.of("office-0000", "office-0001")) {
+      Cli.run(
+              "feed",
+              "--cluster",
+              cluster,
+              "--records=2000",
+              "--offices=2",
+              "--days=1",
+              "--day=1",
+              "--office",
+              office)
+          .succeeded();
+    }
     Cli.run("run", "--cluster", cluster).succeeded();
   }
 
@@ -53,6 +68,39 @@ class VerifyCommandTest {
     assertThat(outcome.exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
     assertThat(outcome.out()).contains("WRONG", "missing: office-0000", "false:   office-0000");
     assertThat(outcome.err()).contains("this input has 1,500");
+  }
+
+  @Test
+  void findsThePlantedPairsOfItsOwnWorkloadOnly() {
+    List<String> check =
+        List.of(
+            "verify",
+            "--planted",
+            "--cluster=" + cluster,
+            "--records=2000",
+            "--offices=2",
+            "--days=1");
+
+    assertThat(Cli.run(check.toArray()).succeeded().out()).matches("Complete: [1-9].*\n");
+    Outcome other = Cli.run(Stream.concat(check.stream(), Stream.of("--seed=2")).toArray());
+    assertThat(other.exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
+    assertThat(other.out()).contains("WRONG", "missing: office-000");
+  }
+
+  @Test
+  void anAuditOfEveryRecordComparesEachPairFromBothEnds() throws Exception {
+    long pairs = Cli.run("runs", "--cluster", cluster, "--json").json().findValue("pairs").asLong();
+
+    JsonNode report =
+        Cli.run("audit", "--cluster", cluster, "--sample=5000", "--json").succeeded().json();
+
+    assertThat(report.path("pairs_compared").asLong()).isPositive().isEqualTo(2 * pairs);
+    assertThat(report.path("bytes_moved").asLong()).isPositive();
+    assertThat(Cli.run("audit", "--cluster", cluster).succeeded().out()).contains("agrees", "95%");
+    assertThat(Cli.run("audit", "--cluster", cluster, "--sample=0").exitCode())
+        .isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(Cli.run("audit", "--cluster", cluster, "--run=9").exitCode())
+        .isEqualTo(ExitCode.NOT_FOUND);
   }
 
   @Test
