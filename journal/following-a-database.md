@@ -18,6 +18,8 @@ Only the last was built; the others fail on their own terms.
 
 With no state, late commits, crashes and restores are one case: a difference that the next pass finds.
 
+It could not tell its own records from others, so [the office now remembers that much](own-records.md).
+
 ## Plan, then send
 
 Sending while reading would need no temporary file, but the guard could then only stop deletions. A wrong table with ids 1 to N replaces an office

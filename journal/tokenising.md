@@ -32,7 +32,7 @@ Not built: scanning the stored JSON bytes directly. It could save up to that 1.3
 ## A slow record
 
 NFKD sorts each run of combining marks in quadratic time. One record of 130,000 marks in the wrong order took 15 s to tokenise, and would have
-held up every run that read it. Records with over 255 marks in a row are now refused when they are written.
+held up every run that read it. Records with over 255 marks in a row were then refused, until [folding](canonical-values.md) came to sort over at most 30.
 
 ## Commits
 

@@ -117,6 +117,12 @@ class LoadFormatsTest {
   }
 
   @Test
+  void almostJsonIsRefusedWithItsCause() throws Exception {
+    assertThat(load("jsonl", "{'id':1,'a':NaN}¶{'id':2,}¶// later", null).err())
+        .contains("no NaN", "no comma may follow", "no comments");
+  }
+
+  @Test
   void gzipIsReadUnderAnyNameAndTheEncodingSparesUtf8() throws Exception {
     for (String name : new String[] {"north.csv.gz", "north.csv"}) {
       for (Charset charset : new Charset[] {UTF_8, Charset.forName("MS950")}) {

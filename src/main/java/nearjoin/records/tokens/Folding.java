@@ -14,7 +14,7 @@ final class Folding {
   private Folding() {}
 
   static MappedText fold(MappedText text) {
-    MappedText folded = new MappedText(text.length());
+    MappedText folded = text.successor();
     char[] chars = text.chars();
     for (int at = 0, next; at < text.length(); at = next) {
       int c = Character.codePointAt(chars, at, text.length());

@@ -3,27 +3,37 @@ package nearjoin.records.tokens;
 import java.util.Arrays;
 
 /**
- * Text that is being rewritten. Each char knows the range of the original that it came from, so
- * that a word can be marked where it was written.
+ * Text that is being rewritten. If asked to, it keeps for each char the range of the original that
+ * it came from, so that a word can be marked where it was written.
  */
 final class MappedText {
+  private static final int[] UNMAPPED = {};
+
+  private final boolean mapped;
   private char[] chars;
   private int[] starts;
   private int[] ends;
   private int length;
 
-  MappedText(int capacity) {
+  private MappedText(int capacity, boolean mapped) {
+    this.mapped = mapped;
     chars = new char[capacity];
-    starts = new int[capacity];
-    ends = new int[capacity];
+    starts = mapped ? new int[capacity] : UNMAPPED;
+    ends = mapped ? new int[capacity] : UNMAPPED;
   }
 
-  static MappedText of(char[] text, int from, int to) {
-    MappedText original = new MappedText(to - from);
-    for (int at = from; at < to; at++) {
-      original.append(text[at], at, at + 1);
-    }
+  static MappedText of(char[] text, int from, int to, boolean mapped) {
+    MappedText original = new MappedText(to - from, mapped);
+    System.arraycopy(text, from, original.chars, 0, to - from);
+    original.length = to - from;
+    Arrays.setAll(original.starts, at -> from + at);
+    Arrays.setAll(original.ends, at -> from + at + 1);
     return original;
+  }
+
+  /** An empty text, to rewrite this one into. */
+  MappedText successor() {
+    return new MappedText(length + 16, mapped);
   }
 
   /** Valid up to {@link #length}. */
@@ -44,20 +54,28 @@ final class MappedText {
   }
 
   void copy(MappedText source, int from, int to) {
-    for (int at = from; at < to; at++) {
-      append(source.chars[at], source.starts[at], source.ends[at]);
+    reserve(to - from);
+    System.arraycopy(source.chars, from, chars, length, to - from);
+    if (mapped) {
+      System.arraycopy(source.starts, from, starts, length, to - from);
+      System.arraycopy(source.ends, from, ends, length, to - from);
     }
+    length += to - from;
   }
 
   /** Appends what a range of the source becomes. The range is not empty. */
   void replace(MappedText source, int from, int to, String replacement) {
-    for (int i = 0; i < replacement.length(); i++) {
-      append(replacement.charAt(i), source.starts[from], source.ends[to - 1]);
+    reserve(replacement.length());
+    int end = length + replacement.length();
+    for (int at = length; at < end; at++) {
+      chars[at] = replacement.charAt(at - length);
     }
-    if (replacement.isEmpty() && length > 0) {
-      // A dropped accent is still part of its word.
-      ends[length - 1] = source.ends[to - 1];
+    if (mapped && end > 0) {
+      Arrays.fill(starts, length, end, source.starts[from]);
+      // A dropped accent is still part of the word before it.
+      Arrays.fill(ends, Math.min(length, end - 1), end, source.ends[to - 1]);
     }
+    length = end;
   }
 
   @Override
@@ -65,15 +83,12 @@ final class MappedText {
     return new String(chars, 0, length);
   }
 
-  private void append(char c, int sourceStart, int sourceEnd) {
-    if (length == chars.length) {
-      int capacity = 2 * length + 8;
+  private void reserve(int more) {
+    if (length + more > chars.length) {
+      int capacity = Math.max(length + more, length + length / 2);
       chars = Arrays.copyOf(chars, capacity);
-      starts = Arrays.copyOf(starts, capacity);
-      ends = Arrays.copyOf(ends, capacity);
+      starts = mapped ? Arrays.copyOf(starts, capacity) : UNMAPPED;
+      ends = mapped ? Arrays.copyOf(ends, capacity) : UNMAPPED;
     }
-    chars[length] = c;
-    starts[length] = sourceStart;
-    ends[length++] = sourceEnd;
   }
 }

@@ -58,7 +58,7 @@ final class Markup {
 
   private static MappedText replaceAll(
       MappedText text, Pattern pattern, Function<MatchResult, String> replacement) {
-    MappedText result = new MappedText(text.length());
+    MappedText result = text.successor();
     Matcher found = pattern.matcher(text.toString());
     int copied = 0;
     while (found.find()) {

@@ -118,9 +118,23 @@ final class RecordParser {
     if (failure instanceof JsonEOFException || message.startsWith("Unexpected end-of-input")) {
       return "The record ends before its closing brace.";
     }
-    String fault =
-        message.startsWith("Duplicate field") ? "has a field's name twice" : "is not valid JSON";
-    return "The record " + fault + ", near column " + failure.getLocation().getColumnNr() + ".";
+    String place = ", near column " + failure.getLocation().getColumnNr() + ".";
+    if (message.startsWith("Duplicate field")) {
+      return "The record has a field's name twice" + place;
+    }
+    return "The record is not valid JSON" + place + hint(message);
+  }
+
+  private static String hint(String message) {
+    if (message.startsWith("Non-standard token")) {
+      return " JSON has no NaN or Infinity; write null.";
+    }
+    if (message.contains("(non-standard) comment")) {
+      return " JSON has no comments.";
+    }
+    return message.contains("to start field name")
+        ? " A name needs double quotes, and no comma may follow the last field."
+        : "";
   }
 
   private static NearjoinException refusal(String message) {

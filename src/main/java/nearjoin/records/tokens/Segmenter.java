@@ -37,7 +37,7 @@ final class Segmenter {
       if (end == at) {
         continue;
       }
-      spaced = spaced == null ? new MappedText(2 * text.length()) : spaced;
+      spaced = spaced == null ? text.successor() : spaced;
       spaced.copy(text, copied, at);
       spaced.replace(text, at, end, " ");
       copied = at;

@@ -63,7 +63,7 @@ final class ValueScanner {
       return;
     }
     scanner.keep(first);
-    MappedText prepared = prepare(MappedText.of(text, from, to));
+    MappedText prepared = prepare(MappedText.of(text, from, to, places != null));
     scanner.scan(prepared.chars(), 0, prepared.length());
     if (places != null) {
       place(first, places, prepared::sourceStart, prepared::sourceEnd);

@@ -16,6 +16,7 @@ final class WordScanner {
 
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
   private static final int USUAL_BYTES = 4096;
+  private static final int LARGE_BYTES = 1 << 17;
 
   private final boolean canonical;
   private byte[] utf8 = new byte[USUAL_BYTES];
@@ -39,6 +40,11 @@ final class WordScanner {
   void keep(int first) {
     count = first;
     length = start(first);
+    if (first == 0 && utf8.length > LARGE_BYTES) {
+      // One huge record must not keep its memory.
+      utf8 = new byte[USUAL_BYTES];
+      words = new int[USUAL_BYTES];
+    }
   }
 
   byte[] copyOfBuffer() {
