@@ -1,6 +1,7 @@
 package nearjoin.cluster.verdicts;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.results.query.ClusterFilter;
@@ -34,6 +35,19 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     return run.result().segments().all().stream().flatMap(this::within);
   }
 
+  /** Those on some of a segment's clusters, or on their pairs. */
+  public Stream<Applied> within(LiveSegment segment, IntPredicate clusters) {
+    RecordFinder finder = new RecordFinder(List.of(segment));
+    return view.within(segment, clusters)
+        .flatMap(
+            history ->
+                run.find(history, finder).stream()
+                    .flatMap(
+                        subject ->
+                            Stream.ofNullable(history.on(subject))
+                                .map(it -> new Applied(subject.records(), it))));
+  }
+
   public Stream<Lapsed> lapsed() {
     return view.withLapses()
         .flatMap(
@@ -57,14 +71,6 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   }
 
   Stream<Applied> within(LiveSegment segment) {
-    RecordFinder finder = new RecordFinder(List.of(segment));
-    return view.within(segment, segment.live()::contains)
-        .flatMap(
-            history ->
-                run.find(history, finder).stream()
-                    .flatMap(
-                        subject ->
-                            Stream.ofNullable(history.on(subject))
-                                .map(it -> new Applied(subject.records(), it))));
+    return within(segment, segment.live()::contains);
   }
 }

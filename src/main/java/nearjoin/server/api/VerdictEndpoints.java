@@ -13,6 +13,7 @@ import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
 import nearjoin.config.access.Role;
+import nearjoin.server.review.BulkVerdict;
 import nearjoin.server.review.PairName;
 import nearjoin.server.review.Review;
 import nearjoin.server.review.VerdictSubject;
@@ -24,9 +25,6 @@ final class VerdictEndpoints {
   private static final String VERDICTS = "/v1/verdicts";
 
   private record Given(Verdict.Finding finding, @Nullable String note) {}
-
-  private record GivenToAll(
-      Verdict.@Nullable Finding finding, @Nullable String note, @Nullable String assignee) {}
 
   private record Assignment(@Nullable String assignee) {}
 
@@ -48,7 +46,8 @@ final class VerdictEndpoints {
     router
         .post(VERDICTS, Access.READ_RESULTS, this::giveToAll)
         .takes(Reviews.SOURCE)
-        .takes(ResultQuery.FILTERS);
+        .takes(ResultQuery.FILTERS)
+        .takes("from", "limit");
     router.get(
         "/v1/auditors", Access.READ_RESULTS, _ -> Response.json(Map.of("auditors", auditors())));
   }
@@ -97,19 +96,18 @@ final class VerdictEndpoints {
   }
 
   private Response giveToAll(Request request) throws IOException, InterruptedException {
-    GivenToAll given = request.json(GivenToAll.class);
-    if (given.finding == null && given.assignee == null) {
+    BulkVerdict.Given given = request.json(BulkVerdict.Given.class);
+    if (known(given.assignee()) == null && given.finding() == null) {
       throw Request.badInput("The body needs the field 'finding' or 'assignee'.");
     }
     Review review = reviews.openNamed(request);
-    long saved =
-        VerdictSubject.judgeAll(
+    return Response.json(
+        BulkVerdict.give(
             review,
             new ResultQuery(request).selection(review),
-            given.finding,
-            Objects.requireNonNullElse(given.note, ""),
-            known(given.assignee));
-    return Response.json(Map.of("saved", saved));
+            given,
+            request.number("from").orElse(0L),
+            request.number("limit").orElse((long) Integer.MAX_VALUE)));
   }
 
   private VerdictSubject subject(Request request) throws InterruptedException {

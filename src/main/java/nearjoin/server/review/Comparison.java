@@ -47,7 +47,7 @@ public record Comparison(
       throws InterruptedException {
     Optional<int[]> pair = review.pair(name);
     if (review.user().role() == Role.CLERK
-        && pair.filter(it -> Findings.isConfirmed(review, it)).isEmpty()) {
+        && pair.filter(it -> ConfirmedFindings.isConfirmed(review, it)).isEmpty()) {
       throw new NearjoinException(ErrorCode.NOT_ALLOWED, "A clerk sees only confirmed duplicates.");
     }
     Parallel.Both<ComparedRecord, ComparedRecord> both =

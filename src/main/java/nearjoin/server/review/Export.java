@@ -140,14 +140,13 @@ public record Export(String fileName, PairFormat format, Content content) {
   private static void writeFindings(
       Findings findings, Findings.State state, OutputStream out, PairFormat format)
       throws IOException, InterruptedException {
-    List<Findings.Entry> entries = findings.entries(state);
+    List<Findings.Finding> all = findings.list(state);
     TableWriter table =
         new TableWriter(
             List.of("office", "id", "other_office", "other_id", "state", "note", "by", "at"),
             format,
             out);
-    for (Findings.Entry entry : entries) {
-      Findings.Finding it = entry.details().get();
+    for (Findings.Finding it : all) {
       Verdict verdict = it.verdict();
       table.row(
           List.of(

@@ -1,6 +1,7 @@
 package nearjoin.server.review;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -74,6 +75,10 @@ public record Review(
 
   boolean sees(String office) {
     return !isLimited() || user.scope().contains(office);
+  }
+
+  List<String> visibleOffices() {
+    return pinned.report().cutoffs().keySet().stream().filter(this::sees).toList();
   }
 
   /** A limited user sees the records of some offices, and the pairs that have one of them. */

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,11 +23,13 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
   public record Counts(long open, long confirmed, long fixed) {}
 
   public static ReviewProgress of(Review review) throws InterruptedException {
-    List<String> offices =
-        review.pinned().report().cutoffs().keySet().stream().filter(review::sees).toList();
+    List<String> offices = review.visibleOffices();
+    Map<String, Long> fixed =
+        new FixedFindings(review)
+            .of(offices).stream()
+                .collect(Collectors.groupingBy(Findings.Finding::office, Collectors.counting()));
     Map<String, Long> open = openRecords(review, offices);
-    Map<String, Long> confirmed = findings(review, Findings.State.CONFIRMED);
-    Map<String, Long> fixed = findings(review, Findings.State.FIXED);
+    Map<String, Long> confirmed = new ConfirmedFindings(review, offices).countByOffice();
     SortedMap<String, Counts> counts = new TreeMap<>();
     for (String office : offices) {
       counts.put(
@@ -39,13 +40,6 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
               fixed.getOrDefault(office, 0L)));
     }
     return new ReviewProgress(review.run(), counts);
-  }
-
-  private static Map<String, Long> findings(Review review, Findings.State state)
-      throws InterruptedException {
-    return new Findings(review, Optional.empty())
-        .entries(state).stream()
-            .collect(Collectors.groupingBy(Findings.Entry::office, Collectors.counting()));
   }
 
   /** One pass over each segment's records, which lie by office. */

@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -26,27 +25,6 @@ public record VerdictSubject(Review review, int[] records) {
             .pair(name)
             .orElseThrow(
                 () -> Review.notFound("These records are no pair in " + review.title() + ".")));
-  }
-
-  /**
-   * Fills in every selected cluster that has no verdict and that the user may judge. Returns how
-   * many.
-   */
-  public static long judgeAll(
-      Review review,
-      Selection selection,
-      Verdict.@Nullable Finding finding,
-      String note,
-      @Nullable String assignee)
-      throws InterruptedException {
-    Stream<int[]> subjects =
-        selection
-            .clusters(review)
-            .numbers()
-            .mapToObj(number -> new VerdictSubject(review, review.clusters().get(number).records()))
-            .filter(VerdictSubject::isWhollyVisible)
-            .map(VerdictSubject::records);
-    return review.verdicts().putAll(subjects, signed(review, finding, note, assignee));
   }
 
   public VerdictState state() {
@@ -88,7 +66,7 @@ public record VerdictSubject(Review review, int[] records) {
   }
 
   /** A pair joins two offices, so with one foreign office each pair has a record of the user's. */
-  private boolean isWhollyVisible() {
+  boolean isWhollyVisible() {
     return Arrays.stream(records)
             .filter(it -> !review.sees(it))
             .mapToObj(review.records()::office)
@@ -97,7 +75,7 @@ public record VerdictSubject(Review review, int[] records) {
         <= 1;
   }
 
-  private static Verdict signed(
+  static Verdict signed(
       Review review, Verdict.@Nullable Finding finding, String note, @Nullable String assignee) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     return new Verdict(finding, note, review.user().name(), now, review.run(), assignee);

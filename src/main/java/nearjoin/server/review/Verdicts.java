@@ -3,6 +3,7 @@ package nearjoin.server.review;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Mark;
@@ -17,6 +18,7 @@ import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,10 @@ public final class Verdicts {
   /** Every verdict that holds in this run. */
   public Stream<VerdictReader.Applied> all() {
     return reader().all();
+  }
+
+  public Stream<VerdictReader.Applied> within(LiveSegment segment, IntPredicate clusters) {
+    return reader().within(segment, clusters);
   }
 
   public Stream<VerdictReader.Lapsed> lapsed() {

@@ -855,6 +855,8 @@ paths:
         - $ref: "#/components/parameters/assignee"
         - $ref: "#/components/parameters/minSize"
         - $ref: "#/components/parameters/maxSize"
+        - {name: from, in: query, description: "Start at this cluster.", schema: {type: integer}}
+        - {name: limit, in: query, description: "Stop after so many selected clusters, and give next_from. Default: all.", schema: {type: integer}}
       requestBody:
         content:
           application/json:
@@ -864,7 +866,7 @@ paths:
           description: They are saved.
           content:
             application/json:
-              schema: {type: object, properties: {saved: {type: integer}}}
+              schema: {type: object, properties: {saved: {type: integer}, next_from: {type: [integer, "null"]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/assignments:
     put:

@@ -60,6 +60,13 @@ class FindingsTest {
   }
 
   @Test
+  void aConfirmedPairInALargeClusterReachesOnlyItsTwoOffices() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
+    assertThat(cluster.get("findings").findValuesAsText("id")).containsExactly("d1", "d3");
+    assertThat(cluster.get("findings?office=c").findValuesAsText("other_id")).containsExactly("d1");
+  }
+
+  @Test
   void aLimitedAuditorSeesOnlyPairsWithARecordOfItsOffices() throws Exception {
     String limited = cluster.add(Credential.of("lim", Role.AUDITOR, List.of("b"), null));
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);

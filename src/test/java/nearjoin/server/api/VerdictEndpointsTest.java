@@ -106,8 +106,10 @@ class VerdictEndpointsTest {
         .containsExactly("p2", "p3");
 
     call("PUT assignments?run=2&cluster=3", "{'assignee':'ada'}");
-    assertThat(call("POST verdicts?run=2&kind=parcel", DUPLICATE).path("saved").asInt())
-        .isEqualTo(4);
+    assertThat(call("POST verdicts?run=2&kind=parcel&limit=3", DUPLICATE).toString())
+        .isEqualTo("{\"saved\":1,\"next_from\":4}");
+    assertThat(call("POST verdicts?run=2&kind=parcel&from=4", DUPLICATE).toString())
+        .isEqualTo("{\"saved\":3,\"next_from\":null}");
     assertThat(total("verdict=distinct")).isEqualTo(2);
     assertThat(total("verdict=duplicate")).isEqualTo(4);
     assertThat(total("verdict=none")).isEqualTo(2);

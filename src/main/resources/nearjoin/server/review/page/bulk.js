@@ -7,6 +7,9 @@ import { counted } from "./format.js";
 import { filters, source } from "./place.js";
 import { FINDINGS, noteInput } from "./verdict.js";
 
+/** Clusters in one call: few enough to be saved within seconds. */
+const STEP = 20_000;
+
 /**
  * @param {number} total how many clusters the filters select
  * @param {string[]} auditors
@@ -37,11 +40,15 @@ export function bulkButton(total, auditors, onSaved) {
       save.disabled = true;
       fill(status, "Saving…");
       try {
-        const { saved } = await call("POST", "verdicts", selection, {
-          [part]: value,
-          note: note.value,
-        });
-        fill(status, `Saved for ${counted(saved, "cluster")}.`);
+        const body = { [part]: value, note: note.value };
+        let saved = 0;
+        // Closing the dialog stops it after the step under way.
+        for (let from = 0; from !== null && dialog.open;) {
+          const step = await call("POST", "verdicts", { ...selection, from, limit: STEP }, body);
+          saved += step.saved;
+          from = step.next_from;
+          fill(status, `Saved for ${counted(saved, "cluster")}${from === null ? "." : " so far…"}`);
+        }
       } catch (error) {
         fill(status, failure(error), "Some may be saved. Applying it again is safe.");
         save.disabled = false;

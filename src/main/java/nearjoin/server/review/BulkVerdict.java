@@ -1,0 +1,46 @@
+package nearjoin.server.review;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.query.ClusterSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one verdict for a selection did.
+ *
+ * @param nextFrom the cluster at which to go on, if the limit was reached
+ */
+public record BulkVerdict(long saved, @Nullable Integer nextFrom) {
+
+  /** What to give. It has a finding, an assignee or both. */
+  public record Given(
+      Verdict.@Nullable Finding finding, @Nullable String note, @Nullable String assignee) {}
+
+  /**
+   * Of the selected clusters from a number on, fills in those without a verdict that the user may
+   * judge.
+   */
+  public static BulkVerdict give(
+      Review review, Selection selection, Given given, long from, long limit)
+      throws InterruptedException {
+    ClusterSet chosen = selection.clusters(review);
+    int start = NumberColumn.firstAtLeast(from, chosen.count(), chosen::number);
+    int end = (int) Math.min(chosen.count(), start + limit);
+    Stream<int[]> subjects =
+        IntStream.range(start, end)
+            .mapToObj(
+                at ->
+                    new VerdictSubject(review, review.clusters().get(chosen.number(at)).records()))
+            .filter(VerdictSubject::isWhollyVisible)
+            .map(VerdictSubject::records);
+    Verdict verdict =
+        VerdictSubject.signed(
+            review, given.finding, Objects.requireNonNullElse(given.note, ""), given.assignee);
+    return new BulkVerdict(
+        review.verdicts().putAll(subjects, verdict),
+        end < chosen.count() ? chosen.number(end) : null);
+  }
+}
