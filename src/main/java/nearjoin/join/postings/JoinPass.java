@@ -96,7 +96,7 @@ final class JoinPass implements AutoCloseable {
             died(answers.second()),
             answers.first(),
             decided.second());
-    PassSummary summary = new PassSummary(plan, order, shards);
+    PassSummary summary = new PassSummary(plan, order, shards, node.tuning());
     return Optional.of(
         new Join.Outcome(
             delta, summary.carry(input.settings()).encode(), summary.notes(rulings, ledger)));

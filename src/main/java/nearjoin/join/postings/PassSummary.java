@@ -1,5 +1,6 @@
 package nearjoin.join.postings;
 
+import nearjoin.join.postings.messages.Tuning;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,7 +13,7 @@ import nearjoin.records.tokens.MatchSettings;
  * What a finished pass leaves besides its pairs: a {@link JoinCheckpoint}, and notes for the
  * report.
  */
-record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards) {
+record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, Tuning tuning) {
 
   JoinCheckpoint carry(MatchSettings settings) {
     return new JoinCheckpoint(
@@ -46,9 +47,10 @@ record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards) 
 
   private OrderAge age() {
     PassPlan.Night night = plan.night();
+    long pairs = postingPairs() * tuning.pairWeight();
     return night == null
-        ? OrderAge.ofNew(plan.records(), postingPairs())
-        : night.age().afterNight(plan.newVersions(), postingPairs());
+        ? OrderAge.ofNew(plan.records(), pairs)
+        : night.age().afterNight(plan.newVersions(), pairs);
   }
 
   private long postingPairs() {

@@ -1,5 +1,7 @@
 package nearjoin.server.node;
 
+import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
+import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log that the cluster did not go on from is never served, and never deleted. */
 class DivergedLogTest extends VoterCluster {
+  private static final List<Integer> APPEND_ROUTES = List.of(2, 3, 7);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -50,6 +53,31 @@ class DivergedLogTest extends VoterCluster {
       assertThat(latestAt(cluster, "c").run()).isEqualTo(1);
       assertThat(setAside(cluster, "c")).contains("run-log.diverged-0", "results.kept-0");
       assertThat(setAside(cluster, "a")).isEmpty();
+    }
+  }
+
+  /** Its old log is longer than the new one, so it has applied the index that it waits for. */
+  @Test
+  void aReturningVoterAnswersNothingFromItsOldLogWhileTheLeaderIsSlowToReachIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      cluster.close();
+      List<Path> old = List.of(cluster.copy("a"), cluster.copy("b"));
+      cluster.up();
+      for (int seconds = 1; seconds <= 30; seconds++) {
+        setDeadline(cluster, "c", seconds);
+      }
+      cluster.close();
+      cluster.putBack("a", old.getFirst());
+      cluster.putBack("b", old.getLast());
+      startAndTrust(cluster, "a", "b");
+      setDeadline(cluster, "a", 77);
+      cluster.network.intercept(
+          (_, to, route) -> to.equals("c") && APPEND_ROUTES.contains(route.id()) ? LOSE_REQUEST : DELIVER);
+      cluster.start("c");
+
+      awaitProblem(cluster, "c", "still catching up");
+      cluster.network.intercept((_, _, _) -> DELIVER);
+      assertThat(deadlineAt(cluster, "c")).isEqualTo(77);
     }
   }
 

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,14 +23,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Whole nodes renew the token order when, and only when, their data has drifted from it. That pays
- * only from about half a million records on, so this takes minutes.
+ * only from about half a million records on. Pairs grow with the square of the records, so a
+ * twenty-fifth of the records, whose pairs each count 25 times, meets the same decision.
  */
-@EnabledIfSystemProperty(named = "nearjoin.large", matches = "true")
-@Timeout(value = 20, unit = TimeUnit.MINUTES)
+@SideBySide
 class StaleOrderTest {
   private static final List<String> OFFICES = List.of("a", "b", "c");
-  private static final int FIRST_RECORDS = 200_000;
-  private static final int DAILY_RECORDS = 12_000;
+  private static final int SCALE = 25;
+  private static final Tuning TUNING = new Tuning(Duration.ofMillis(200), Tuning.DEFAULT.recordsPerShard(), Tuning.DEFAULT.hashBits(), SCALE);
+  private static final int FIRST_RECORDS = 200_000 / SCALE;
+  private static final int DAILY_RECORDS = 12_000 / SCALE;
   private static final int NIGHTS = 12;
   private static final int BATCH_RECORDS = 1000;
 
@@ -40,7 +43,7 @@ class StaleOrderTest {
 
   private final Workload workload =
       new Workload(
-          WorkloadSpec.of(1_200_000, OFFICES.size(), Profile.REGIONAL, 1).withEqualOffices(true));
+          WorkloadSpec.of(1_200_000 / SCALE, OFFICES.size(), Profile.REGIONAL, 1).withEqualOffices(true));
 
   @TempDir Path folder;
 
@@ -68,30 +71,16 @@ class StaleOrderTest {
         new TestCluster(folder, OFFICES.size(), 1)
             .joiningWith(
                 (transport, snapshots, work) ->
-                    new PrefixJoin(transport, snapshots, work, Tuning.DEFAULT))
+                    new PrefixJoin(transport, snapshots, work, TUNING))
             .up()) {
       write(cluster, 0, FIRST_RECORDS, "");
-      run(cluster);
+      cluster.completeRun("a");
       for (int from = FIRST_RECORDS; nights.size() < NIGHTS; from += DAILY_RECORDS) {
         write(cluster, from, from + DAILY_RECORDS, notice);
-        nights.add(run(cluster));
+        nights.add(cluster.completeRun("a"));
       }
     }
     return nights;
-  }
-
-  private static RunReport run(TestCluster cluster) throws Exception {
-    long start = System.nanoTime();
-    RunReport run = cluster.completeRun("a");
-    System.out.printf(
-        "Run %d: %,d records, %.1f s, %,d bytes, %,d pairs of postings, %s%n",
-        run.run(),
-        run.facts().records(),
-        (System.nanoTime() - start) / 1e9,
-        run.facts().traffic().bytesMoved(),
-        postingPairs(run),
-        mode(run));
-    return run;
   }
 
   private void write(TestCluster cluster, int from, int to, String notice) throws Exception {

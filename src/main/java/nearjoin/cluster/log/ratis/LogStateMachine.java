@@ -110,12 +110,18 @@ final class LogStateMachine extends BaseStateMachine {
     return super.getLastAppliedTermIndex();
   }
 
-  synchronized boolean awaitApplied(long index, Duration wait) throws InterruptedException {
+  /** The term counts too: a log that has diverged may be past the index, in an earlier epoch. */
+  synchronized boolean awaitApplied(LogPosition place, Duration wait) throws InterruptedException {
     long end = System.nanoTime() + wait.toNanos();
-    while (getLastAppliedTermIndex().getIndex() < index && end - System.nanoTime() > 0) {
+    while (!hasApplied(place) && end - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
     }
-    return getLastAppliedTermIndex().getIndex() >= index;
+    return hasApplied(place);
+  }
+
+  private boolean hasApplied(LogPosition place) {
+    TermIndex applied = getLastAppliedTermIndex();
+    return applied.getIndex() >= place.index() && applied.getTerm() >= place.term();
   }
 
   @Override

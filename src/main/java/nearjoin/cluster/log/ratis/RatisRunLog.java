@@ -81,7 +81,9 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void submit(Entry entry) throws InterruptedException {
-    awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), entry)).index());
+    // Here as well as at the leader, whose release may not know that the entry must wait.
+    requireVersionFor(entry);
+    awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), entry)));
   }
 
   @Override
@@ -91,7 +93,11 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void awaitApplied(long index) throws InterruptedException {
-    if (!machine.awaitApplied(index, timing.patience())) {
+    awaitApplied(new LogPosition(0, index));
+  }
+
+  private void awaitApplied(LogPosition place) throws InterruptedException {
+    if (!machine.awaitApplied(place, timing.patience())) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, transport.self() + " is still catching up with the run log.");
     }
@@ -169,11 +175,15 @@ public final class RatisRunLog implements RunLog {
     history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
   }
 
-  private LogPosition commit(Entry entry) throws InterruptedException {
+  private void requireVersionFor(Entry entry) {
     if (entry.sinceVersion() > read(state -> state.roster().clusterVersion())) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION, "This needs a later release on every node first.");
     }
+  }
+
+  private LogPosition commit(Entry entry) throws InterruptedException {
+    requireVersionFor(entry);
     byte[] bytes = ControlCodec.encode(entry);
     if (bytes.length > RatisSettings.MAX_ENTRY_BYTES) {
       throw new NearjoinException(
@@ -203,7 +213,7 @@ public final class RatisRunLog implements RunLog {
   private boolean tryToCatchUp() throws InterruptedException {
     Optional<LogPosition> barrier = catchUp.commitBarrier();
     if (barrier.isPresent()) {
-      awaitApplied(barrier.get().index());
+      awaitApplied(barrier.get());
       caughtUp =
           read(
               state -> {

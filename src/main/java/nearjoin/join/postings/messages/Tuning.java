@@ -10,10 +10,15 @@ import nearjoin.join.postings.order.Layout;
  * @param tick the unit of every wait below
  * @param recordsPerShard how many records of an average office pay for one more shard
  * @param hashBits how many bits of a token's hash tell it from others
+ * @param pairWeight how many pairs of postings one stands for, in deciding to renew the order
  */
-public record Tuning(Duration tick, int recordsPerShard, int hashBits) {
+public record Tuning(Duration tick, int recordsPerShard, int hashBits, int pairWeight) {
   public static final Tuning DEFAULT =
       new Tuning(Duration.ofSeconds(1), 6000, Layout.FULL_HASH_BITS);
+
+  public Tuning(Duration tick, int recordsPerShard, int hashBits) {
+    this(tick, recordsPerShard, hashBits, 1);
+  }
 
   /** How many postings of an average office, in one round, make a further request negligible. */
   public long postingsInALongRound() {

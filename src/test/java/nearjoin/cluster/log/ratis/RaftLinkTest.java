@@ -126,7 +126,7 @@ class RaftLinkTest extends ScriptedLeader {
       assertThat(getsVote("c", TERM + 2, 2)).isTrue();
 
       leader.appendEntries(appendAt(7).setLeaderTerm(TERM + 2).setLeaderCommit(4).build());
-      assertThat(machine.awaitApplied(4, TIMING.patience())).isTrue();
+      assertThat(machine.awaitApplied(new LogPosition(TERM, 4), TIMING.patience())).isTrue();
       assertThat(getsVote("d", TERM + 3, 3)).as("a log that lacks a committed entry").isFalse();
       assertThat(getsVote("d", TERM + 4, 4)).isTrue();
     }

@@ -59,7 +59,7 @@ class UnreadableEntryTest extends ScriptedLeader {
     byte[] entry = ControlCodec.encode(Map.of("entry", "Revoke", "serial", "abc", "why", "lost"));
     try (RatisServer _ = server("b", List.of("a", "b", "c"), link(network.join("b")), machine)) {
       leader.appendEntries(appendAt(0).addEntries(holding(0, entry)).setLeaderCommit(0).build());
-      assertThat(machine.awaitApplied(0, TIMING.patience())).isTrue();
+      assertThat(machine.awaitApplied(new LogPosition(TERM, 0), TIMING.patience())).isTrue();
     }
     assertThat(machine.read(LogState::roster).revoked()).containsExactly("abc");
   }

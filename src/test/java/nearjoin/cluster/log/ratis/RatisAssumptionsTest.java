@@ -1,0 +1,77 @@
+package nearjoin.cluster.log.ratis;
+
+import org.apache.ratis.util.AtomicFileOutputStream;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import nearjoin.cluster.log.ratis.SegmentFile.Tail;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+
+/** What the workarounds in docs/ratis.md take Ratis to do, where no other test shows it. */
+class RatisAssumptionsTest extends ScriptedLeader {
+  private static final Path LIST = Path.of("docs/ratis.md");
+
+  /** Some of the behaviours are races that no test can force, so a new version is read first. */
+  @Test
+  void theListOfWorkaroundsIsForTheVersionInUse() throws IOException {
+    String jar = RaftServer.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    String listed = Pattern.compile("Ratis ([0-9.]+[0-9])").matcher(Files.readString(LIST)).results().findFirst().orElseThrow().group(1);
+    assertThat(jar).endsWith("-" + listed + ".jar");
+  }
+
+  @Test
+  void everyTestThatTheListNamesExists() throws IOException {
+    List<String> named = Pattern.compile("\\w+Test(?=`)").matcher(Files.readString(LIST)).results().map(MatchResult::group).toList();
+    try (Stream<Path> files = Files.walk(Path.of("src/test/java"))) {
+      assertThat(files.map(file -> file.getFileName().toString().replace(".java", ""))).containsAll(named);
+    }
+    assertThat(named).isNotEmpty();
+  }
+
+  @Test
+  void ourReaderOfSegmentsAgreesWithRatissWriter() throws IOException {
+    try (RatisServer _ = follower()) {
+      append(0, 499);
+    }
+    List<SegmentFile> segments = SegmentFile.readAll(files("current").getFirst());
+
+    assertThat(segments).hasSizeGreaterThan(1).allMatch(file -> file.tail() == Tail.NOTHING);
+    assertThat(segments.getFirst().path()).isEqualTo(segments.getFirst().closedName());
+    assertThat(segments.getLast().path()).isEqualTo(segments.getLast().openName());
+    assertThat(segments.getLast().next()).isEqualTo(500);
+    assertThat(segments.getLast().lastTerm()).isEqualTo(TERM);
+  }
+
+  @Test
+  void aTermThatIsRaisedByReflectionIsStoredInAFormThatWeTakeForIntact() throws IOException {
+    long term = Epochs.firstTerm(Epochs.at(Long.MAX_VALUE));
+    try (RatisServer follower = follower()) {
+      follower.enterEpochOf(term);
+    }
+    try (RatisServer restarted = follower()) {
+      assertThat(restarted.standing(false).term()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void ratisMovesATermFileIntoPlaceEvenIfNothingWasWritten() throws IOException {
+    Path file = Files.writeString(folder.resolve("raft-meta"), "term=7");
+    new AtomicFileOutputStream(file.toFile()).close();
+    assertThat(file).isEmptyFile();
+  }
+}
