@@ -135,7 +135,7 @@ final class AuthorityCommand {
   @Command(
       name = "renew",
       description =
-          "Replace the keys and certificates in an office's folder. Then restart its node.")
+          "Replace the keys and certificates in an office's folder. No restart is needed.")
   static final class Renew extends Signing {
     @Parameters(index = "1", paramLabel = "FOLDER", description = "What `issue` wrote.")
     Path officeFolder;

@@ -1,5 +1,6 @@
 package nearjoin.config;
 
+import nearjoin.net.pki.RenewableIdentity;
 import java.nio.file.Path;
 import java.util.Objects;
 import nearjoin.common.identity.ClusterId;
@@ -91,7 +92,7 @@ public record NodeConfig(
   public TlsTransport openTransport(Peers peers, Traffic traffic) {
     Shaper shaper = new Shaper(rateCap, link);
     return TlsTransport.open(
-        new TlsTransport.Options(readIdentity(), authority, listen, shaper), peers, traffic);
+        new TlsTransport.Options(new RenewableIdentity(identity, this::readIdentity), authority, listen, shaper), peers, traffic);
   }
 
   public void write(Path file) {

@@ -1,5 +1,6 @@
 package nearjoin.net.pki;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -47,9 +48,14 @@ public final class TlsContexts {
     return context;
   }
 
-  /** For the HTTPS server. */
+  /** The same, with whichever identity is the newest when a connection begins. */
+  public static SSLContext mutual(Supplier<Identity> identity, Path authority) {
+    return RenewingContext.of(identity, newest -> mutual(newest, authority));
+  }
+
+  /** For the HTTPS server. It takes up a renewed certificate from the files. */
   public static SSLContext server(KeyFiles files) {
-    return create(Identity.read(files), List.of());
+    return RenewingContext.of(RenewableIdentity.of(files), newest -> create(newest, List.of()));
   }
 
   /** For an HTTPS client: trusts the authority alone. */

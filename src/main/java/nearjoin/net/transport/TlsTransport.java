@@ -1,5 +1,6 @@
 package nearjoin.net.transport;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,9 +54,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
    * @param memoryBytes for large incoming requests, and as much again for answers
    */
   public record Options(
-      Identity identity, Path authority, Address listen, Shaper shaper, int memoryBytes) {
+      Supplier<Identity> identity, Path authority, Address listen, Shaper shaper, int memoryBytes) {
     /** Gives each of the two budgets an eighth of the heap. */
-    public Options(Identity identity, Path authority, Address listen, Shaper shaper) {
+    public Options(Supplier<Identity> identity, Path authority, Address listen, Shaper shaper) {
       this(
           identity,
           authority,
@@ -66,7 +67,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   }
 
   private TlsTransport(Options options, Peers peers, Traffic traffic) {
-    this.self = Certificates.office(options.identity().certificate());
+    this.self = Certificates.office(options.identity().get().certificate());
     this.peers = peers;
     this.station = TransportContext.of(options.shaper(), traffic, options.memoryBytes());
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import nearjoin.net.pki.RenewableIdentity;
 import java.lang.System.Logger.Level;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -120,8 +121,8 @@ public final class Node implements AutoCloseable {
       node.own(transport);
       for (KeyFiles shown :
           Stream.of(config.identity(), config.https()).filter(Objects::nonNull).toList()) {
-        Instant end = Certificates.read(shown.certificate()).getNotAfter().toInstant();
-        node.vitals.watchCertificate(() -> end);
+        RenewableIdentity identity = RenewableIdentity.of(shown);
+        node.vitals.watchCertificate(() -> identity.get().certificate().getNotAfter().toInstant());
       }
       return node;
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package nearjoin.net.transport;
 
+import java.util.function.Supplier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,10 @@ final class TlsNodes implements AutoCloseable {
   }
 
   Node start(Identity identity, String host, Link link, int memoryBytes) {
+    return start(() -> identity, host, link, memoryBytes);
+  }
+
+  Node start(Supplier<Identity> identity, String host, Link link, int memoryBytes) {
     Traffic traffic = new Traffic();
     TlsTransport.Options options =
         new TlsTransport.Options(
@@ -51,7 +56,7 @@ final class TlsNodes implements AutoCloseable {
     TlsTransport transport = TlsTransport.open(options, peers, traffic);
     started.add(transport);
     peers.put(transport.self(), new Address(host, transport.port()));
-    return new Node(transport, traffic, identity);
+    return new Node(transport, traffic, identity.get());
   }
 
   @Override
