@@ -1,6 +1,5 @@
 package nearjoin.config;
 
-import nearjoin.net.pki.RenewableIdentity;
 import java.nio.file.Path;
 import java.util.Objects;
 import nearjoin.common.identity.ClusterId;
@@ -8,6 +7,7 @@ import nearjoin.common.identity.Stamp;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.Identity;
 import nearjoin.net.pki.KeyFiles;
+import nearjoin.net.pki.RenewableIdentity;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.Link;
 import nearjoin.net.transport.Peers;
@@ -92,7 +92,10 @@ public record NodeConfig(
   public TlsTransport openTransport(Peers peers, Traffic traffic) {
     Shaper shaper = new Shaper(rateCap, link);
     return TlsTransport.open(
-        new TlsTransport.Options(new RenewableIdentity(identity, this::readIdentity), authority, listen, shaper), peers, traffic);
+        new TlsTransport.Options(
+            new RenewableIdentity(identity, this::readIdentity), authority, listen, shaper),
+        peers,
+        traffic);
   }
 
   public void write(Path file) {

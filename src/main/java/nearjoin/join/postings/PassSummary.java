@@ -1,10 +1,10 @@
 package nearjoin.join.postings;
 
-import nearjoin.join.postings.messages.Tuning;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.join.postings.messages.OfficePlan;
+import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.postings.verify.VerificationResult;
 import nearjoin.records.tokens.MatchSettings;

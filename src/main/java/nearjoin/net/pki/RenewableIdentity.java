@@ -1,11 +1,11 @@
 package nearjoin.net.pki;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /** An identity that follows its files, so that a renewed certificate needs no restart. */
 public final class RenewableIdentity implements Supplier<Identity> {
@@ -51,6 +51,7 @@ public final class RenewableIdentity implements Supplier<Identity> {
   }
 
   private List<Long> modificationTimes() {
-    return List.of(files.certificate().toFile().lastModified(), files.key().toFile().lastModified());
+    return List.of(
+        files.certificate().toFile().lastModified(), files.key().toFile().lastModified());
   }
 }

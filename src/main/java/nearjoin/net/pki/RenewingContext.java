@@ -1,6 +1,5 @@
 package nearjoin.net.pki;
 
-import javax.net.ssl.SSLParameters;
 import java.security.SecureRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -8,6 +7,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLContextSpi;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLServerSocketFactory;
 import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -32,7 +32,8 @@ final class RenewingContext extends SSLContextSpi {
 
   static SSLContext of(Supplier<Identity> identity, Function<Identity, SSLContext> maker) {
     RenewingContext renewing = new RenewingContext(identity, maker);
-    return new SSLContext(renewing, renewing.context.getProvider(), renewing.context.getProtocol()) {};
+    return new SSLContext(
+        renewing, renewing.context.getProvider(), renewing.context.getProtocol()) {};
   }
 
   private synchronized SSLContext current() {

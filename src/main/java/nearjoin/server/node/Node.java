@@ -1,8 +1,6 @@
 package nearjoin.server.node;
 
-import nearjoin.net.pki.RenewableIdentity;
 import java.lang.System.Logger.Level;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,8 +18,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
-import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.KeyFiles;
+import nearjoin.net.pki.RenewableIdentity;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;

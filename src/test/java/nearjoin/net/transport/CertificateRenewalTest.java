@@ -25,9 +25,13 @@ class CertificateRenewalTest {
   void aRunningNodeGoesOnUnderItsRenewedCertificateOnceTheOldOneIsRevoked() throws Exception {
     try (TlsNodes nodes = new TlsNodes(folder)) {
       Identity old = nodes.identity("north", DAY);
-      Transport north = nodes.start(RenewableIdentity.of(files("north")), "127.0.0.1", null, 64 << 20).transport();
+      Transport north =
+          nodes
+              .start(RenewableIdentity.of(files("north")), "127.0.0.1", null, 64 << 20)
+              .transport();
       Transport south = nodes.start("south").transport();
-      List.of(north, south).forEach(node -> node.serve(CALLER, (caller, _) -> caller.getBytes(UTF_8)));
+      List.of(north, south)
+          .forEach(node -> node.serve(CALLER, (caller, _) -> caller.getBytes(UTF_8)));
       assertThat(call(north, "south")).isEqualTo("north");
       assertThat(call(south, "north")).isEqualTo("south");
 
@@ -58,6 +62,8 @@ class CertificateRenewalTest {
   }
 
   private static String call(Transport from, String to) throws Exception {
-    return new String(TestCluster.persistently(() -> from.call(to, CALLER, new byte[0], Duration.ofSeconds(30))), UTF_8);
+    return new String(
+        TestCluster.persistently(() -> from.call(to, CALLER, new byte[0], Duration.ofSeconds(30))),
+        UTF_8);
   }
 }

@@ -1,10 +1,10 @@
 package nearjoin.net.transport;
 
-import java.util.function.Supplier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Identity;
 import nearjoin.net.pki.KeyFiles;

@@ -1,7 +1,7 @@
 package nearjoin.server.node;
 
-import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
+import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,7 +72,8 @@ class DivergedLogTest extends VoterCluster {
       startAndTrust(cluster, "a", "b");
       setDeadline(cluster, "a", 77);
       cluster.network.intercept(
-          (_, to, route) -> to.equals("c") && APPEND_ROUTES.contains(route.id()) ? LOSE_REQUEST : DELIVER);
+          (_, to, route) ->
+              to.equals("c") && APPEND_ROUTES.contains(route.id()) ? LOSE_REQUEST : DELIVER);
       cluster.start("c");
 
       awaitProblem(cluster, "c", "still catching up");

@@ -1,13 +1,12 @@
 package nearjoin.server.node;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
@@ -17,8 +16,6 @@ import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -30,7 +27,12 @@ import org.junit.jupiter.api.io.TempDir;
 class StaleOrderTest {
   private static final List<String> OFFICES = List.of("a", "b", "c");
   private static final int SCALE = 25;
-  private static final Tuning TUNING = new Tuning(Duration.ofMillis(200), Tuning.DEFAULT.recordsPerShard(), Tuning.DEFAULT.hashBits(), SCALE);
+  private static final Tuning TUNING =
+      new Tuning(
+          Duration.ofMillis(200),
+          Tuning.DEFAULT.recordsPerShard(),
+          Tuning.DEFAULT.hashBits(),
+          SCALE);
   private static final int FIRST_RECORDS = 200_000 / SCALE;
   private static final int DAILY_RECORDS = 12_000 / SCALE;
   private static final int NIGHTS = 12;
@@ -43,7 +45,8 @@ class StaleOrderTest {
 
   private final Workload workload =
       new Workload(
-          WorkloadSpec.of(1_200_000 / SCALE, OFFICES.size(), Profile.REGIONAL, 1).withEqualOffices(true));
+          WorkloadSpec.of(1_200_000 / SCALE, OFFICES.size(), Profile.REGIONAL, 1)
+              .withEqualOffices(true));
 
   @TempDir Path folder;
 
@@ -70,8 +73,7 @@ class StaleOrderTest {
     try (TestCluster cluster =
         new TestCluster(folder, OFFICES.size(), 1)
             .joiningWith(
-                (transport, snapshots, work) ->
-                    new PrefixJoin(transport, snapshots, work, TUNING))
+                (transport, snapshots, work) -> new PrefixJoin(transport, snapshots, work, TUNING))
             .up()) {
       write(cluster, 0, FIRST_RECORDS, "");
       cluster.completeRun("a");

@@ -1,9 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
-import org.apache.ratis.util.AtomicFileOutputStream;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,15 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.ratis.SegmentFile.Tail;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AtomicFileOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** What the workarounds in docs/ratis.md take Ratis to do, where no other test shows it. */
@@ -30,15 +22,27 @@ class RatisAssumptionsTest extends ScriptedLeader {
   @Test
   void theListOfWorkaroundsIsForTheVersionInUse() throws IOException {
     String jar = RaftServer.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-    String listed = Pattern.compile("Ratis ([0-9.]+[0-9])").matcher(Files.readString(LIST)).results().findFirst().orElseThrow().group(1);
+    String listed =
+        Pattern.compile("Ratis ([0-9.]+[0-9])")
+            .matcher(Files.readString(LIST))
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1);
     assertThat(jar).endsWith("-" + listed + ".jar");
   }
 
   @Test
   void everyTestThatTheListNamesExists() throws IOException {
-    List<String> named = Pattern.compile("\\w+Test(?=`)").matcher(Files.readString(LIST)).results().map(MatchResult::group).toList();
+    List<String> named =
+        Pattern.compile("\\w+Test(?=`)")
+            .matcher(Files.readString(LIST))
+            .results()
+            .map(MatchResult::group)
+            .toList();
     try (Stream<Path> files = Files.walk(Path.of("src/test/java"))) {
-      assertThat(files.map(file -> file.getFileName().toString().replace(".java", ""))).containsAll(named);
+      assertThat(files.map(file -> file.getFileName().toString().replace(".java", "")))
+          .containsAll(named);
     }
     assertThat(named).isNotEmpty();
   }
