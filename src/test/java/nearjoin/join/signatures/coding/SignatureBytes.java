@@ -1,0 +1,87 @@
+package nearjoin.join.signatures.coding;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.client.ingest.FileOptions;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.plan.Registry;
+import nearjoin.lab.oracle.Batch;
+import nearjoin.lab.oracle.LoadedFolders;
+import nearjoin.lab.workload.DayKind;
+import nearjoin.lab.workload.Profile;
+import nearjoin.lab.workload.WorkloadSpec;
+import nearjoin.records.tokens.MatchSettings;
+
+/**
+ * Prints the bytes that signatures, crowds and false candidates cost: see docs/signatures.md. Its
+ * arguments are an empty scratch folder, and then a folder of records or {@code PROFILE RECORDS
+ * OFFICES SEED [NOTICE_WORDS]}. A generated workload is followed by a night, which has a notice if
+ * its words are given.
+ */
+public final class SignatureBytes {
+  /** What it costs to verify a candidate, about. */
+  private static final int FALSE_CANDIDATE_BYTES = 80;
+
+  private SignatureBytes() {}
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    List<Registry> days = args.length == 2 ? List.of(read(Path.of(args[1]))) : generate(args);
+    Registry first = days.getFirst();
+    Plan plan = first.learn(first.candidates(0).subList(0, 1));
+    long fixedBytes = first.sampleBytes() + (long) plan.encode().length * first.offices().size();
+    try (SignatureTrial trial = new SignatureTrial(plan, Path.of(args[0]))) {
+      print("first", fixedBytes, trial.run(first));
+      for (Registry night : days.subList(1, days.size())) {
+        print("night", 0, trial.run(night));
+      }
+    }
+  }
+
+  private static void print(String run, long fixedBytes, List<SignatureTrial.Step> steps) {
+    double records = steps.getFirst().signatures();
+    double bytes = steps.stream().mapToLong(SignatureTrial.Step::bytes).sum();
+    double wrong = steps.stream().mapToLong(SignatureTrial.Step::falseCandidates).sum();
+    System.out.printf(
+        Locale.ROOT,
+        "%s, for a record: %.2f bytes; sample and plan %.2f; %.4f false candidates, %.4f matches",
+        run,
+        (fixedBytes + bytes + FALSE_CANDIDATE_BYTES * wrong) / records,
+        fixedBytes / records,
+        wrong / records,
+        steps.stream().mapToLong(SignatureTrial.Step::matches).sum() / records);
+    for (SignatureTrial.Step step : steps) {
+      System.out.printf(
+          Locale.ROOT,
+          " | %.3f sent, %.2f B, %.1f us",
+          step.signatures() / records,
+          step.bytes() / records,
+          step.joinNanos() / 1e3 / records);
+    }
+    System.out.println();
+  }
+
+  private static List<Registry> generate(String[] args) {
+    Profile profile = Profile.valueOf(args[1].toUpperCase(Locale.ROOT).replace('-', '_'));
+    WorkloadSpec spec =
+        WorkloadSpec.of(Integer.parseInt(args[2]), Integer.parseInt(args[3]), profile, Long.parseLong(args[4]));
+    spec =
+        args.length > 5
+            ? spec.withDays(List.of(DayKind.NOTICE)).withNoticeWords(Integer.parseInt(args[5]))
+            : spec.withDays(List.of(DayKind.ORDINARY));
+    return List.of(Registry.generate(MatchSettings.DEFAULT, spec, 0), Registry.generate(MatchSettings.DEFAULT, spec, 1));
+  }
+
+  private static Registry read(Path folder) throws IOException {
+    SortedMap<String, List<byte[]>> offices = new TreeMap<>();
+    for (Batch batch : LoadedFolders.batches(List.of(folder), FileOptions.DEFAULT)) {
+      List<byte[]> records = offices.computeIfAbsent(batch.office(), _ -> new ArrayList<>());
+      batch.reader().forEach(record -> records.add(record.fields()));
+    }
+    return new Registry(MatchSettings.DEFAULT, offices);
+  }
+}

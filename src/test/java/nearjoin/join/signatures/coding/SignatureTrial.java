@@ -1,0 +1,145 @@
+package nearjoin.join.signatures.coding;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import nearjoin.common.codec.CountedKeys;
+import nearjoin.join.signatures.cell.JoinOutput;
+import nearjoin.join.signatures.cell.SignatureTable;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.plan.Registry;
+import nearjoin.join.signatures.plan.Signer;
+import nearjoin.join.signatures.signature.SignatureId;
+import nearjoin.join.signatures.signature.SignatureList;
+import nearjoin.records.tokens.TokenSet;
+import nearjoin.records.tokens.Tokeniser;
+
+/**
+ * Takes records through every step in one process, with the real signer, codes and table, and
+ * counts what would travel. All records go to one cell.
+ */
+final class SignatureTrial implements AutoCloseable {
+  private static final int BATCH = 250_000;
+
+  /** What one step cost. */
+  record Step(long signatures, long bytes, long matches, long falseCandidates, long joinNanos) {}
+
+  private record Part(long[] ids, SignatureList signatures, int bytes) {}
+
+  private record Place(List<byte[]> records, int index) {}
+
+  private final Plan plan;
+  private final List<SignatureTable> tables = new ArrayList<>();
+  private final Map<Integer, List<Place>> placesByOffice = new ConcurrentHashMap<>();
+  private final ThreadLocal<Tokeniser> tokeniser;
+
+  SignatureTrial(Plan plan, Path folder) throws IOException {
+    this.plan = plan;
+    tokeniser = ThreadLocal.withInitial(() -> new Tokeniser(plan.settings()));
+    for (int step = 0; step < plan.steps(); step++) {
+      Path own = Files.createDirectories(folder.resolve("step-" + step));
+      tables.add(SignatureTable.open(own, plan.settings().threshold(), new byte[0]));
+    }
+  }
+
+  /** Adds the registry's records to those of earlier runs. */
+  List<Step> run(Registry registry) throws InterruptedException {
+    List<List<byte[]>> offices = List.copyOf(registry.offices().values());
+    List<Part> parts =
+        IntStream.range(0, offices.size()).parallel().boxed().flatMap(office -> batches(office, offices.get(office)).stream()).toList();
+    List<Step> steps = new ArrayList<>();
+    for (int step = 0; step < plan.steps(); step++) {
+      SignatureTable table = tables.get(step);
+      parts.forEach(part -> table.add(part.ids(), part.signatures()));
+      long start = cpuNanos();
+      JoinOutput found = table.joinNew(plan.crowdLimit(step), _ -> {});
+      long nanos = cpuNanos() - start;
+      long[] pairs = found.pairs();
+      long matches = IntStream.range(0, pairs.length / 2).parallel().filter(i -> match(pairs[2 * i], pairs[2 * i + 1])).count();
+      long signatures = parts.stream().mapToLong(part -> part.ids().length).sum();
+      long bytes = parts.stream().mapToLong(Part::bytes).sum();
+      steps.add(new Step(signatures, bytes, matches, pairs.length / 2 - matches, nanos));
+      parts = step + 1 < plan.steps() ? refinements(step + 1, found.newlyCrowded()) : List.of();
+    }
+    return steps;
+  }
+
+  private List<Part> batches(int office, List<byte[]> records) {
+    List<Place> places = placesByOffice.computeIfAbsent(office, _ -> new ArrayList<>());
+    List<Part> parts = new ArrayList<>();
+    Signer signer = plan.signer();
+    for (int from = 0; from < records.size(); from += BATCH) {
+      SignatureList list = new SignatureList();
+      IntArrayList signed = new IntArrayList();
+      for (int index = from; index < Math.min(records.size(), from + BATCH); index++) {
+        TokenSet tokens = tokeniser.get().tokenise(records.get(index));
+        if (tokens.size() > 0) {
+          signer.sign(tokens, 0, 0, list);
+          signed.add(index);
+        }
+      }
+      BatchCode.Encoded batch = BatchCode.encode(plan, 0, "", list);
+      long first = SignatureId.of(office, places.size());
+      Arrays.stream(batch.order()).forEach(i -> places.add(new Place(records, signed.get(i))));
+      long[] ids = LongStream.range(first, first + list.count()).toArray();
+      parts.add(new Part(ids, BatchCode.decode(plan, 0, "", batch.bytes()), batch.bytes().length));
+    }
+    return parts;
+  }
+
+  private List<Part> refinements(int step, long[] crowded) {
+    return Arrays.stream(crowded).boxed().collect(Collectors.groupingBy(SignatureId::office)).values().parallelStream()
+        .map(ids -> refinement(step, ids.stream().mapToLong(Long::longValue).toArray()))
+        .toList();
+  }
+
+  /** The bytes include the question, which lists the places. */
+  private Part refinement(int step, long[] ids) {
+    SignatureList known = new SignatureList();
+    SignatureList finer = new SignatureList();
+    Signer signer = plan.signer();
+    CountedKeys.Writer question = new CountedKeys.Writer(CountedKeys.ONE_CONTEXT);
+    for (long id : ids) {
+      TokenSet tokens = tokens(id);
+      signer.sign(tokens, 0, step - 1, known);
+      signer.sign(tokens, 0, step, finer);
+      question.add((int) SignatureId.place(id), 1);
+    }
+    byte[] bytes = RefinementCode.encode(plan, 0, step, "", known, finer);
+    SignatureList decoded = RefinementCode.decode(plan, 0, step, "", known, bytes);
+    return new Part(ids, decoded, question.finish().length + bytes.length);
+  }
+
+  private boolean match(long a, long b) {
+    Set<String> union = new HashSet<>(tokens(a).tokens());
+    int sizeA = union.size();
+    TokenSet other = tokens(b);
+    union.addAll(other.tokens());
+    return plan.settings().threshold().isMetBy(sizeA + other.size() - union.size(), union.size());
+  }
+
+  private TokenSet tokens(long id) {
+    Place place = placesByOffice.get(SignatureId.office(id)).get((int) SignatureId.place(id));
+    return tokeniser.get().tokenise(place.records().get(place.index()));
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  @Override
+  public void close() {
+    tables.forEach(SignatureTable::close);
+  }
+}
