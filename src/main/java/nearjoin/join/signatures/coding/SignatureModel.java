@@ -12,13 +12,16 @@ import nearjoin.join.signatures.plan.LengthRule;
 final class SignatureModel {
   private static final int GAP_CLASSES = 17;
   private static final int MISS_STATES = 8;
+  private static final int MOST_COPIES = 4;
   private static final int NONE = -1;
 
   private final Alphabet alphabet;
-  private final LengthRule lengths;
+  private final LengthRule.Meter meter;
   private final SymbolModel symbols;
   private final RecentSymbols recent = new RecentSymbols();
-  private final BitModel repeats;
+  private final BitModel localRepeats;
+  private final BitModel repeats = new BitModel(4 * Integer.SIZE);
+  private final BitModel repeatsAsBefore = new BitModel(1 << RecentSymbols.HISTORY_BITS);
   private final BitModel kept = new BitModel((4 << RecentSymbols.HISTORY_BITS) * MISS_STATES);
   private final BitModel inserted = new BitModel(GAP_CLASSES * MISS_STATES * 2);
 
@@ -28,11 +31,14 @@ final class SignatureModel {
   /** A bit for each of the last few guesses that was wrong. */
   private int misses;
 
+  /** Longer records have more tokens in a rank. */
+  private int sizeClass;
+
   SignatureModel(Alphabet alphabet, LengthRule lengths) {
     this.alphabet = alphabet;
-    this.lengths = lengths;
+    meter = lengths.meter();
     symbols = new SymbolModel(alphabet);
-    repeats = new BitModel(4 * alphabet.locals() + 16);
+    localRepeats = new BitModel(MOST_COPIES * alphabet.locals());
   }
 
   /**
@@ -45,26 +51,22 @@ final class SignatureModel {
       recent.clear();
     }
     symbols.startSignature(known.size());
-    long needed = lengths.needed(known.size(), step);
-    long weight = 0;
+    meter.start(known.size(), step);
     for (int at = 0; at < known.length(); at++) {
-      weight += lengths.weight(alphabet.rank(known.get(at)));
+      meter.add(alphabet.rank(known.get(at)));
     }
     int last = known.length() == 0 ? NONE : known.get(known.length() - 1);
     cursor = 0;
     misses = 0;
-    while (known.length() < known.size()
-        && (last == NONE || !lengths.endsAt(alphabet.rank(last), weight, needed))) {
+    sizeClass = Integer.numberOfLeadingZeros(known.size() / 128) % Integer.SIZE;
+    while (known.length() < known.size() && !meter.isFull()) {
       last = next(coder, last + 1, truth.get(known.length()));
       int copies = 0;
       do {
         known.add(last);
-        weight += lengths.weight(alphabet.rank(last));
+        meter.add(alphabet.rank(last));
       } while (known.length() < known.size()
-          && coder.bit(
-              repeats,
-              repeatContext(last, ++copies, known.size()),
-              truth.get(known.length()) == last));
+          && repeats(coder, last, ++copies, truth.get(known.length()) == last));
     }
     recent.add(known);
   }
@@ -101,17 +103,16 @@ final class SignatureModel {
     return Math.min(MISS_STATES - 1, Integer.bitCount(misses & 0xfff));
   }
 
-  private int repeatContext(int symbol, int copies, int size) {
+  /** Whether the symbol comes once more. Each local one has its own chances, as a parcel may. */
+  private boolean repeats(Coder coder, int symbol, int copies, boolean truth) {
     if (cursor < recent.count() && recent.symbol(cursor) == symbol) {
-      return recent.history(cursor++);
+      return coder.bit(repeatsAsBefore, recent.history(cursor++), truth);
     }
-    int locals = alphabet.locals();
-    if (symbol < locals) {
-      return 16 + 4 * symbol + Math.min(3, copies - 1);
+    if (symbol < alphabet.locals()) {
+      return coder.bit(
+          localRepeats, MOST_COPIES * symbol + Math.min(MOST_COPIES, copies) - 1, truth);
     }
-    return 8
-        + (symbol >= alphabet.firstListed() ? 4 : 0)
-        + (recent.depth() > 0 ? 2 : 0)
-        + (size > 150 ? 1 : 0);
+    int area = symbol >= alphabet.firstListed() ? 1 : 0;
+    return coder.bit(repeats, 4 * sizeClass + 2 * area + Math.min(1, recent.depth()), truth);
   }
 }

@@ -19,11 +19,11 @@ record CostModel(long records, double ranks, int resolution) {
   /** Candidates and their verification, for each record. */
   private static final double OTHER_BYTES = 2;
 
-  private static final double JOIN_SECONDS_AT_A_MILLION = 12e-6;
-  private static final double NIGHT_TO_FIRST_JOIN = 0.3;
+  private static final double JOIN_SECONDS_AT_A_MILLION = 15e-6;
+  private static final double NIGHT_TO_FIRST_JOIN = 0.25;
 
-  /** Ten times the signatures cost about twice as much each. */
-  private static final double JOIN_GROWTH = 0.3;
+  /** Ten times the signatures cost about 1.6 times as much each. */
+  private static final double JOIN_GROWTH = 0.2;
 
   static CostModel of(RankOrder order, LengthRule lengths, long records) {
     return new CostModel(records, lengths.typicalLength(), order.resolution());
@@ -31,8 +31,8 @@ record CostModel(long records, double ranks, int resolution) {
 
   double bytes(CellLoad load) {
     double bitsPerRank = Math.log(Math.E * resolution) / Math.log(2);
-    // Local ranks and the batch's order save about a fifth.
-    return signatures(load) * (0.8 * ranks * bitsPerRank / Byte.SIZE + OTHER_BYTES) * TRANSPORT;
+    // Local ranks and the batch's order save about a seventh.
+    return signatures(load) * (0.85 * ranks * bitsPerRank / Byte.SIZE + OTHER_BYTES) * TRANSPORT;
   }
 
   double linkSeconds(CellLoad load) {

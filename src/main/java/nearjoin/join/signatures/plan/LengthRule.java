@@ -1,13 +1,16 @@
 package nearjoin.join.signatures.plan;
 
+import com.carrotsearch.hppc.IntArrayList;
 import nearjoin.records.tokens.Threshold;
 
 /**
  * Says where a signature ends, from its size and its ranks so far, so that no length is sent. Any
  * length is exact: a short signature only leaves more pairs in doubt.
  *
- * <p>Each token has a <em>weight</em>, and a signature ends once these make up the record's prefix
- * and a margin. Each later step adds to the margin, and the last takes every token.
+ * <p>A signature has its record's prefix and a margin. Each later step adds to the margin, and the
+ * last takes every token. A later step also goes on to the rank at which a typical record's step
+ * before would end. That takes it through a passage that the plan has never seen, whose words crowd
+ * the record's own out of the first ranks.
  */
 public final class LengthRule {
   static final int STEPS = 4;
@@ -15,60 +18,99 @@ public final class LengthRule {
 
   private static final int WEIGHT = 16;
 
-  /**
-   * A record filed away from home shares its local tokens with all that stayed, so they weigh less.
-   */
+  /** A record filed away from home shares its local tokens with all that stayed there. */
   private static final int LOCAL_WEIGHT = 13;
 
   /** A prefix below this length tells so little that the margin is one token more. */
   private static final int SHORT_PREFIX = 8;
 
+  /** Going through a passage makes a signature at most this many times as long. */
+  private static final int MOST_STRETCH = 3;
+
   private final Threshold threshold;
   private final int margin;
   private final int localRanks;
   private final int resolution;
-  private final int typicalSize;
+
+  /** For each number of tokens, the rank by which a typical record has that many. */
+  private final int[] rankByTokens;
 
   LengthRule(Threshold threshold, RankOrder order, int margin) {
     this.threshold = threshold;
     this.margin = margin;
     localRanks = order.localRanks();
     resolution = order.resolution();
-    double size = 1;
+    IntArrayList ranks = new IntArrayList();
+    double tokens = 0;
     for (int rank = localRanks; rank < order.ranks(); rank++) {
-      size += order.rate(rank);
+      for (tokens += order.rate(rank); ranks.size() < tokens; ) {
+        ranks.add(rank);
+      }
     }
-    typicalSize = (int) size;
+    rankByTokens = ranks.toArray();
+  }
+
+  /** Follows one signature at a time, as its ranks are added. */
+  public final class Meter {
+    private long needed;
+    private int leastLastRank;
+    private long weight;
+    private int lastRank;
+
+    private Meter() {}
+
+    public void start(int size, int step) {
+      needed = WEIGHT * tokens(size, step);
+      leastLastRank = step == 0 ? 0 : leastLastRank(size, step);
+      weight = 0;
+      lastRank = 0;
+    }
+
+    public void add(int rank) {
+      weight += rank < localRanks ? LOCAL_WEIGHT : WEIGHT;
+      lastRank = rank;
+    }
+
+    /**
+     * Whether the signature ends with the tokens of the last rank. None ends in the local area,
+     * which tells nothing about two records that came from one office.
+     */
+    public boolean isFull() {
+      return weight >= needed
+          && lastRank >= localRanks
+          && (lastRank >= leastLastRank || weight >= MOST_STRETCH * needed);
+    }
+  }
+
+  public Meter meter() {
+    return new Meter();
   }
 
   /** The number of ranks in a typical record's signature. */
   int typicalLength() {
-    return (int) Math.min(typicalSize, needed(typicalSize, 0) / WEIGHT);
+    return (int) Math.min(typicalSize(), tokens(typicalSize(), 0));
   }
 
-  /** The weight at which the signature of a record of this size ends. */
-  public long needed(int size, int step) {
+  /** Never past a typical record's end: a long record's passages are mostly listed ones. */
+  private int leastLastRank(int size, int step) {
+    long tokens = Math.min(tokens(size, step - 1), tokens(typicalSize(), step));
+    return rankByTokens[(int) Math.min(typicalSize() - 1, tokens)];
+  }
+
+  private int typicalSize() {
+    return rankByTokens.length;
+  }
+
+  private long tokens(int size, int step) {
     long prefix = (long) size * (threshold.q() - threshold.p()) / threshold.q() + 1;
     long tokens = prefix + margin + (prefix < SHORT_PREFIX ? 1 : 0);
     // A record far longer than most fills its ranks, and strangers share more of them by chance.
-    tokens += tokens * Math.max(0, size - typicalSize) / ((long) typicalSize * resolution);
+    tokens += tokens * Math.max(0, size - typicalSize()) / ((long) typicalSize() * resolution);
     return switch (step) {
-      case 0 -> WEIGHT * tokens;
-      case 1 -> WEIGHT * (tokens + 3 + size / 24); // Parts strangers that met by chance.
-      case 2 -> WEIGHT * (tokens + 14 + size / 5); // Parts records that share a passage.
-      default -> Long.MAX_VALUE;
+      case 0 -> tokens;
+      case 1 -> tokens + 3 + size / 24; // Parts strangers that met by chance.
+      case 2 -> tokens + 14 + size / 5; // Parts records that share a passage.
+      default -> Integer.MAX_VALUE;
     };
-  }
-
-  public int weight(int rank) {
-    return rank < localRanks ? LOCAL_WEIGHT : WEIGHT;
-  }
-
-  /**
-   * Whether a signature ends with the tokens of this rank, given the weight so far. None ends in
-   * the local area, which tells nothing about two records that came from one office.
-   */
-  public boolean endsAt(int rank, long weight, long needed) {
-    return weight >= needed && rank >= localRanks;
   }
 }

@@ -12,7 +12,7 @@ import nearjoin.common.codec.CountedKeys;
  * The tokens that the sample found common, each with a level of frequency. They are numbered from 0
  * as <em>entries</em>.
  *
- * <p>A token is known by its <em>slot</em>, the first bits of its hash. So about one other token in
+ * <p>A token is known by its <em>slot</em>, the first bits of its hash. So up to one other token in
  * a hundred passes for a listed one. It does so at every office, which is all that exactness needs.
  */
 final class ListedTokens {
@@ -37,6 +37,11 @@ final class ListedTokens {
     levels = levelBySlot.values().stream().mapToInt(Integer::intValue).toArray();
     entryBySlot = new IntIntHashMap(2 * levels.length);
     levelBySlot.keySet().forEach(slot -> entryBySlot.put(slot, entryBySlot.size()));
+  }
+
+  /** Enough that a token outside so many shares a slot with one less than once in 128 times. */
+  static int slotBitsFor(long tokens) {
+    return Math.min(MOST_SLOT_BITS, Long.SIZE - Long.numberOfLeadingZeros(tokens) + 7);
   }
 
   /** Level 1 is in every record, and each two levels halve that. */

@@ -13,20 +13,29 @@ import java.util.TreeMap;
  * <em>abroad</em>, in other offices than the record's own, since only those can share them.
  */
 final class OrderLearner {
+  /** A token in fewer of the records than this is as good as any rare one. */
+  private static final double RAREST_LISTED = 1e-3;
+
+  /** For each record of an average office. Each office gets the list, at 1.4 bytes an entry. */
+  private static final double MOST_ENTRIES = 0.5;
+
+  /** A local word is at most this common abroad, as a share of a rank's tokens. */
   private static final double MOST_ABROAD = 0.25;
 
+  /** And it is so common at home that each use saves this much. */
   private static final double LEAST_BITS_SAVED = 1.5;
 
-  private static final double ENTRIES_PER_RECORD = 0.5;
+  /** Twice an entry's bits, since about half of a local word's saving comes without listing it. */
+  private static final double BITS_TO_REPAY = 24;
 
+  /** The local area has at least two to the power of this many ranks for each office. */
   private static final int SPARE_LOCAL_BITS = 7;
-
-  private static final double RAREST_LISTED = 1e-3;
-  private static final int SPARE_SLOT_BITS = 7;
-  private static final double LOCAL_GAIN = 0.5;
 
   /** Fewer sampled records than this, outside the largest office, cannot show what is local. */
   private static final int LEAST_RECORDS_ABROAD = 64;
+
+  /** The order, and how many local tokens an average record has under it. */
+  record Learnt(RankOrder order, double localTokens) {}
 
   private record Entry(int key, int level, double rate) {}
 
@@ -36,29 +45,38 @@ final class OrderLearner {
   private final double recordsPerOffice;
   private final boolean seesAbroad;
 
-  OrderLearner(List<OfficeSample> offices, int keyBits, int resolution, double recordsPerOffice) {
-    this.offices = offices;
-    this.keyBits = keyBits;
+  OrderLearner(Survey.Counts counts, int resolution, long recordsPerOffice) {
+    offices = counts.offices();
+    keyBits = counts.keyBits();
     this.resolution = resolution;
-    this.recordsPerOffice = recordsPerOffice;
+    this.recordsPerOffice = (double) recordsPerOffice;
     IntSummaryStatistics sampled =
         offices.stream().mapToInt(office -> office.counts().records()).summaryStatistics();
     seesAbroad = sampled.getSum() - sampled.getMax() >= LEAST_RECORDS_ABROAD;
   }
 
-  RankOrder learn(int officeCount) {
+  Learnt learn(int officeCount) {
     StemLearner.Learnt stems = StemLearner.learn(seesAbroad ? offices : List.of(), resolution);
     List<Entry> entries = entries();
     double size =
         offices.stream().mapToDouble(it -> it.weight() * it.rate(it.counts().tokens())).sum();
     double unlisted = size - stems.rate() - entries.stream().mapToDouble(Entry::rate).sum();
     long hashedRanks = Math.round(Math.max(unlisted, Math.max(2, size / 16)) * resolution);
-    return new RankOrder(
-        stems.stems(),
-        list(entries),
-        Math.min(RankOrder.MOST_LOCAL_BITS, bitsFor(officeCount) + SPARE_LOCAL_BITS),
-        (int) Math.min(hashedRanks, RankOrder.MOST_HASHED_RANKS),
-        resolution);
+    RankOrder order =
+        new RankOrder(
+            stems.stems(),
+            list(entries),
+            Math.min(
+                RankOrder.MOST_LOCAL_BITS,
+                Integer.SIZE - Integer.numberOfLeadingZeros(officeCount) + SPARE_LOCAL_BITS),
+            (int) Math.min(hashedRanks, RankOrder.MOST_HASHED_RANKS),
+            resolution);
+    double localWords =
+        entries.stream()
+            .filter(it -> it.level() == ListedTokens.LOCAL)
+            .mapToDouble(Entry::rate)
+            .sum();
+    return new Learnt(order, stems.rate() + localWords);
   }
 
   /** Every office gets every entry, so small offices can afford only the most common tokens. */
@@ -77,14 +95,13 @@ final class OrderLearner {
     return spreadByKey.entrySet().stream()
         .flatMap(token -> entry(token.getKey(), token.getValue()).stream())
         .sorted(Comparator.comparingDouble(Entry::rate).reversed())
-        .limit((long) Math.min(ListedTokens.MOST, recordsPerOffice * ENTRIES_PER_RECORD))
+        .limit((long) Math.min(ListedTokens.MOST, recordsPerOffice * MOST_ENTRIES))
         .toList();
   }
 
   private Optional<Entry> entry(int key, Spread token) {
     double abroad = seesAbroad ? token.rateAbroad() : token.rate();
-    double bitsOfEntry = SPARE_SLOT_BITS + 5;
-    boolean pays = LOCAL_GAIN * token.bitsSaved() * recordsPerOffice > bitsOfEntry;
+    boolean pays = token.bitsSaved() * recordsPerOffice > BITS_TO_REPAY;
     boolean cheap = token.bitsSaved() > LEAST_BITS_SAVED * token.rate();
     if (abroad * resolution < MOST_ABROAD && cheap && pays) {
       return Optional.of(new Entry(key, ListedTokens.LOCAL, token.rate()));
@@ -96,15 +113,11 @@ final class OrderLearner {
 
   /** Of two tokens that share a slot, the more common sets its level. */
   private ListedTokens list(List<Entry> commonestFirst) {
-    int slotBits = Math.min(keyBits, bitsFor(commonestFirst.size()) + SPARE_SLOT_BITS);
+    int slotBits = Math.min(keyBits, ListedTokens.slotBitsFor(commonestFirst.size()));
     SortedMap<Integer, Integer> levelBySlot = new TreeMap<>();
     for (Entry entry : commonestFirst) {
       levelBySlot.putIfAbsent(entry.key() >>> (keyBits - slotBits), entry.level());
     }
     return new ListedTokens(slotBits, levelBySlot);
-  }
-
-  static int bitsFor(long count) {
-    return Long.SIZE - Long.numberOfLeadingZeros(count);
   }
 }

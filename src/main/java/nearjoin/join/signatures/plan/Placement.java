@@ -2,7 +2,6 @@ package nearjoin.join.signatures.plan;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,30 +12,23 @@ final class Placement {
 
   private final SampledTree tree;
   private final List<OwnerCapacity> candidates;
-  private final CostModel model;
-  private final ToDoubleFunction<List<CellLoad>> cost;
+  private final PlacementCost cost;
 
-  Placement(
-      SampledTree tree,
-      List<OwnerCapacity> candidatesBestFirst,
-      CostModel model,
-      ToDoubleFunction<List<CellLoad>> cost) {
+  Placement(SampledTree tree, List<OwnerCapacity> candidatesBestFirst, PlacementCost cost) {
     this.tree = tree;
     this.candidates = candidatesBestFirst;
-    this.model = model;
     this.cost = cost;
   }
 
   Cells cheapest() {
     Cells best = Cells.one(candidates.getFirst().office());
-    double least = cost.applyAsDouble(List.of(new CellLoad(candidates.getFirst(), 1)));
+    double least = cost.of(List.of(new CellLoad(candidates.getFirst(), 1)));
     for (int idle = 0; idle < CUTS_WITHOUT_GAIN && tree.grow(); idle++) {
       for (int owners = 2; owners <= Math.min(candidates.size(), tree.leaves().size()); owners++) {
         int[] cellByLeaf = new int[tree.leaves().size()];
         List<CellLoad> loads = deal(owners, cellByLeaf);
-        if (loads.stream().allMatch(load -> load.share() > 0)
-            && cost.applyAsDouble(loads) < least) {
-          least = cost.applyAsDouble(loads);
+        if (loads.stream().allMatch(load -> load.share() > 0) && cost.of(loads) < least) {
+          least = cost.of(loads);
           idle = -1;
           best =
               new Cells(
@@ -59,7 +51,8 @@ final class Placement {
         BitSet both = (BitSet) cells.get(cell).clone();
         both.or(leaves.get(leaf));
         CellLoad load = load(cell, both);
-        double seconds = model.firstRunSeconds(load) * Math.max(1, model.diskUse(load));
+        double seconds =
+            cost.model().firstRunSeconds(load) * Math.max(1, cost.model().diskUse(load));
         if (seconds < soonest) {
           soonest = seconds;
           cellByLeaf[leaf] = cell;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Signer {
   private final Plan plan;
   private final RankOrder order;
-  private final LengthRule lengths;
+  private final LengthRule.Meter meter;
 
   /** The record that {@link #entries} is for. Callers ask several things about one in a row. */
   private @Nullable TokenSet current;
@@ -20,7 +20,7 @@ public final class Signer {
   Signer(Plan plan) {
     this.plan = plan;
     order = plan.order();
-    lengths = plan.lengths();
+    meter = plan.lengths().meter();
   }
 
   /** A bit for each cell that the record goes to. The record must have a token. */
@@ -46,25 +46,23 @@ public final class Signer {
       Arrays.sort(ranks, 0, size);
       out.add(size, ranks, 0, size);
     } else {
-      out.add(size, ranks, 0, sortSignature(size, lengths.needed(size, step)));
+      out.add(size, ranks, 0, sortSignature(size, step));
     }
   }
 
   /** Returns its length. Most signatures end before the listed ranks, which then need no sort. */
-  private int sortSignature(int size, long needed) {
+  private int sortSignature(int size, int step) {
     int sorted = moveToFront(size, order.firstListedRank());
     Arrays.sort(ranks, 0, sorted);
-    long weight = 0;
+    meter.start(size, step);
     for (int length = 0; length < size; length++) {
-      if (length > 0
-          && ranks[length] != ranks[length - 1]
-          && lengths.endsAt(ranks[length - 1], weight, needed)) {
+      if (length > 0 && ranks[length] != ranks[length - 1] && meter.isFull()) {
         return length;
       }
       if (length == sorted) {
         Arrays.sort(ranks, sorted, size);
       }
-      weight += lengths.weight(ranks[length]);
+      meter.add(ranks[length]);
     }
     return size;
   }

@@ -14,7 +14,10 @@ final class StemLearner {
   /** What a token costs beyond the usual, if its stem is one that its office seldom has. */
   private static final double BITS_FOR_RARE_STEM = 4;
 
+  /** What it costs that a stranger has a record's stem too: the pair stays in doubt for longer. */
   private static final double BITS_FOR_SHARING = 40;
+
+  /** For an average record. Less may be the sample's noise. */
   private static final double LEAST_BITS_SAVED = 0.02;
 
   /** The rules, and how many tokens of an average record they cover. */

@@ -68,12 +68,15 @@ public final class SignatureBytes {
   private static List<Registry> generate(String[] args) {
     Profile profile = Profile.valueOf(args[1].toUpperCase(Locale.ROOT).replace('-', '_'));
     WorkloadSpec spec =
-        WorkloadSpec.of(Integer.parseInt(args[2]), Integer.parseInt(args[3]), profile, Long.parseLong(args[4]));
+        WorkloadSpec.of(
+            Integer.parseInt(args[2]), Integer.parseInt(args[3]), profile, Long.parseLong(args[4]));
     spec =
         args.length > 5
             ? spec.withDays(List.of(DayKind.NOTICE)).withNoticeWords(Integer.parseInt(args[5]))
             : spec.withDays(List.of(DayKind.ORDINARY));
-    return List.of(Registry.generate(MatchSettings.DEFAULT, spec, 0), Registry.generate(MatchSettings.DEFAULT, spec, 1));
+    return List.of(
+        Registry.generate(MatchSettings.DEFAULT, spec, 0),
+        Registry.generate(MatchSettings.DEFAULT, spec, 1));
   }
 
   private static Registry read(Path folder) throws IOException {

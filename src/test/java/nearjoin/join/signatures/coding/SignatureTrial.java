@@ -57,7 +57,11 @@ final class SignatureTrial implements AutoCloseable {
   List<Step> run(Registry registry) throws InterruptedException {
     List<List<byte[]>> offices = List.copyOf(registry.offices().values());
     List<Part> parts =
-        IntStream.range(0, offices.size()).parallel().boxed().flatMap(office -> batches(office, offices.get(office)).stream()).toList();
+        IntStream.range(0, offices.size())
+            .parallel()
+            .boxed()
+            .flatMap(office -> batches(office, offices.get(office)).stream())
+            .toList();
     List<Step> steps = new ArrayList<>();
     for (int step = 0; step < plan.steps(); step++) {
       SignatureTable table = tables.get(step);
@@ -66,7 +70,11 @@ final class SignatureTrial implements AutoCloseable {
       JoinOutput found = table.joinNew(plan.crowdLimit(step), _ -> {});
       long nanos = cpuNanos() - start;
       long[] pairs = found.pairs();
-      long matches = IntStream.range(0, pairs.length / 2).parallel().filter(i -> match(pairs[2 * i], pairs[2 * i + 1])).count();
+      long matches =
+          IntStream.range(0, pairs.length / 2)
+              .parallel()
+              .filter(i -> match(pairs[2 * i], pairs[2 * i + 1]))
+              .count();
       long signatures = parts.stream().mapToLong(part -> part.ids().length).sum();
       long bytes = parts.stream().mapToLong(Part::bytes).sum();
       steps.add(new Step(signatures, bytes, matches, pairs.length / 2 - matches, nanos));
@@ -99,7 +107,11 @@ final class SignatureTrial implements AutoCloseable {
   }
 
   private List<Part> refinements(int step, long[] crowded) {
-    return Arrays.stream(crowded).boxed().collect(Collectors.groupingBy(SignatureId::office)).values().parallelStream()
+    return Arrays.stream(crowded)
+        .boxed()
+        .collect(Collectors.groupingBy(SignatureId::office))
+        .values()
+        .parallelStream()
         .map(ids -> refinement(step, ids.stream().mapToLong(Long::longValue).toArray()))
         .toList();
   }

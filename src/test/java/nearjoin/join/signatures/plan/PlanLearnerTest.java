@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.Fuzz;
+import nearjoin.join.signatures.signature.PairFilter;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -85,6 +87,26 @@ class PlanLearnerTest {
         .isLessThan(plan.order().localRanks())
         .isEqualTo(list.rank(1, 0))
         .isNotEqualTo(list.rank(2, 0));
+  }
+
+  @Test
+  void theNextStepPartsRecordsThatShareAnUnseenNotice() throws InterruptedException {
+    Plan plan = REGISTRY.learn(REGISTRY.candidates(10_000_000));
+    String notice =
+        IntStream.range(0, 50).mapToObj(i -> " notice" + i).collect(Collectors.joining());
+    Tokeniser tokeniser = new Tokeniser(SETTINGS);
+    PairFilter filter = new PairFilter(SETTINGS.threshold());
+    long[] inDoubt = new long[2];
+    for (int step = 0; step < inDoubt.length; step++) {
+      SignatureList list = new SignatureList();
+      for (String text : Families.texts(200, 6, new Random(7))) {
+        plan.signer().sign(tokeniser.tokenise(Registry.fields(text + notice)), 0, step, list);
+      }
+      inDoubt[step] =
+          IntStream.range(1, 200).filter(i -> filter.inDoubt(list, i - 1, list, i)).count();
+    }
+    assertThat(inDoubt[0]).isGreaterThan(100);
+    assertThat(inDoubt[1]).isZero();
   }
 
   @Test
