@@ -48,12 +48,12 @@ final class Answering {
     if (asked.refine().size() != plan.steps() - 1) {
       throw ByteReader.malformed("questions about " + asked.refine().size() + " steps");
     }
+    Signer signer = plan.signer();
     return new Answers(
         IntStream.range(1, plan.steps()).mapToObj(this::refined).toList(),
-        Arrays.stream(asked.name()).map(this::nameAt).toArray(),
-        asked.sums().stream().map(it -> sortedAt(it.place()).sums(it.from(), it.to())).toList(),
-        asked.remainders().stream()
-            .map(it -> sortedAt(it.place()).remainder(nameAt(it.place()), it.locator()))
+        Arrays.stream(asked.namedPlaces()).map(this::nameAt).toArray(),
+        asked.checks().stream()
+            .map(it -> SortedTokens.kept(tokensAt(it.place()), it, signer).answer(it.wanted()))
             .toList(),
         Arrays.stream(asked.tokens())
             .mapToObj(it -> new Answers.Tokens(nameAt(it), tokensAt(it).tokens()))
@@ -81,9 +81,5 @@ final class Answering {
 
   private TokenSet tokensAt(long place) {
     return tokens[Arrays.binarySearch(places, place)];
-  }
-
-  private SortedTokens sortedAt(long place) {
-    return SortedTokens.of(tokensAt(place));
   }
 }

@@ -137,7 +137,7 @@ public final class OfficeService {
                           at -> places.namesAt(at, files),
                           versions(now))
                       .answers()
-                      .encode());
+                      .encode(asked));
         });
   }
 

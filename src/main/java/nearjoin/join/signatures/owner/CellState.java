@@ -130,23 +130,35 @@ final class CellState implements AutoCloseable {
   boolean admitCandidates() {
     boolean any = false;
     for (; !backlog.isEmpty() && verifier.undecided() < MOST_UNDECIDED; any = true) {
-      SignatureTable table = steps.getFirst().table;
       long[] pairs = backlog.take();
-      LongArrayList ids = new LongArrayList();
-      for (int i = 0; i < pairs.length; i += 2) {
-        if (table.contains(pairs[i])
-            && table.contains(pairs[i + 1])
-            && firstRunOf(pairs[i], pairs[i + 1]) != 0) {
-          ids.add(pairs[i], pairs[i + 1]);
-        }
-      }
-      SignatureList signatures = table.get(ids.toArray());
-      for (int i = 0; i < ids.size(); i += 2) {
-        verifier.add(
-            ids.get(i), ids.get(i + 1), signatures, i, firstRunOf(ids.get(i), ids.get(i + 1)));
+      for (int step = steps.size() - 1; step >= 0; step--) {
+        pairs = admit(pairs, step);
       }
     }
     return any;
+  }
+
+  /** Admits the pairs whose ends both have a signature of this step, and returns the others. */
+  private long[] admit(long[] pairs, int step) {
+    SignatureTable table = steps.get(step).table;
+    LongArrayList ids = new LongArrayList();
+    LongArrayList others = new LongArrayList();
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (!table.contains(pairs[i]) || !table.contains(pairs[i + 1])) {
+        others.add(pairs[i], pairs[i + 1]);
+      } else if (firstRunOf(pairs[i], pairs[i + 1]) != 0) {
+        ids.add(pairs[i], pairs[i + 1]);
+      }
+    }
+    SignatureList signatures = table.get(ids.toArray());
+    SignatureList two = new SignatureList();
+    for (int i = 0; i < ids.size(); i += 2) {
+      two.clear();
+      two.add(signatures, i);
+      two.add(signatures, i + 1);
+      verifier.add(ids.get(i), ids.get(i + 1), two, step, firstRunOf(ids.get(i), ids.get(i + 1)));
+    }
+    return others.toArray();
   }
 
   boolean hasQuestionsFor(Source source) {

@@ -50,8 +50,7 @@ final class QuestionRound {
             source.head,
             places.subList(0, places.size() - 1),
             places.getLast(),
-            pairs.sums(),
-            pairs.remainders(),
+            pairs.checks(),
             pairs.tokens());
   }
 

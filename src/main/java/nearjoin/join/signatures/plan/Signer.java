@@ -1,6 +1,8 @@
 package nearjoin.join.signatures.plan;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import nearjoin.common.codec.ByteReader;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.records.tokens.TokenSet;
 import org.jspecify.annotations.Nullable;
@@ -34,19 +36,44 @@ public final class Signer {
 
   /** Adds the record's signature of a step to {@code out}. All cells have the same order. */
   public void sign(TokenSet tokens, int cell, int step, SignatureList out) {
-    lookUp(tokens);
     int size = tokens.size();
-    for (int i = 0; i < size; i++) {
-      ranks[i] = (char) order.rank(tokens, i, entries[i]);
-    }
+    rank(tokens, step);
     if (step == plan.steps() - 1) {
-      for (int i = 0; i < size; i++) {
-        ranks[i] = (char) plan.fineRanks().of(ranks[i], tokens.hash(i));
-      }
       Arrays.sort(ranks, 0, size);
       out.add(size, ranks, 0, size);
     } else {
       out.add(size, ranks, 0, sortSignature(size, step));
+    }
+  }
+
+  /** The tokens that have the same rank as one at these positions of the record's signature. */
+  public BitSet tokensOfRanksAt(TokenSet tokens, int step, int[] positions) {
+    BitSet found = new BitSet();
+    if (positions.length == 0) {
+      return found;
+    } else if (positions[positions.length - 1] >= tokens.size()) {
+      throw ByteReader.malformed("a position beyond a record's tokens");
+    }
+    rank(tokens, step);
+    char[] sorted = Arrays.copyOf(ranks, tokens.size());
+    Arrays.sort(sorted);
+    char[] wanted = new char[positions.length];
+    for (int i = 0; i < wanted.length; i++) {
+      wanted[i] = sorted[positions[i]];
+    }
+    for (int i = 0; i < sorted.length; i++) {
+      found.set(i, Arrays.binarySearch(wanted, ranks[i]) >= 0);
+    }
+    return found;
+  }
+
+  /** Fills {@link #ranks}, in the order of the tokens. */
+  private void rank(TokenSet tokens, int step) {
+    lookUp(tokens);
+    boolean isFine = step == plan.steps() - 1;
+    for (int i = 0; i < tokens.size(); i++) {
+      int coarse = order.rank(tokens, i, entries[i]);
+      ranks[i] = (char) (isFine ? plan.fineRanks().of(coarse, tokens.hash(i)) : coarse);
     }
   }
 

@@ -40,11 +40,11 @@ final class Survey {
   }
 
   Counts askForCounts() throws InterruptedException {
-    SortedMap<String, Double> drawn = draw(OFFICES_FOR_COUNTS);
+    Map<String, Double> drawn = draw(OFFICES_FOR_COUNTS);
     int each = Math.clamp(records / drawn.size() / COUNT_EVERY, LEAST_COUNTED, MOST_COUNTED);
     int keyBits = ListedTokens.slotBitsFor(2L * each * drawn.size());
     Question question = new Question.Counts(each, keyBits, records >= LEAST_RECORDS_FOR_STEMS);
-    SortedMap<String, TokenCounts> answers = new TreeMap<>();
+    Map<String, TokenCounts> answers = new TreeMap<>();
     ask(drawn, _ -> question)
         .forEach((office, bytes) -> answers.put(office, TokenCounts.decode(bytes, keyBits)));
     answers.values().removeIf(counts -> counts.records() == 0);
@@ -69,8 +69,8 @@ final class Survey {
   }
 
   /** At most {@code most} offices, each with the share of all records that it stands for. */
-  private SortedMap<String, Double> draw(int most) {
-    SortedMap<String, Double> drawn = new TreeMap<>();
+  private Map<String, Double> draw(int most) {
+    Map<String, Double> drawn = new TreeMap<>();
     double before = 0;
     for (Map.Entry<String, Position> office : offices.entrySet()) {
       double share = (double) office.getValue().records() / (double) records;
@@ -85,8 +85,8 @@ final class Survey {
   }
 
   /** In order of the offices' names, so that the same answers give the same plan. */
-  private SortedMap<String, byte[]> ask(
-      SortedMap<String, Double> drawn, DoubleFunction<Question> questionByWeight)
+  private Map<String, byte[]> ask(
+      Map<String, Double> drawn, DoubleFunction<Question> questionByWeight)
       throws InterruptedException {
     Map<String, byte[]> questions = new TreeMap<>();
     drawn.forEach(

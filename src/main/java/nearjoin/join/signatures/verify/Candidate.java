@@ -1,26 +1,32 @@
 package nearjoin.join.signatures.verify;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.shared.PowerSums;
-import nearjoin.join.signatures.messages.Answers;
+import nearjoin.join.signatures.messages.Check;
+import nearjoin.join.signatures.messages.CheckAnswer;
 import nearjoin.join.signatures.signature.PairFilter;
-import org.jspecify.annotations.Nullable;
+import nearjoin.join.signatures.signature.SignatureId;
+import nearjoin.join.signatures.signature.SignatureList;
 
 /**
- * One pair on its way through the stages: power sums, remainders, and if those fail, tokens.
+ * One pair on its way through the stages: power sums, remainders, and if those fail, tokens. Each
+ * end first drops the tokens that the signatures show the other to lack. If that may be all that
+ * they differ in, the pair starts at the remainders, with an empty locator.
  *
- * <p>The sums give a locator, whose length d is a lower bound on the distance. Equal digests of the
- * remainders mean that the records agree in all but the removed tokens, so the number of those is
- * an upper bound. If d tokens were removed, the distance is therefore d.
+ * <p>The sums give a locator, whose length d is a lower bound on the distance of what the ends
+ * keep. Equal digests of the remainders mean that they agree in all but the removed tokens, so the
+ * number of those is an upper bound. If d tokens were removed, that distance is therefore d.
  */
 final class Candidate {
-  /** Sums beyond the differences that the signatures show. A further round costs more than one. */
-  private static final int SPARE_SUMS = 3;
+  /** Sums beyond the differences that the signatures show: one proves that there are no more. */
+  private static final int SPARE_SUMS = 1;
 
-  private static final int UNDECIDED = -1;
+  /** When the sums were too few. An even number, as the sizes tell whether the distance is odd. */
+  private static final int MORE_SUMS = 4;
 
   enum Stage {
     SUMS,
@@ -29,35 +35,47 @@ final class Candidate {
     DECIDED
   }
 
-  final Subject[] ends;
-
   /** The first run in which both ends are alive. */
   final long run;
 
+  private final Side[] sides;
+  private final int step;
   private final int greatestDistance;
-  private final Answers.@Nullable Remainder[] remainders = new Answers.Remainder[2];
-  private Stage stage = Stage.SUMS;
+  private Stage stage = Stage.REMAINDERS;
   private int wantedSums;
   private char[] locator = {};
-  private int overlap = UNDECIDED;
+  private int overlap;
 
-  Candidate(Subject a, Subject b, long run, PairFilter filter, int leastDistance) {
-    ends = new Subject[] {a, b};
+  private Candidate(Side a, Side b, int step, long run, PairFilter filter) {
+    sides = new Side[] {a, b};
+    this.step = step;
     this.run = run;
-    greatestDistance = (int) filter.greatestDistance(a.size, b.size);
-    want(leastDistance + SPARE_SUMS);
+    greatestDistance = (int) filter.greatestDistance(a.subject.size, b.subject.size);
+  }
+
+  /** The two signatures are of the same step. */
+  static Candidate of(
+      Subject a, Subject b, SignatureList two, int step, long run, PairFilter filter) {
+    Candidate pair =
+        new Candidate(
+            new Side(a, Drops.of(two, 0, 1)), new Side(b, Drops.of(two, 1, 0)), step, run, filter);
+    int leastLeft = PairFilter.leastDistance(two, 0, two, 1) - pair.dropped();
+    if (leastLeft > 0 || pair.dropped() > pair.greatestDistance) {
+      pair.want(leastLeft, SPARE_SUMS);
+    }
+    return pair;
   }
 
   Stage stage() {
     return stage;
   }
 
-  int wantedSums() {
-    return wantedSums;
+  Subject end(int side) {
+    return sides[side].subject;
   }
 
-  char[] locator() {
-    return locator;
+  Subject other(Subject end) {
+    return sides[0].subject.id == end.id ? end(1) : end(0);
   }
 
   /** Exact for a decided pair, unless a bound has refuted it: then 0. */
@@ -65,115 +83,136 @@ final class Candidate {
     return overlap;
   }
 
-  Subject other(Subject end) {
-    return ends[1 - side(end)];
-  }
-
   /** Whether the pair waits for an answer from this end's home. */
   boolean awaits(Subject end) {
     return end.tokens == null
         && switch (stage) {
-          case SUMS -> end.sums.length < wantedSums;
-          case REMAINDERS -> remainders[side(end)] == null;
+          case SUMS -> sideOf(end).sums.length < wantedSums;
+          case REMAINDERS -> sideOf(end).remainder == null;
           case TOKENS -> true;
           case DECIDED -> false;
         };
   }
 
-  void answer(Subject end, Answers.Remainder remainder) {
-    remainders[side(end)] = remainder;
+  /** Whether the answers now awaited nearly always decide the pair. */
+  boolean isLastQuestion() {
+    return stage == Stage.REMAINDERS && wantedSums > 0;
+  }
+
+  /** An answer goes to the side that asked, so it is lost if the pair has begun again since. */
+  Side sideOf(Subject end) {
+    return sides[sides[0].subject.id == end.id ? 0 : 1];
+  }
+
+  /** What it waits for from an end, in the stage of sums or of remainders. */
+  Check question(Side side, boolean wantsName) {
+    long place = SignatureId.place(side.subject.id);
+    return new Check(place, step, side.drops.positions(), wanted(side), wantsName);
   }
 
   /** Goes as far as the answers so far allow. An end whose tokens are here needs no asking. */
   void advance() {
-    while (stage != Stage.DECIDED && !awaits(ends[0]) && !awaits(ends[1])) {
-      if (ends[0].tokens != null && ends[1].tokens != null) {
-        decide(ends[0].tokens.overlap(ends[1].tokens));
+    if (stage != Stage.DECIDED
+        && dropped() > 0
+        && (end(0).tokens != null || end(1).tokens != null)) {
+      beginAgainWithoutDrops();
+    }
+    while (stage != Stage.DECIDED && !awaits(end(0)) && !awaits(end(1))) {
+      SortedTokens one = end(0).tokens;
+      SortedTokens other = end(1).tokens;
+      if (one != null && other != null) {
+        decide(one.overlap(other));
       } else if (stage == Stage.SUMS) {
-        locate();
+        locate(answer(sides[0]).sums(), answer(sides[1]).sums());
       } else {
-        compareRemainders();
+        compareRemainders(answer(sides[0]), answer(sides[1]));
       }
     }
   }
 
   void write(ByteWriter out) {
-    out.number(ends[0].id).number(ends[1].id).number(run).text(stage.name());
-    PowerSums.write(locator, out.number(wantedSums));
-    for (Answers.Remainder remainder : remainders) {
-      out.flag(remainder != null);
-      if (remainder != null) {
-        out.number(remainder.name()).number(remainder.removed());
-        out.fixed(remainder.digest(), Long.BYTES);
-      }
-    }
+    Arrays.stream(sides).forEach(side -> side.write(out));
+    PowerSums.write(locator, out.number(step).number(run).text(stage.name()).number(wantedSums));
   }
 
   static Candidate read(ByteReader in, LongFunction<Subject> subjects, PairFilter filter) {
     Candidate pair =
         new Candidate(
-            subjects.apply(in.number()), subjects.apply(in.number()), in.number(), filter, 0);
+            Side.read(in, subjects),
+            Side.read(in, subjects),
+            in.smallNumber(),
+            in.number(),
+            filter);
     pair.stage = Stage.valueOf(in.text());
     pair.wantedSums = in.smallNumber();
     pair.locator = PowerSums.read(in);
-    for (int side = 0; side < 2; side++) {
-      if (in.flag()) {
-        pair.remainders[side] =
-            new Answers.Remainder(in.number(), in.smallNumber(), in.fixed(Long.BYTES));
-      }
-    }
     return pair;
   }
 
-  /** One sum more than the greatest distance refutes a pair, so no more are ever asked for. */
-  private void want(int sums) {
-    wantedSums = Math.min(sums, greatestDistance + 1);
-    if (wantedSums > PowerSums.MOST) {
-      stage = Stage.TOKENS;
+  /** The owner can answer for an end whose tokens it has, but it cannot rank them. */
+  private void beginAgainWithoutDrops() {
+    int leastDistance = dropped();
+    Arrays.setAll(sides, side -> new Side(end(side), Drops.NONE));
+    if (stage != Stage.TOKENS) {
+      want(leastDistance, MORE_SUMS);
     }
   }
 
-  private void locate() {
-    char[] one = sumsOf(ends[0]);
-    char[] other = sumsOf(ends[1]);
-    int known = Math.min(one.length, other.length);
-    char[] found = PowerSums.locator(one, other);
-    if (found.length > greatestDistance) {
+  private int dropped() {
+    return sides[0].drops.tokens() + sides[1].drops.tokens();
+  }
+
+  /** One sum more than the distance that is left refutes a pair, so no more are ever asked for. */
+  private void want(int leastLeft, int spare) {
+    int allowed = greatestDistance - dropped();
+    wantedSums = Math.min(leastLeft + spare, allowed + 1);
+    if (leastLeft > allowed) {
       decide(0);
-    } else if (found.length < known) {
+    } else {
+      stage = wantedSums > PowerSums.MOST ? Stage.TOKENS : Stage.SUMS;
+    }
+  }
+
+  private void locate(char[] one, char[] other) {
+    char[] found = PowerSums.locator(one, other);
+    if (found.length < wantedSums) {
       locator = found;
       stage = Stage.REMAINDERS;
+      Arrays.stream(sides).forEach(side -> side.remainder = null);
     } else {
-      want(known + Math.max(SPARE_SUMS + 1, known / 2));
+      want(found.length, Math.max(MORE_SUMS, found.length / 2));
     }
   }
 
-  private char[] sumsOf(Subject end) {
-    return end.tokens == null ? end.sums : end.tokens.sums(0, wantedSums);
-  }
-
-  private void compareRemainders() {
-    Answers.Remainder one = remainderOf(ends[0]);
-    Answers.Remainder other = remainderOf(ends[1]);
+  private void compareRemainders(CheckAnswer one, CheckAnswer other) {
     if (one.digest() == other.digest() && one.removed() + other.removed() == locator.length) {
-      decide(ends[0].size - one.removed());
+      decide(sides[0].kept() - one.removed());
+    } else if (wantedSums == 0) {
+      // The two sets are of one size, and not equal.
+      want(2, SPARE_SUMS);
     } else {
       stage = Stage.TOKENS;
     }
   }
 
-  private Answers.Remainder remainderOf(Subject end) {
-    return end.tokens == null
-        ? Objects.requireNonNull(remainders[side(end)])
-        : end.tokens.remainder(end.name, locator);
+  private Check.Wanted wanted(Side side) {
+    return stage == Stage.SUMS
+        ? new Check.Sums(side.sums.length, wantedSums)
+        : new Check.Digest(locator);
+  }
+
+  private CheckAnswer answer(Side side) {
+    if (side.subject.tokens != null) {
+      return side.subject.tokens.answer(
+          stage == Stage.SUMS ? new Check.Sums(0, wantedSums) : new Check.Digest(locator));
+    }
+    return stage == Stage.SUMS
+        ? new CheckAnswer(side.sums, 0, 0)
+        : Objects.requireNonNull(side.remainder);
   }
 
   private void decide(int common) {
     overlap = common;
     stage = Stage.DECIDED;
-  }
-
-  private int side(Subject end) {
-    return end.id == ends[0].id ? 0 : 1;
   }
 }

@@ -3,37 +3,27 @@ package nearjoin.join.signatures.verify;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import nearjoin.join.signatures.messages.Questions;
+import java.util.stream.Stream;
+import nearjoin.join.signatures.messages.Answers;
+import nearjoin.join.signatures.messages.Check;
 import nearjoin.join.signatures.signature.SignatureId;
 
 /** What verification asks one office in one round, and whom the answers are for. */
 public final class PairQuestions {
-  final List<Subject> forSums = new ArrayList<>();
-  final List<Subject> forRemainders = new ArrayList<>();
-  final List<Candidate> remainderPairs = new ArrayList<>();
-  final List<Subject> forTokens = new ArrayList<>();
-  private final List<Questions.Sums> sums = new ArrayList<>();
+  private final List<Check> checks = new ArrayList<>();
+  private final List<Side> forChecks = new ArrayList<>();
+  private final List<Subject> forTokens = new ArrayList<>();
   private long tokensRead;
 
-  public List<Questions.Sums> sums() {
-    return sums;
-  }
-
-  public List<Questions.Remainder> remainders() {
-    return IntStream.range(0, forRemainders.size())
-        .mapToObj(
-            i ->
-                new Questions.Remainder(
-                    placeOf(forRemainders.get(i)), remainderPairs.get(i).locator()))
-        .toList();
+  public List<Check> checks() {
+    return checks;
   }
 
   public long[] tokens() {
-    return forTokens.stream().mapToLong(PairQuestions::placeOf).toArray();
+    return forTokens.stream().mapToLong(subject -> SignatureId.place(subject.id)).toArray();
   }
 
-  /** The tokens in the records that the office must read for this. */
+  /** The tokens that the office must go through for this. */
   public long tokensRead() {
     return tokensRead;
   }
@@ -42,40 +32,49 @@ public final class PairQuestions {
    * Adds what the subject's pairs wait for. If a partner's home is away, that is the whole token
    * set: the pair can then be decided whenever that home is back, whoever else is up.
    */
-  void add(Subject subject, IntPredicate isAway) {
-    List<Candidate> waiting = subject.candidates.stream().filter(it -> it.awaits(subject)).toList();
+  void add(Subject subject, IntPredicate isAway, long mostTokens) {
     if (subject.tokens == null
         && subject.candidates.stream().anyMatch(it -> needsTokens(it, subject, isAway))) {
       forTokens.add(subject);
-    } else if (waiting.isEmpty()) {
+      tokensRead += subject.size;
       return;
-    } else {
-      int wanted = 0;
-      for (Candidate pair : waiting) {
-        if (pair.stage() == Candidate.Stage.SUMS) {
-          wanted = Math.max(wanted, pair.wantedSums());
-        } else {
-          forRemainders.add(subject);
-          remainderPairs.add(pair);
-        }
-      }
-      if (wanted > 0) {
-        forSums.add(subject);
-        sums.add(new Questions.Sums(placeOf(subject), subject.sums.length, wanted));
+    }
+    boolean lacksName = subject.name == Subject.NO_NAME;
+    for (Candidate pair : subject.candidates) {
+      if (pair.awaits(subject) && tokensRead < mostTokens) {
+        // A match always passes through a digest, and most false candidates never do.
+        boolean wantsName = lacksName && pair.stage() == Candidate.Stage.REMAINDERS;
+        lacksName &= !wantsName;
+        forChecks.add(pair.sideOf(subject));
+        checks.add(pair.question(forChecks.getLast(), wantsName));
+        tokensRead += subject.size;
       }
     }
-    tokensRead += subject.size;
+  }
+
+  /** Takes note of the answers, and returns whom they were about. */
+  List<Subject> accept(Answers answers) {
+    int name = answers.names().length - (int) checks.stream().filter(Check::wantsName).count();
+    for (int i = 0; i < checks.size(); i++) {
+      forChecks.get(i).accept(checks.get(i).wanted(), answers.checks().get(i));
+      if (checks.get(i).wantsName()) {
+        forChecks.get(i).subject.name = answers.names()[name++];
+      }
+    }
+    for (int i = 0; i < forTokens.size(); i++) {
+      forTokens.get(i).name = answers.tokens().get(i).name();
+      forTokens.get(i).tokens = SortedTokens.of(answers.tokens().get(i).tokens());
+    }
+    return Stream.concat(forChecks.stream().map(side -> side.subject), forTokens.stream())
+        .distinct()
+        .toList();
   }
 
   private static boolean needsTokens(Candidate pair, Subject end, IntPredicate isAway) {
     Subject other = pair.other(end);
     return pair.stage() == Candidate.Stage.TOKENS
-        || (pair.stage() == Candidate.Stage.SUMS
-            && pair.awaits(other)
+        || (pair.awaits(other)
+            && !pair.isLastQuestion()
             && isAway.test(SignatureId.office(other.id)));
-  }
-
-  private static long placeOf(Subject subject) {
-    return SignatureId.place(subject.id);
   }
 }

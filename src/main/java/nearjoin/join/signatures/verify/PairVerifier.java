@@ -1,6 +1,5 @@
 package nearjoin.join.signatures.verify;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -8,7 +7,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.messages.Answers;
@@ -41,15 +39,10 @@ public final class PairVerifier {
     return pairsByRun.isEmpty() ? Long.MAX_VALUE : pairsByRun.firstKey();
   }
 
-  /** The pair's signatures are those at {@code at} and the next. */
-  public void add(long idA, long idB, SignatureList signatures, int at, long run) {
+  /** {@code two} has the ends' signatures of one step: the later, the fewer bytes it takes. */
+  public void add(long idA, long idB, SignatureList two, int step, long run) {
     Candidate pair =
-        new Candidate(
-            subject(idA, signatures.size(at)),
-            subject(idB, signatures.size(at + 1)),
-            run,
-            filter,
-            PairFilter.leastDistance(signatures, at, signatures, at + 1));
+        Candidate.of(subject(idA, two.size(0)), subject(idB, two.size(1)), two, step, run, filter);
     link(pair);
     advance(pair);
   }
@@ -61,7 +54,7 @@ public final class PairVerifier {
       if (questions.tokensRead() >= mostTokens) {
         break;
       }
-      questions.add(subject, isAway);
+      questions.add(subject, isAway, mostTokens);
     }
     return questions;
   }
@@ -72,25 +65,8 @@ public final class PairVerifier {
   }
 
   public void accept(PairQuestions asked, Answers answers) {
-    for (int i = 0; i < asked.forSums.size(); i++) {
-      Subject subject = asked.forSums.get(i);
-      char[] more = answers.sums().get(i);
-      int from = asked.sums().get(i).from();
-      subject.sums = Arrays.copyOf(subject.sums, from + more.length);
-      System.arraycopy(more, 0, subject.sums, from, more.length);
-    }
-    for (int i = 0; i < asked.forRemainders.size(); i++) {
-      Subject subject = asked.forRemainders.get(i);
-      subject.name = answers.remainders().get(i).name();
-      asked.remainderPairs.get(i).answer(subject, answers.remainders().get(i));
-    }
-    for (int i = 0; i < asked.forTokens.size(); i++) {
-      Subject subject = asked.forTokens.get(i);
-      subject.name = answers.tokens().get(i).name();
-      subject.tokens = SortedTokens.of(answers.tokens().get(i).tokens());
-    }
-    Stream.of(asked.forSums, asked.forRemainders, asked.forTokens)
-        .flatMap(List::stream)
+    asked
+        .accept(answers)
         .forEach(subject -> List.copyOf(subject.candidates).forEach(this::advance));
   }
 
@@ -98,7 +74,7 @@ public final class PairVerifier {
   public void drop(LongPredicate gone, long baseRun) {
     all().stream()
         .filter(
-            pair -> pair.run <= baseRun || gone.test(pair.ends[0].id) || gone.test(pair.ends[1].id))
+            pair -> pair.run <= baseRun || gone.test(pair.end(0).id) || gone.test(pair.end(1).id))
         .forEach(this::unlink);
   }
 
@@ -117,7 +93,7 @@ public final class PairVerifier {
 
   private List<Candidate> all() {
     return subjects.values().stream()
-        .flatMap(end -> end.candidates.stream().filter(pair -> pair.ends[0].id == end.id))
+        .flatMap(end -> end.candidates.stream().filter(pair -> pair.end(0).id == end.id))
         .toList();
   }
 
@@ -129,8 +105,8 @@ public final class PairVerifier {
     pair.advance();
     if (pair.stage() == Candidate.Stage.DECIDED) {
       unlink(pair);
-      Subject a = pair.ends[0];
-      Subject b = pair.ends[1];
+      Subject a = pair.end(0);
+      Subject b = pair.end(1);
       int union = a.size + b.size - pair.overlap();
       if (threshold.isMetBy(pair.overlap(), union)) {
         matches.accept(new Match(a.id, a.name, b.id, b.name, pair.overlap(), union, pair.run));
@@ -139,7 +115,7 @@ public final class PairVerifier {
   }
 
   private void link(Candidate pair) {
-    for (Subject end : pair.ends) {
+    for (Subject end : List.of(pair.end(0), pair.end(1))) {
       end.candidates.add(pair);
     }
     pairsByRun.merge(pair.run, 1, Integer::sum);
@@ -147,7 +123,7 @@ public final class PairVerifier {
   }
 
   private void unlink(Candidate pair) {
-    for (Subject end : pair.ends) {
+    for (Subject end : List.of(pair.end(0), pair.end(1))) {
       end.candidates.remove(pair);
       if (end.candidates.isEmpty()) {
         subjects.remove(end.id);

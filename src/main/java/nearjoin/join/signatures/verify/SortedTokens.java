@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.join.shared.PowerSums;
-import nearjoin.join.signatures.messages.Answers;
+import nearjoin.join.signatures.messages.Check;
+import nearjoin.join.signatures.messages.CheckAnswer;
+import nearjoin.join.signatures.plan.Signer;
 import nearjoin.records.tokens.TokenSet;
 
 /** A token set as verification sees it. An office and an owner get the same answers from it. */
@@ -23,22 +27,30 @@ public final class SortedTokens {
     Arrays.setAll(hashes, i -> Hashing.xxh3_64().hashBytesToLong(texts[i]));
   }
 
-  public static SortedTokens of(TokenSet tokens) {
-    byte[][] texts = new byte[tokens.size()][];
-    Arrays.setAll(texts, tokens::utf8);
-    return new SortedTokens(texts);
+  /** Those of a record's tokens that a check does not drop. */
+  public static SortedTokens kept(TokenSet tokens, Check check, Signer signer) {
+    BitSet dropped = signer.tokensOfRanksAt(tokens, check.step(), check.dropped());
+    return new SortedTokens(
+        IntStream.range(0, tokens.size())
+            .filter(i -> !dropped.get(i))
+            .mapToObj(tokens::utf8)
+            .toArray(byte[][]::new));
   }
 
   static SortedTokens of(List<String> tokens) {
     return new SortedTokens(tokens.stream().map(it -> it.getBytes(UTF_8)).toArray(byte[][]::new));
   }
 
-  public char[] sums(int from, int to) {
-    return Arrays.copyOfRange(PowerSums.of(hashes, to), from, to);
+  public CheckAnswer answer(Check.Wanted wanted) {
+    return switch (wanted) {
+      case Check.Sums(int from, int to) ->
+          new CheckAnswer(Arrays.copyOfRange(PowerSums.of(hashes, to), from, to), 0, 0);
+      case Check.Digest(char[] locator) -> remainder(locator);
+    };
   }
 
   /** The digest is 64 bits of SHA-256, over the tokens that are not roots of the locator. */
-  public Answers.Remainder remainder(long name, char[] locator) {
+  private CheckAnswer remainder(char[] locator) {
     ByteWriter rest = new ByteWriter();
     int removed = 0;
     for (int i = 0; i < texts.length; i++) {
@@ -48,7 +60,7 @@ public final class SortedTokens {
         rest.bytes(texts[i]);
       }
     }
-    return new Answers.Remainder(name, removed, Hashes.digest(rest.toBytes()));
+    return new CheckAnswer(new char[0], removed, Hashes.digest(rest.toBytes()));
   }
 
   int overlap(SortedTokens other) {

@@ -4,16 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.join.shared.PowerSums;
 import org.jspecify.annotations.Nullable;
 
 /** A record of one or more undecided candidates, and what its home has said of it. */
 final class Subject {
+  /** Names are numbers of writes, which start at 1. */
+  static final long NO_NAME = 0;
+
   final long id;
   final int size;
   final List<Candidate> candidates = new ArrayList<>(1);
-  char[] sums = {};
-  long name;
+  long name = NO_NAME;
   @Nullable SortedTokens tokens;
 
   Subject(long id, int size) {
@@ -22,14 +23,13 @@ final class Subject {
   }
 
   void write(ByteWriter out) {
-    PowerSums.write(sums, out.number(id).number(size).number(name));
+    out.number(id).number(size).number(name);
     out.list(tokens == null ? List.of() : tokens.list(), out::text);
   }
 
   static Subject read(ByteReader in) {
     Subject subject = new Subject(in.number(), in.smallNumber());
     subject.name = in.number();
-    subject.sums = PowerSums.read(in);
     List<String> tokens = in.list(in::text);
     subject.tokens = tokens.isEmpty() ? null : SortedTokens.of(tokens);
     return subject;

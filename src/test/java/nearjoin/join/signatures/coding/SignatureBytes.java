@@ -18,15 +18,12 @@ import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.tokens.MatchSettings;
 
 /**
- * Prints the bytes that signatures, crowds and false candidates cost: see docs/signatures.md. Its
+ * Prints the bytes that signatures, crowds and verification cost: see docs/signatures.md. Its
  * arguments are an empty scratch folder, and then a folder of records or {@code PROFILE RECORDS
  * OFFICES SEED [NOTICE_WORDS]}. A generated workload is followed by a night, which has a notice if
  * its words are given.
  */
 public final class SignatureBytes {
-  /** What it costs to verify a candidate, about. */
-  private static final int FALSE_CANDIDATE_BYTES = 80;
-
   private SignatureBytes() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -43,26 +40,25 @@ public final class SignatureBytes {
   }
 
   private static void print(String run, long fixedBytes, List<SignatureTrial.Step> steps) {
-    double records = steps.getFirst().signatures();
-    double bytes = steps.stream().mapToLong(SignatureTrial.Step::bytes).sum();
-    double wrong = steps.stream().mapToLong(SignatureTrial.Step::falseCandidates).sum();
+    double records = (double) steps.getFirst().signatures();
+    long bytes = steps.stream().mapToLong(step -> step.bytes() + step.verifyBytes()).sum();
     System.out.printf(
         Locale.ROOT,
-        "%s, for a record: %.2f bytes; sample and plan %.2f; %.4f false candidates, %.4f matches",
+        "%s: %.2f bytes a record, of which sample and plan %.2f%n",
         run,
-        (fixedBytes + bytes + FALSE_CANDIDATE_BYTES * wrong) / records,
-        fixedBytes / records,
-        wrong / records,
-        steps.stream().mapToLong(SignatureTrial.Step::matches).sum() / records);
+        (double) (fixedBytes + bytes) / records,
+        (double) fixedBytes / records);
     for (SignatureTrial.Step step : steps) {
       System.out.printf(
           Locale.ROOT,
-          " | %.3f sent, %.2f B, %.1f us",
-          step.signatures() / records,
-          step.bytes() / records,
-          step.joinNanos() / 1e3 / records);
+          "  %.3f sent, %.2f bytes, %.1f us; %d candidates, %d matches, %.1f bytes a candidate%n",
+          (double) step.signatures() / records,
+          (double) step.bytes() / records,
+          (double) step.joinNanos() / 1e3 / records,
+          step.candidates(),
+          step.matches(),
+          (double) step.verifyBytes() / (double) Math.max(1, step.candidates()));
     }
-    System.out.println();
   }
 
   private static List<Registry> generate(String[] args) {

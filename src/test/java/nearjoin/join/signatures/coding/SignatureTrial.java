@@ -6,11 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,6 +21,8 @@ import nearjoin.join.signatures.plan.Registry;
 import nearjoin.join.signatures.plan.Signer;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
+import nearjoin.join.signatures.verify.Homes;
+import nearjoin.join.signatures.verify.PairVerifier;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
 
@@ -33,7 +34,13 @@ final class SignatureTrial implements AutoCloseable {
   private static final int BATCH = 250_000;
 
   /** What one step cost. */
-  record Step(long signatures, long bytes, long matches, long falseCandidates, long joinNanos) {}
+  record Step(
+      long signatures,
+      long bytes,
+      long candidates,
+      long matches,
+      long verifyBytes,
+      long joinNanos) {}
 
   private record Part(long[] ids, SignatureList signatures, int bytes) {}
 
@@ -70,14 +77,11 @@ final class SignatureTrial implements AutoCloseable {
       JoinOutput found = table.joinNew(plan.crowdLimit(step), _ -> {});
       long nanos = cpuNanos() - start;
       long[] pairs = found.pairs();
-      long matches =
-          IntStream.range(0, pairs.length / 2)
-              .parallel()
-              .filter(i -> match(pairs[2 * i], pairs[2 * i + 1]))
-              .count();
+      AtomicInteger matches = new AtomicInteger();
+      long verified = verify(pairs, step, matches);
       long signatures = parts.stream().mapToLong(part -> part.ids().length).sum();
       long bytes = parts.stream().mapToLong(Part::bytes).sum();
-      steps.add(new Step(signatures, bytes, matches, pairs.length / 2 - matches, nanos));
+      steps.add(new Step(signatures, bytes, pairs.length / 2, matches.get(), verified, nanos));
       parts = step + 1 < plan.steps() ? refinements(step + 1, found.newlyCrowded()) : List.of();
     }
     return steps;
@@ -133,12 +137,22 @@ final class SignatureTrial implements AutoCloseable {
     return new Part(ids, decoded, question.finish().length + bytes.length);
   }
 
-  private boolean match(long a, long b) {
-    Set<String> union = new HashSet<>(tokens(a).tokens());
-    int sizeA = union.size();
-    TokenSet other = tokens(b);
-    union.addAll(other.tokens());
-    return plan.settings().threshold().isMetBy(sizeA + other.size() - union.size(), union.size());
+  private long verify(long[] pairs, int step, AtomicInteger matches) {
+    PairVerifier verifier =
+        new PairVerifier(plan.settings().threshold(), _ -> matches.incrementAndGet());
+    for (int i = 0; i < pairs.length; i += 2) {
+      verifier.add(
+          pairs[i],
+          pairs[i + 1],
+          tables.get(step).get(Arrays.copyOfRange(pairs, i, i + 2)),
+          step,
+          1);
+    }
+    Homes homes = new Homes(plan, this::tokens);
+    while (verifier.undecided() > 0) {
+      placesByOffice.keySet().forEach(office -> homes.ask(verifier, office, _ -> false));
+    }
+    return homes.bytes();
   }
 
   private TokenSet tokens(long id) {
