@@ -119,6 +119,11 @@ final class Jvm {
       options.addAll(EVERY_BRANCH);
       options.add("-Xms" + node.heapMb() / 8 + "m");
     }
+    if (realSize && node.ownerFit()) {
+      // As a deployed node has, for a large cell's join. The JVM then cannot use a class cache.
+      options.removeIf(option -> option.startsWith("-XX:AOTCache="));
+      options.add("--add-modules=jdk.incubator.vector");
+    }
     int cores = Runtime.getRuntime().availableProcessors();
     if (node.ownerFit() && !node.head()) {
       cores = Math.min(cores, MOST_CORES);

@@ -34,7 +34,17 @@ public final class SignatureTable implements AutoCloseable {
 
   /** An empty checkpoint makes an empty table. */
   public static SignatureTable open(Path folder, Threshold threshold, byte[] checkpoint) {
-    return new SignatureTable(folder, threshold, checkpoint, Tuning.DEFAULT);
+    return open(folder, threshold, 0, checkpoint);
+  }
+
+  /**
+   * The same, for signatures that begin with their offices' own ranks.
+   *
+   * @param localRanks two offices seldom share a rank below this one. It affects only the speed.
+   */
+  public static SignatureTable open(
+      Path folder, Threshold threshold, int localRanks, byte[] checkpoint) {
+    return new SignatureTable(folder, threshold, checkpoint, Tuning.usual(localRanks));
   }
 
   /**

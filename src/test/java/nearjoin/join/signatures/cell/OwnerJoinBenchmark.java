@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -31,6 +32,8 @@ import nearjoin.records.tokens.Tokeniser;
  *
  * <pre>
  * build FOLDER PROFILE RECORDS [NOTICE_WORDS [STEP]]   signs day 0 and day 1
+ * grow FOLDER SOURCE_FOLDER RECORDS                   redraws a built cell, 40 times as fast
+ * crowd FOLDER SHAPE RECORDS                          writes one of {@link CrowdShapes}
  * first FOLDER [TIMES]                                 joins day 0 with itself
  * night FOLDER [TIMES]                                 joins day 1 with both
  * connect FOLDER [TIMES]                               connects the crowds of day 0
@@ -39,7 +42,9 @@ import nearjoin.records.tokens.Tokeniser;
 public final class OwnerJoinBenchmark {
   private static final int OFFICES = 100;
   private static final int BATCH = 1 << 11;
-  private static final int CROWD_LIMIT = Integer.getInteger("crowdLimit", 3);
+  private static final int CROWD_LIMIT = Integer.getInteger("crowdLimit", 1);
+
+  private static final int LOCAL_RANKS = Integer.getInteger("localRanks", 1 << 14);
 
   private OwnerJoinBenchmark() {}
 
@@ -49,9 +54,17 @@ public final class OwnerJoinBenchmark {
       Profile profile = Profile.valueOf(args[2].toUpperCase(Locale.ROOT));
       int notice = args.length > 4 ? Integer.parseInt(args[4]) : 0;
       WorkloadSpec spec = WorkloadSpec.of(Long.parseLong(args[3]), OFFICES, profile, 1);
+      spec = spec.withStormSize(Integer.getInteger("storm", spec.stormSize()));
       spec = spec.withDays(List.of(notice > 0 ? DayKind.NOTICE : DayKind.ORDINARY));
       Workload workload = new Workload(notice > 0 ? spec.withNoticeWords(notice) : spec);
       build(folder, workload, args.length > 5 ? Integer.parseInt(args[5]) : 0);
+    } else if (args[0].equals("crowd")) {
+      RowStore store = RowStore.open(Files.createDirectories(folder), new byte[0]);
+      CrowdShapes.valueOf(args[2].toUpperCase(Locale.ROOT))
+          .write(Integer.parseInt(args[3]), store::add);
+      Files.write(folder.resolve("first"), store.checkpoint());
+    } else if (args[0].equals("grow")) {
+      grow(folder, folder.resolveSibling(args[2]), Long.parseLong(args[3]));
     } else {
       for (int left = args.length > 2 ? Integer.parseInt(args[2]) : 1; left > 0; left--) {
         time(folder, args[0]);
@@ -73,6 +86,30 @@ public final class OwnerJoinBenchmark {
     long ranks = store.chunks().stream().mapToLong(chunk -> chunk.ranks()).sum();
     System.out.printf(
         "%,d signatures of %.1f ranks%n", store.endRow(), (double) ranks / store.endRow());
+  }
+
+  private static void grow(Path folder, Path source, long records) throws IOException {
+    RowStore built = RowStore.open(source, Files.readAllBytes(source.resolve("first")));
+    long[] rows = LongStream.range(0, built.endRow()).filter(row -> row % 16 == 0).toArray();
+    RedrawnSignatures signatures = new RedrawnSignatures(built, rows, LOCAL_RANKS);
+    RowStore store = RowStore.open(Files.createDirectories(folder), new byte[0]);
+    for (int day = 0; day <= 1; day++) {
+      for (int office = 0; office < OFFICES; office++) {
+        long count = signatures.shareOf(office, day == 0 ? records : records / 80);
+        long first = SignatureId.of(office, (long) day << 32);
+        LongStream.range(0, Math.ceilDiv(count, 8 * BATCH))
+            .parallel()
+            .mapToObj(
+                i ->
+                    LongStream.range(
+                            first + i * 8 * BATCH, first + Math.min(count, (i + 1) * 8 * BATCH))
+                        .toArray())
+            .map(ids -> Map.entry(ids, signatures.of(ids)))
+            .forEachOrdered(batch -> store.add(batch.getKey(), batch.getValue()));
+      }
+      Files.write(folder.resolve(day == 0 ? "first" : "night"), store.checkpoint());
+      store.markJoined();
+    }
   }
 
   private static Plan learn(Workload workload) throws InterruptedException {
@@ -112,10 +149,15 @@ public final class OwnerJoinBenchmark {
                 store.add(LongStream.range(next[0], next[0] += batch.count()).toArray(), batch));
   }
 
+  private static void report(double done, long began) {
+    System.err.printf("%.2f%% after %.1f s%n", 100 * done, (System.nanoTime() - began) / 1e9);
+  }
+
   private static void time(Path folder, String what) throws IOException, InterruptedException {
     byte[] checkpoint = Files.readAllBytes(folder.resolve(what.equals("night") ? what : "first"));
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    try (SignatureTable table = SignatureTable.open(folder, Threshold.DEFAULT, checkpoint)) {
+    try (SignatureTable table =
+        SignatureTable.open(folder, Threshold.DEFAULT, LOCAL_RANKS, checkpoint)) {
       long fresh = table.newCount();
       long[] crowded =
           what.equals("connect") ? table.joinNew(CROWD_LIMIT, _ -> {}).newlyCrowded() : null;
@@ -123,7 +165,7 @@ public final class OwnerJoinBenchmark {
       long cpu = system.getProcessCpuTime();
       JoinOutput output =
           crowded == null
-              ? table.joinNew(CROWD_LIMIT, _ -> {})
+              ? table.joinNew(CROWD_LIMIT, done -> report(done, began))
               : new JoinOutput(table.connectCrowded(crowded, new long[0]), crowded);
       System.out.printf(
           "%s: %,d new of %,d: %.2f s, %.2f us of CPU each; %,d pairs (hash %08x), %,d crowded%n",

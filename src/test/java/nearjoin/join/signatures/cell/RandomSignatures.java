@@ -37,6 +37,11 @@ final class RandomSignatures {
     }
   }
 
+  /** Any number is right, since it affects only the speed. */
+  int localRanks() {
+    return ranks * rankStep * oneOf(0, 1, 2, 8) / 16;
+  }
+
   SignatureList next(int count) {
     SignatureList signatures = new SignatureList();
     for (int i = 0; i < count; i++) {

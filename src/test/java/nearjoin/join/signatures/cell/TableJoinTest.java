@@ -26,15 +26,16 @@ class TableJoinTest {
       List.of("0.8", "0.8", "0.8", "0.05", "0.5", "0.7", "0.8333", "0.95", "1");
 
   /** Eager ones reach the deep groups, and small ones need several blocks, passes and tiles. */
-  private static final List<Tuning> TUNINGS =
-      List.of(
-          new Tuning(1 << 26, 0, 1 << 13, true),
-          new Tuning(1 << 26, 40, 1 << 13, true),
-          new Tuning(1 << 26, 2000, 1 << 13, true),
-          new Tuning(1 << 16, 200, 16, true),
-          new Tuning(1 << 18, 100, 64, false),
-          new Tuning(1 << 26, Long.MAX_VALUE, 1 << 13, false),
-          Tuning.DEFAULT);
+  private static List<Tuning> tunings(double vectorPairs, int localRanks) {
+    return List.of(
+        new Tuning(1 << 26, 0, 1 << 13, true, vectorPairs, localRanks),
+        new Tuning(1 << 26, 40, 1 << 13, true, vectorPairs, localRanks),
+        new Tuning(1 << 26, 2000, 1 << 13, true, vectorPairs, localRanks),
+        new Tuning(1 << 16, 200, 16, true, vectorPairs, localRanks),
+        new Tuning(1 << 18, 100, 64, false, vectorPairs, localRanks),
+        new Tuning(1 << 26, Long.MAX_VALUE, 1 << 13, false, vectorPairs, localRanks),
+        Tuning.usual(localRanks));
+  }
 
   @TempDir Path folder;
 
@@ -47,8 +48,9 @@ class TableJoinTest {
   void findsWhatBruteForceFinds(int seed) throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed);
     Threshold threshold = Threshold.parse(THRESHOLDS.get(seed % THRESHOLDS.size()));
-    Tuning tuning = TUNINGS.get(seed % TUNINGS.size());
     RandomSignatures source = new RandomSignatures(random, threshold);
+    List<Tuning> tunings = tunings(seed % 2 == 0 ? 0 : Double.MAX_VALUE, source.localRanks());
+    Tuning tuning = tunings.get(seed % tunings.size());
     BruteForceTable expected = new BruteForceTable(threshold);
     int offices = random.nextInt(2, 7);
     int crowdLimit = new int[] {1, 3, 16, Integer.MAX_VALUE}[random.nextInt(4)];

@@ -3,37 +3,43 @@ package nearjoin.join.signatures.cell.search;
 import java.util.Arrays;
 
 /**
- * Up to 128 rows, transposed: for each rank, one bit for each row that has it. Adding up the
- * columns of a probe's ranks then counts its common ranks with 64 rows at a time. Ranks may share a
+ * A few hundred rows, transposed: for each rank, one bit for each row that has it. Adding up the
+ * columns of a probe's ranks then counts its common ranks with all rows at once. Ranks may share a
  * column, and a probe's repeats all count, so a count is never too low. Reused.
  */
 final class BitMatrix {
-  static final int WORDS = 2;
-  static final int ROWS = WORDS * Long.SIZE;
-
-  /** What {@link #filter} counts up to. */
-  static final int FILTER_COUNT = 4;
-
   /** What {@link #atLeast} counts up to. */
   static final int MOST_COUNT = 128;
 
+  /** The longs in a column. */
+  final int words;
+
   private final long[] offices;
-  private long[] columns = {};
+  long[] columns = {};
 
   /** The rows with two or more ranks in a column. Only those of known ranks are kept right. */
   private long[] doubles = {};
 
-  private int mask;
-  private final int[] addresses = new int[ROWS];
-  private char[] data = {};
+  int mask;
+  private final int[] addresses;
+  char[] data = {};
+
+  /** The lowest of the rows' last ranks. */
+  int firstEnd;
+
   private int count;
-  private final long[] present = new long[WORDS];
+  private int firstRow;
+  private int endRow;
 
-  /** What the last call of {@link #filter} let pass. */
-  final long[] hits = new long[WORDS];
+  /** What the last call of a {@link CountFilter} let pass. */
+  final long[] hits;
 
-  BitMatrix(int officeCount) {
-    offices = new long[officeCount * WORDS];
+  BitMatrix(int words, int officeCount) {
+    this.words = words;
+    addresses = new int[words * Long.SIZE];
+
+    hits = new long[words];
+    offices = new long[officeCount * words];
   }
 
   /** Holds the ranks that these rows have not passed, other than those known to be common. */
@@ -45,23 +51,23 @@ final class BitMatrix {
       addresses[i] = rows.addresses[indexes[from + i]];
       longest = Math.max(longest, Row.length(data, addresses[i]));
     }
-    clear(Math.clamp(Integer.highestOneBit(longest) * 128L, 1 << 9, 1 << 14));
+    clear(Math.clamp(Integer.highestOneBit(longest) * 64L, 1 << 9, 1 << 14));
     char[] known = common.ranks();
     for (int i = common.passed(); i < known.length; i++) {
-      Arrays.fill(doubles, column(known[i]), column(known[i]) + WORDS, 0);
+      Arrays.fill(doubles, column(known[i]), column(known[i]) + words, 0);
     }
     for (int i = 0; i < count; i++) {
-      insert(i, rows.passed[indexes[from + i]]);
+      insert(i, rows.firstRanks[indexes[from + i]]);
     }
     for (int i = common.passed(); i < known.length; i++) {
-      System.arraycopy(doubles, column(known[i]), columns, column(known[i]), WORDS);
+      System.arraycopy(doubles, column(known[i]), columns, column(known[i]), words);
     }
   }
 
   /** Must follow each {@link #load}, while its rows are still in place. */
   void unload() {
     for (int i = 0; i < count; i++) {
-      offices[Row.office(data, addresses[i]) * WORDS + (i >>> 6)] = 0;
+      offices[Row.office(data, addresses[i]) * words + (i >>> 6)] = 0;
     }
   }
 
@@ -69,53 +75,21 @@ final class BitMatrix {
     return addresses[word * Long.SIZE + bit];
   }
 
-  /**
-   * Finds the first probe that some row of another office shares {@code needed} ranks with, of
-   * those before position {@code end}. It gives up at a probe with too many skips.
-   *
-   * @param needed at most {@link #FILTER_COUNT}
-   * @return the probe's index, or -1
-   */
-  int filter(SortedRows probes, int from, int to, int mostSkips, int end, int needed) {
-    char[] ranks = probes.data;
-    long[] bits = columns;
-    int columnMask = mask;
-    // The count starts at four less what is needed, so that a row passes at its second carry.
-    long startOnes = needed % 2 == 0 ? 0 : -1;
-    long startTwos = needed <= 2 ? -1 : 0;
-    long startFours = needed <= 0 ? -1 : 0;
-    for (int probe = from; probe < to && probes.skips[probe] <= mostSkips; probe++) {
-      int at = probes.addresses[probe];
-      long ones0 = startOnes;
-      long ones1 = startOnes;
-      long twos0 = startTwos;
-      long twos1 = startTwos;
-      long fours0 = startFours;
-      long fours1 = startFours;
-      for (int i = at + probes.passed[probe], last = at + end; i < last; i += 2) {
-        int a = (ranks[i] & columnMask) * WORDS;
-        int b = (ranks[i + 1] & columnMask) * WORDS;
-        long either = bits[a] ^ bits[b];
-        long carry = (bits[a] & bits[b]) | (ones0 & either);
-        ones0 ^= either;
-        fours0 |= twos0 & carry;
-        twos0 |= carry;
-        either = bits[a + 1] ^ bits[b + 1];
-        carry = (bits[a + 1] & bits[b + 1]) | (ones1 & either);
-        ones1 ^= either;
-        fours1 |= twos1 & carry;
-        twos1 |= carry;
-      }
-      if ((fours0 | fours1) != 0) {
-        int office = Row.office(ranks, at) * WORDS;
-        hits[0] = fours0 & present[0] & ~offices[office];
-        hits[1] = fours1 & present[1] & ~offices[office + 1];
-        if ((hits[0] | hits[1]) != 0) {
-          return probe;
-        }
-      }
+  /** The range of rows that can be hits. */
+  void restrict(int first, int end) {
+    firstRow = first;
+    endRow = end;
+  }
+
+  /** Drops the hits that are of this office or outside the range. Returns whether any are left. */
+  boolean keepOtherOffices(int office) {
+    long any = 0;
+    for (int word = 0; word < words; word++) {
+      hits[word] &= rowsBelow(endRow, word) & ~rowsBelow(firstRow, word);
+      hits[word] &= ~offices[office * words + word];
+      any |= hits[word];
     }
-    return -1;
+    return any != 0;
   }
 
   /**
@@ -152,30 +126,41 @@ final class BitMatrix {
     return reached;
   }
 
-  private void insert(int row, int passed) {
+  private void insert(int row, int firstRank) {
+    char[] ranks = data;
+    long[] bits = columns;
     int at = addresses[row];
     int word = row >>> 6;
+    int shift = Integer.numberOfTrailingZeros(words);
+    int columnMask = mask;
     long bit = 1L << row;
-    present[word] |= bit;
-    offices[Row.office(data, at) * WORDS + word] |= bit;
-    for (int i = at + passed, end = at + Row.length(data, at); i < end; i++) {
-      int index = column(data[i]) + word;
-      doubles[index] |= columns[index] & bit;
-      columns[index] |= bit;
+    firstEnd = Math.min(firstEnd, Row.lastRank(ranks, at));
+    offices[Row.office(ranks, at) * words + word] |= bit;
+    for (int i = firstRank, end = at + Row.length(ranks, at); i < end; i++) {
+      int index = ((ranks[i] & columnMask) << shift) + word;
+      if ((bits[index] & bit) != 0) {
+        doubles[index] |= bit;
+      }
+      bits[index] |= bit;
     }
   }
 
   private void clear(int columnCount) {
     mask = columnCount - 1;
-    if (columns.length < columnCount * WORDS) {
-      columns = new long[columnCount * WORDS];
-      doubles = new long[columnCount * WORDS];
+    if (columns.length < columnCount * words) {
+      columns = new long[columnCount * words];
+      doubles = new long[columnCount * words];
     }
-    Arrays.fill(columns, 0, columnCount * WORDS, 0);
-    Arrays.fill(present, 0);
+    Arrays.fill(columns, 0, columnCount * words, 0);
+    firstEnd = Integer.MAX_VALUE;
+  }
+
+  private static long rowsBelow(int row, int word) {
+    int bits = Math.max(0, row - word * Long.SIZE);
+    return bits >= Long.SIZE ? -1 : (1L << bits) - 1;
   }
 
   private int column(int rank) {
-    return (rank & mask) * WORDS;
+    return (rank & mask) * words;
   }
 }

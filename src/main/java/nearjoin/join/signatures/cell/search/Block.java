@@ -17,14 +17,16 @@ import nearjoin.join.signatures.signature.SignatureId;
  */
 record Block(List<Chunk> chunks, BitSet wanted, int rows, int chars) {
   /** So many chars may be read past any row's first rank. */
-  static final int PADDING = 18;
+  static final int PADDING = 20;
 
   /** The memory that blocks are read into, one after another. */
   static final class Buffer {
     private final char[] data;
     private final long[] entries;
+    private final int localRanks;
 
-    Buffer(List<Block> blocks) {
+    Buffer(List<Block> blocks, int localRanks) {
+      this.localRanks = localRanks;
       data = new char[blocks.stream().mapToInt(Block::chars).max().orElse(0) + PADDING];
       entries = new long[blocks.stream().mapToInt(Block::rows).max().orElse(0)];
     }
@@ -100,6 +102,7 @@ record Block(List<Chunk> chunks, BitSet wanted, int rows, int chars) {
       reader.readRanks(buffer.data, at);
       if (wanted.get(row)) {
         Row.writeHeader(buffer.data, at, reader.size(), reader.length(), row, office);
+        Row.countLocals(buffer.data, at, buffer.localRanks);
         buffer.entries[entry++] = Row.entry(at, 0, 0);
         at += reader.length() + Row.HEADER;
       }

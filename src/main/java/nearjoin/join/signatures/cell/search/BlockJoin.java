@@ -6,10 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.DoubleConsumer;
+import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.storage.Chunk;
 import nearjoin.join.signatures.cell.storage.RowStore;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.records.tokens.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins new rows with each other and with old ones, two blocks at a time, so a table may be larger
@@ -31,12 +33,17 @@ public final class BlockJoin {
   /** Less work than this is not worth waking another thread. */
   private static final long CALLERS_CHARS = 1 << 14;
 
+  /** Fewer rows are joined sooner than a {@link FrequencyOrder} is made. */
+  private static final long REORDERED_CHARS = 1 << 17;
+
   private final RowStore store;
   private final Workspace workspace;
   private final IntIntHashMap offices = new IntIntHashMap();
   private final List<Block> newBlocks;
   private final List<Block> oldBlocks;
   private final long chars;
+  private final double pairs;
+  private final boolean reorders;
 
   public BlockJoin(
       RowStore store, BitSet fresh, BitSet old, Threshold threshold, PairSink sink, Tuning tuning) {
@@ -45,7 +52,13 @@ public final class BlockJoin {
     List<Chunk> oldChunks = newChunks.isEmpty() ? List.of() : Block.chunksOf(store, old);
     long newChars = register(newChunks);
     chars = newChars + register(oldChunks);
-    workspace = new Workspace(threshold, sink, tuning, offices.size());
+    pairs = fresh.cardinality() * (fresh.cardinality() / 2.0 + old.cardinality());
+    reorders =
+        (chars > REORDERED_CHARS || tuning.eager())
+            && Stream.concat(newChunks.stream(), oldChunks.stream()).allMatch(Chunk::whole);
+    workspace =
+        new Workspace(
+            threshold, sink, reorders ? tuning.withoutLocals() : tuning, offices.size(), pairs);
     // Half of the memory is for two blocks, and the rest for their entries.
     long room = Math.max(2, tuning.memoryBytes() / 2 / Character.BYTES);
     long heldChars =
@@ -66,10 +79,8 @@ public final class BlockJoin {
       workspace.workers.runHere(this::joinBlocks);
       return;
     }
-    double fresh = newBlocks.stream().mapToLong(Block::rows).sum();
-    double pairs = fresh * (fresh / 2 + oldBlocks.stream().mapToLong(Block::rows).sum());
     // With its entries, a row takes up to six times its own room.
-    long needed = 6 * Character.BYTES * chars * MEMORY_SHARES / Tuning.DEFAULT.memoryBytes();
+    long needed = 6 * Character.BYTES * chars * MEMORY_SHARES / Tuning.USUAL_MEMORY_BYTES;
     int shares = Math.clamp(needed, 0, MEMORY_SHARES);
     if (shares > 0) {
       MEMORY.acquire(shares);
@@ -85,15 +96,24 @@ public final class BlockJoin {
   private void joinBlocks() {
     List<Block> streamed = new ArrayList<>(newBlocks.subList(1, newBlocks.size()));
     streamed.addAll(oldBlocks);
-    Block.Buffer heldBuffer = new Block.Buffer(newBlocks);
-    Block.Buffer streamBuffer = new Block.Buffer(streamed);
+    Block.Buffer heldBuffer = new Block.Buffer(newBlocks, workspace.tuning.localRanks());
+    Block.Buffer streamBuffer = new Block.Buffer(streamed, workspace.tuning.localRanks());
     for (int i = 0; i < newBlocks.size(); i++) {
       Rows held = newBlocks.get(i).load(store, offices, heldBuffer, workspace.workers);
-      search(Group.within(held));
+      FrequencyOrder order = reorders ? new FrequencyOrder(held) : null;
+      search(Group.within(inOrder(held, order)));
       for (Block block : streamed.subList(i, streamed.size())) {
-        search(Group.between(held, block.load(store, offices, streamBuffer, workspace.workers)));
+        Rows rows = block.load(store, offices, streamBuffer, workspace.workers);
+        search(Group.between(held, inOrder(rows, order)));
       }
     }
+  }
+
+  private Rows inOrder(Rows rows, @Nullable FrequencyOrder order) {
+    if (order != null) {
+      order.apply(rows, workspace.workers);
+    }
+    return rows;
   }
 
   private void search(Group group) {

@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.cell.search;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ranks that every pair of a group is known to share, and what that rules out.
@@ -8,18 +9,41 @@ import java.util.Arrays;
  * @param ranks ascending, with repeats
  * @param passed how many of them lie among the ranks that each row has passed
  * @param lastStep the pairs sought share nothing else below this rank
- * @param parts how many parts the ranks were dealt into by {@link PartKeys}, or 0
- * @param firstRepeat the pairs sought share at most one rank of each part below this rank
+ * @param pastLocals whether that covers all local ranks, so that every row has passed its own
+ * @param parts how {@link PartKeys} made the group, if it did
+ * @param keyEnd the last rank of that key. Below it, no part has enough common ranks for a key.
  */
-record CommonRanks(char[] ranks, int passed, int lastStep, int parts, int firstRepeat) {
-  static final CommonRanks NONE = new CommonRanks(new char[0], 0, 0, 0, 0);
+record CommonRanks(
+    char[] ranks, int passed, int lastStep, boolean pastLocals, @Nullable Parts parts, int keyEnd) {
+  static final CommonRanks NONE = new CommonRanks(new char[0], 0, 0, false, null, 0);
 
-  static CommonRanks ofPart(int parts, int first, int second) {
-    return new CommonRanks(new char[] {(char) first, (char) second}, 0, 0, parts, second);
+  /**
+   * Like {@link #NONE}, for pairs that might share no rank at all, and so cannot pass their locals.
+   */
+  static final CommonRanks UNSURE = new CommonRanks(NONE.ranks, 0, -1, false, null, 0);
+
+  /** For pairs that share some rank, but none below this one. */
+  static CommonRanks noLocals(int localRanks) {
+    return new CommonRanks(NONE.ranks, 0, localRanks, true, null, 0);
   }
 
   int count() {
     return ranks.length;
+  }
+
+  /** The position of the first rank that a row has not passed. */
+  int start(char[] data, long entry) {
+    return Math.max(Row.passed(entry), pastLocals ? Row.locals(data, Row.address(entry)) : 0);
+  }
+
+  /** The fewest skips that a row has against any partner in the group. */
+  int leastSkips(char[] data, long entry) {
+    return Math.max(Row.leastSkips(entry), start(data, entry) - passed);
+  }
+
+  /** With the ranks of a key, where none was known. */
+  CommonRanks key(Parts keyParts, char[] key) {
+    return new CommonRanks(key, 0, lastStep, pastLocals, keyParts, key[key.length - 1]);
   }
 
   /** With one more, anywhere among the ranks not yet passed. */
@@ -27,30 +51,33 @@ record CommonRanks(char[] ranks, int passed, int lastStep, int parts, int firstR
     char[] more = Arrays.copyOf(ranks, ranks.length + 1);
     more[ranks.length] = (char) rank;
     Arrays.sort(more);
-    return new CommonRanks(more, passed, lastStep, parts, firstRepeat);
+    return new CommonRanks(more, passed, lastStep, pastLocals, parts, keyEnd);
   }
 
   /** With one more, which is the lowest that was not yet known. Rows pass it. */
   CommonRanks step(int rank) {
-    return new CommonRanks(and(rank).ranks, countUpTo(rank) + 1, rank, parts, firstRepeat);
+    return new CommonRanks(and(rank).ranks, countUpTo(rank) + 1, rank, pastLocals, parts, keyEnd);
   }
 
-  /** Whether the row has this rank more often than is known. */
-  boolean hasAnother(char[] data, int at, int rank) {
-    int position = Row.countUpTo(data, at, rank) - 1 - (countUpTo(rank) - countUpTo(rank - 1));
-    return position >= 0 && data[at + position] == rank;
+  /** Holds for the rows that have this rank more often than is known. */
+  Rows.Test hasAnother(int rank) {
+    int times = countUpTo(rank) - countUpTo(rank - 1);
+    return (data, at) -> {
+      int position = Row.countUpTo(data, at, rank) - 1 - times;
+      return position >= 0 && data[at + position] == rank;
+    };
   }
 
   /** Whether a pair that also shares this rank is another group's to find. */
   boolean rulesOut(int rank) {
-    if (rank < firstRepeat) {
-      for (char known : ranks) {
-        if (known <= firstRepeat && PartKeys.part(known, parts) == PartKeys.part(rank, parts)) {
-          return true;
-        }
-      }
+    if (parts == null || rank >= keyEnd) {
+      return rank < lastStep;
     }
-    return rank < lastStep;
+    int inPart = 1;
+    for (char known : ranks) {
+      inPart += known <= keyEnd && parts.of(known) == parts.of(rank) ? 1 : 0;
+    }
+    return rank < lastStep || inPart >= parts.keyRanks();
   }
 
   private int countUpTo(int rank) {

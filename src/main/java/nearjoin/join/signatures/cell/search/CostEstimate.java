@@ -10,31 +10,38 @@ final class CostEstimate {
   /** One step may gain nothing where several do. */
   private static final int STEPS_AHEAD = 3;
 
-  private static final double ENTRY_NANOS = 30;
-  private static final double ENTRY_RANK_NANOS = 0.7;
-  private static final double FILTER_RANK_NANOS = 0.007;
-  private static final double COUNT_RANK_NANOS = 0.04;
-  private static final double EXACT_RANK_NANOS = 2;
+  private static final double FILTER_COLUMN_NANOS = 2.2;
+  private static final double TILE_ROW_NANOS = 200;
+  private static final double COUNT_RANK_NANOS = 0.1;
+  private static final double EXACT_RANK_NANOS = 4;
 
   /** A pair that shares much would meet in many groups, but is ruled out of most. */
   private static final double MOST_MEETINGS = 2;
 
+  private static final double MOST_REPEATS = 8;
+
+  /** In a group so much dearer to scan than to split, those below it are large enough to split. */
+  private static final double LARGE_GROUP = 30;
+
+  private static final int MOST_COUNTED_FOR_PARTS = 7;
+
   private final SizeBounds bounds;
+  private final CountFilter counter;
   private final Group group;
 
-  /** How many of the group's pairs, and of each side's rows, one of the sample stands for. */
+  /** How many of the group's pairs one of the sample stands for. */
   private final double pairWeight;
-
-  private final double leftWeight;
-  private final double rightWeight;
 
   private double scan;
   private final double[] bySteps = new double[STEPS_AHEAD];
-  private double byParts;
-  private double stepEntries;
-  private double partEntries;
-  private int fewestCommon = Integer.MAX_VALUE;
-  private int longest;
+
+  /** The cost of filtering, by how many early ranks the pairs share. */
+  private final double[] filterByCommon = new double[MOST_COUNTED_FOR_PARTS + 1];
+
+  private double unavoidable;
+
+  /** What one step adds for the pairs that pass the filter, if no split rules them out. */
+  private double repeated;
 
   // The pair being read.
   private int skipsX;
@@ -48,33 +55,35 @@ final class CostEstimate {
   private int commonInParts;
   private final double[] meetings = new double[STEPS_AHEAD];
 
-  CostEstimate(SizeBounds bounds, Group group, int samples) {
-    this.bounds = bounds;
+  CostEstimate(Workspace workspace, Group group, int samples) {
+    bounds = workspace.bounds;
+    counter = workspace.countFilter;
     this.group = group;
     pairWeight = (double) group.pairs() / samples;
-    leftWeight = (double) group.left().count() / samples;
-    rightWeight = group.self() ? 0 : (double) group.right().count() / samples;
+    // Beyond one tile, each row is copied and held again for every tile of the other side.
+    int tileRows = workspace.tuning.tileRows();
+    boolean isTiled = Math.min(group.left().count(), group.right().count()) > tileRows;
+    scan = isTiled ? TILE_ROW_NANOS * group.pairs() / tileRows : 0;
   }
 
   void beginPair(long left, long right) {
     char[] x = group.left().data();
     char[] y = group.right().data();
+    CommonRanks known = group.common();
     int sizeX = Row.size(x, Row.address(left));
     int sizeY = Row.size(y, Row.address(right));
     int overlap = bounds.overlap(sizeX, sizeY);
     skipsX = sizeX - overlap;
     skipsY = sizeY - overlap;
-    fits = Row.leastSkips(left) <= skipsX && Row.leastSkips(right) <= skipsY;
+    fits = known.leastSkips(x, left) <= skipsX && known.leastSkips(y, right) <= skipsY;
     length = Row.length(x, Row.address(left));
-    int known = group.common().count();
-    needed = Math.min(length - skipsX, Row.length(y, Row.address(right)) - skipsY) - known;
-    window = skipsX + known + BitMatrix.FILTER_COUNT - Row.passed(left);
+    needed = Math.min(length - skipsX, Row.length(y, Row.address(right)) - skipsY) - known.count();
+    int slack = Math.min(skipsX - known.start(x, left), skipsY - known.start(y, right));
+    window = Math.max(0, slack + known.count()) + counter.mostCount();
     common = 0;
     commonInFilter = 0;
     commonInParts = 0;
     Arrays.fill(meetings, 0);
-    addRow(x, left, group.right().leastSize(), leftWeight);
-    addRow(y, right, group.left().leastSize(), rightWeight);
   }
 
   /** A common rank that was not known, with how many unknown ones precede it in each row. */
@@ -86,8 +95,9 @@ final class CostEstimate {
       ways = ways * (common - earlier) / (earlier + 1);
     }
     common++;
-    commonInFilter += beforeX - skipsX < BitMatrix.FILTER_COUNT ? 1 : 0;
-    commonInParts += excess <= PartKeys.MOST_PARTS ? 1 : 0;
+    commonInFilter +=
+        (skipsX <= skipsY ? beforeX - skipsX : beforeY - skipsY) < counter.mostCount() ? 1 : 0;
+    commonInParts += excess < Math.min(needed, Parts.MOST) ? 1 : 0;
   }
 
   /** Whether the pair would get the exact test. */
@@ -95,19 +105,20 @@ final class CostEstimate {
     if (!fits) {
       return false;
     }
-    boolean counted = wanted && commonInFilter >= Math.min(needed, BitMatrix.FILTER_COUNT);
+    boolean counted = wanted && commonInFilter >= Math.min(needed, counter.mostCount());
     boolean tested = counted && common >= needed;
-    double filter = pairWeight * window * FILTER_RANK_NANOS;
+    double filter = pairWeight * window * FILTER_COLUMN_NANOS / (counter.words() * Long.SIZE);
     double rest = counted ? COUNT_RANK_NANOS + (tested ? EXACT_RANK_NANOS : 0) : 0;
     rest *= pairWeight * length;
     scan += filter + rest;
     for (int step = 0; step < STEPS_AHEAD; step++) {
       // Too few pairs are sampled to see how rarely they meet.
-      double met = Math.clamp(meetings[step], Math.pow(0.05, step + 1), MOST_MEETINGS);
-      bySteps[step] += filter * met + (meetings[step] > 0 ? rest : 0);
+      double met = Math.clamp(meetings[step], Math.pow(0.1, step + 1), MOST_MEETINGS);
+      bySteps[step] += filter * met + (meetings[step] > 0 && tested ? rest : 0);
     }
-    double met = commonInParts * (commonInParts - 1.0) / 2 / PartKeys.MOST_PARTS;
-    byParts += filter * Math.min(met, MOST_MEETINGS) + (met > 0 ? rest : 0);
+    filterByCommon[Math.min(commonInParts, MOST_COUNTED_FOR_PARTS)] += filter;
+    repeated += rest * Math.min(meetings[0], MOST_REPEATS);
+    unavoidable += tested && common > 0 ? rest : 0;
     return tested;
   }
 
@@ -115,50 +126,24 @@ final class CostEstimate {
     return scan;
   }
 
-  double byNextRank() {
-    return Math.min(bySteps[0], Math.min(bySteps[1], bySteps[2]));
-  }
-
-  double byParts() {
-    return byParts;
-  }
-
-  double nextRankEntries() {
-    return stepEntries;
-  }
-
-  double partEntries() {
-    return partEntries * PartKeys.MOST_PARTS / parts();
-  }
-
-  /** The most parts that suit every row of the sample. */
-  int parts() {
-    return Math.min(PartKeys.MOST_PARTS, fewestCommon - 1);
-  }
-
-  int longest() {
-    return longest;
-  }
-
-  private void addRow(char[] data, long entry, int leastPartnerSize, double weight) {
-    int size = Row.size(data, Row.address(entry));
-    int ranks = Row.length(data, Row.address(entry));
-    fewestCommon = Math.min(fewestCommon, bounds.fewestCommon(size, ranks));
-    longest = Math.max(longest, ranks);
-    int skipped = Row.passed(entry) - group.common().passed();
-    int slack = Math.max(0, bounds.mostSkips(size, leastPartnerSize) - skipped);
-    double nanos = ENTRY_NANOS + ENTRY_RANK_NANOS * ranks;
-    double entries = weight;
-    double allEntries = 0;
+  double byNextRank(RowSample rows) {
+    double best = Double.MAX_VALUE;
+    double entries = 0;
     for (int step = 0; step < STEPS_AHEAD; step++) {
-      entries *= (slack + step + 1.0) / (step + 1);
-      allEntries += entries;
-      bySteps[step] += allEntries * nanos;
+      entries += rows.stepEntries(step + 1);
+      best = Math.min(best, bySteps[step] + entries * rows.entryNanos());
     }
-    stepEntries += weight * (slack + 1);
-    double reach = slack + PartKeys.MOST_PARTS;
-    double pairKeys = weight * reach * (reach + 1) / 2 / PartKeys.MOST_PARTS;
-    partEntries += pairKeys;
-    byParts += pairKeys * nanos;
+    boolean isLarge = scan > LARGE_GROUP * rows.stepEntries(1) * rows.entryNanos();
+    return best + (isLarge ? 0 : repeated);
+  }
+
+  /** Without the entries. */
+  double byParts(Parts parts) {
+    // Pairs that share so much stay together in some group, whatever the keys.
+    double cost = unavoidable + filterByCommon[MOST_COUNTED_FOR_PARTS];
+    for (int shared = parts.keyRanks(); shared < MOST_COUNTED_FOR_PARTS; shared++) {
+      cost += filterByCommon[shared] * Parts.choose(shared, parts.keyRanks()) * parts.share();
+    }
+    return cost;
   }
 }

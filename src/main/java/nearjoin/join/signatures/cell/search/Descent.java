@@ -23,7 +23,11 @@ abstract class Descent {
   abstract void write(Rows rows, int leastPartnerSize, int pass, Buckets.Writer out);
 
   /** Makes groups of the entries that were written with one key. */
-  abstract void visitBucket(int key, Rows left, Rows right, Consumer<Group> visit);
+  abstract void visitBucket(int key, Group bucket, Consumer<Group> visit);
+
+  boolean isMostOfTheWork() {
+    return group.common().count() == 0;
+  }
 
   final boolean isInPass(int rank, int pass) {
     return ((((rank * 0x6a09) & 0xffff) * passes) >>> 16) == pass;
@@ -56,12 +60,12 @@ abstract class Descent {
           Rows a = group.left().withEntries(left.collect(key), 0, left.count(key));
           Rows b =
               group.self() ? a : group.right().withEntries(right.collect(key), 0, right.count(key));
-          visitBucket(key, a, b, visit);
+          visitBucket(key, group.with(a, b), visit);
           workspace.giveBack(a.entries());
           if (!group.self()) {
             workspace.giveBack(b.entries());
           }
-          if (group.common().count() == 0) {
+          if (isMostOfTheWork()) {
             workspace.pairsDone.add((double) group.pairs() / passes / keys.length);
           }
         });

@@ -6,9 +6,9 @@ import java.util.List;
 /** Searches a group in whichever way a sample of its pairs suggests. Every way is exact. */
 final class GroupJoin {
   /** Bounds the depth of the stack. */
-  private static final int MOST_COMMON_RANKS = 64;
+  private static final int MOST_COMMON_RANKS = 100;
 
-  private static final int SEED_ROWS = BitMatrix.ROWS;
+  private static final int SEED_ROWS = 128;
 
   /** How many ranks a tile's rows are expected to have. Longer ones make a smaller tile. */
   private static final int USUAL_LENGTH = 32;
@@ -45,7 +45,7 @@ final class GroupJoin {
     if (maySeed && sample.isDense() && seeds(group)) {
       visit(group, false);
     } else if (!splits(group, sample)) {
-      scan(group, sample.costs.longest());
+      scan(group, sample.rows.longest());
     }
   }
 
@@ -83,16 +83,21 @@ final class GroupJoin {
       return false;
     }
     CostEstimate costs = sample.costs;
+    double byNextRank = costs.byNextRank(sample.rows);
+    PartPlan plan = group.common().count() == 0 ? PartPlan.best(workspace, group, sample) : null;
+    boolean byParts = plan != null && plan.nanos() < Math.min(costs.scan() / 2, byNextRank);
+    boolean descends = tuning.eager() || byParts || byNextRank < costs.scan();
     int shared = sample.sharedRank();
-    boolean hasParts = group.common().count() == 0 && costs.parts() >= 2;
-    if (hasParts
-        && (tuning.eager() || costs.byParts() < Math.min(costs.scan() / 2, costs.byNextRank()))) {
-      descendByParts(group, costs);
-    } else if (shared != GroupSample.NONE && (tuning.eager() || repaysSplit(group, costs))) {
+    if (descends && group.common().equals(CommonRanks.NONE) && tuning.localRanks() > 0) {
+      descendByLocals(group, sample.rows.stepEntries(1));
+    } else if (plan != null && (byParts || tuning.eager())) {
+      plan.run(workspace, group, this::visit);
+    } else if (shared != GroupSample.NONE && (descends || repaysSplit(group, costs))) {
       splitOnRank(group, shared);
-    } else if (tuning.eager() || costs.byNextRank() < costs.scan()) {
+    } else if (descends) {
       ExhaustedPairs.search(workspace, group, this::visit);
-      new NextRankKeys(workspace, group, costs.nextRankEntries()).run(this::visit);
+      double entries = sample.rows.stepEntries(1);
+      new NextRankKeys(workspace, group, entries, NextRankKeys.ALL_RANKS).run(this::visit);
     } else {
       return false;
     }
@@ -100,18 +105,22 @@ final class GroupJoin {
   }
 
   private static boolean repaysSplit(Group group, CostEstimate costs) {
-    return costs.scan() > 100.0 * group.rows();
+    return costs.scan() > 200.0 * group.rows();
   }
 
-  private void descendByParts(Group group, CostEstimate costs) {
-    int parts = costs.parts();
+  /**
+   * Few pairs share a local rank. For the others each local rank uses up a skip, provided that a
+   * common rank follows it.
+   */
+  private void descendByLocals(Group group, double entries) {
     Group.Split sure =
         group.split(
             (data, at) ->
-                workspace.bounds.fewestCommon(Row.size(data, at), Row.length(data, at)) > parts,
+                workspace.bounds.fewestCommon(Row.size(data, at), Row.length(data, at)) > 0,
             workers);
-    new PartKeys(workspace, sure.both(), costs.partEntries(), parts).run(this::visit);
-    sure.rest().forEach(this::visit);
+    new NextRankKeys(workspace, sure.both(), entries / 2, tuning.localRanks()).run(this::visit);
+    visit(sure.both().knowing(CommonRanks.noLocals(tuning.localRanks())));
+    sure.rest().forEach(rest -> visit(rest.knowing(CommonRanks.UNSURE)));
   }
 
   /**
@@ -120,7 +129,7 @@ final class GroupJoin {
    */
   private void splitOnRank(Group group, int rank) {
     CommonRanks common = group.common();
-    Group.Split split = group.split((data, at) -> common.hasAnother(data, at, rank), workers);
+    Group.Split split = group.split(common.hasAnother(rank), workers);
     List<Group> groups = new ArrayList<>(split.rest());
     if (!common.rulesOut(rank)) {
       groups.addFirst(split.both().knowing(common.and(rank)));

@@ -19,12 +19,14 @@ final class GroupSample {
   private final IntArrayList ranks = new IntArrayList();
   private int inDoubt;
   final CostEstimate costs;
+  final RowSample rows;
 
   GroupSample(Workspace workspace, Group group) {
     this.workspace = workspace;
     this.group = group;
-    count = Math.clamp(Math.min(group.rows() / 512, group.pairs() >> 16), 12, 1024);
-    costs = new CostEstimate(workspace.bounds, group, count);
+    count = Math.clamp(Math.min(group.rows() / 512, group.pairs() >> 18), 12, 1024);
+    costs = new CostEstimate(workspace, group, count);
+    rows = new RowSample(workspace.bounds, group);
     for (int i = 0; i < count; i++) {
       long random = Hashes.mix(group.rows() * 4096 + i);
       int a = (int) (((random >>> 32) * group.left().count()) >>> 32);
@@ -68,9 +70,10 @@ final class GroupSample {
     } else {
       wanted = true;
     }
+    rows.add(left, right, count);
     costs.beginPair(left, right);
     char[] known = group.common().ranks();
-    int window = workspace.bounds.mostSkips(Row.size(x, atX), 0) + PartKeys.MOST_PARTS;
+    int window = workspace.bounds.mostSkips(Row.size(x, atX), 0) + Parts.MOST;
     int knownSoFar = 0;
     int previous = NONE;
     for (int i = 0, j = 0; i < Row.length(x, atX) && j < Row.length(y, atY); ) {
@@ -88,7 +91,7 @@ final class GroupSample {
       i += 1 - (-difference >>> 31);
       j += 1 - (difference >>> 31);
     }
-    if (costs.endPair(wanted) && Scan.inDoubt(workspace.filter, x, atX, y, atY)) {
+    if (costs.endPair(wanted) && workspace.inDoubt(x, atX, y, atY)) {
       inDoubt++;
     }
   }

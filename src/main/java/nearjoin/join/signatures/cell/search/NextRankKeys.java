@@ -8,8 +8,19 @@ import java.util.function.Consumer;
  * next common rank are left to {@link ExhaustedPairs}.
  */
 final class NextRankKeys extends Descent {
-  NextRankKeys(Workspace workspace, Group group, double entries) {
+  static final int ALL_RANKS = 1 << Character.SIZE;
+
+  private final int rankLimit;
+
+  /** Makes the groups of the ranks below a limit. */
+  NextRankKeys(Workspace workspace, Group group, double entries, int rankLimit) {
     super(workspace, group, entries);
+    this.rankLimit = rankLimit;
+  }
+
+  @Override
+  boolean isMostOfTheWork() {
+    return rankLimit == ALL_RANKS && super.isMostOfTheWork();
   }
 
   @Override
@@ -23,9 +34,13 @@ final class NextRankKeys extends Descent {
       int mostSkips = workspace.bounds.mostSkips(Row.size(data, at), leastPartnerSize);
       int common = group.common().passed();
       int previous = -1;
-      for (int next = Row.passed(entry); next < length && next - common <= mostSkips; next++) {
+      for (int next = group.common().start(data, entry);
+          next < length && next - common <= mostSkips;
+          next++) {
         int rank = data[at + next];
-        if (common < known.length && known[common] == rank) {
+        if (rank >= rankLimit) {
+          break;
+        } else if (common < known.length && known[common] == rank) {
           common++;
         } else if (rank != previous) {
           previous = rank;
@@ -38,7 +53,7 @@ final class NextRankKeys extends Descent {
   }
 
   @Override
-  void visitBucket(int key, Rows left, Rows right, Consumer<Group> visit) {
-    visit.accept(group.with(left, right).knowing(group.common().step(key)));
+  void visitBucket(int key, Group bucket, Consumer<Group> visit) {
+    visit.accept(bucket.knowing(group.common().step(key)));
   }
 }

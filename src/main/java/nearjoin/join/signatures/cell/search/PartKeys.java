@@ -4,115 +4,99 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Groups rows by two common ranks at once. Ranks are dealt into parts, and a pair that shares more
- * ranks than there are parts shares two of one part. Its group is that of the first two such. So a
- * row needs a key only for two ranks of one part: a quarter of what two plain steps would take.
+ * Groups rows by two or three common ranks at once: the first of one part that a pair shares. See
+ * {@link Parts}. A row then needs a key only for ranks of one part, which makes a fraction of the
+ * entries that as many plain steps would. Every pair must be sure to share enough ranks.
  *
- * <p>Every row of the group must be sure to share more ranks than there are parts.
+ * <p>The first rank is the bucket's key. The last travels in the entry's low 16 bits, and the
+ * middle one of three in its high 16 bits, in place of the skips.
  */
 final class PartKeys extends Descent {
-  /** A signature of the usual length is sure of seven common ranks. */
-  static final int MOST_PARTS = 6;
+  private static final int LAST_SHIFT = 0;
+  private static final int MIDDLE_SHIFT = 48;
 
-  private final int parts;
+  private final Parts parts;
 
-  PartKeys(Workspace workspace, Group group, double entries, int parts) {
+  PartKeys(Workspace workspace, Group group, double entries, Parts parts) {
     super(workspace, group, entries);
     this.parts = parts;
   }
 
-  static int part(int rank, int parts) {
-    return ((rank * 0x9e37 & 0xffff) * parts) >>> 16;
-  }
-
-  /** The key is the first rank. The second travels in the entry, in place of what it has passed. */
   @Override
   void write(Rows rows, int leastPartnerSize, int pass, Buckets.Writer out) {
     char[] data = rows.data();
-    int[] lastOfPart = new int[parts];
-    int[] earlierOfPart = {};
+    int[] counts = new int[parts.count()];
+    char[][] earlier = new char[parts.count()][16];
     for (int i = 0; i < rows.count(); i++) {
       int at = rows.address(i);
       int mostSkips = workspace.bounds.mostSkips(Row.size(data, at), leastPartnerSize);
-      int end = Math.min(Row.length(data, at), mostSkips + parts + 1);
-      if (earlierOfPart.length < end) {
-        earlierOfPart = new int[2 * end];
+      int end = Math.min(Row.length(data, at), mostSkips + parts.spare() + 1);
+      Arrays.fill(counts, 0);
+      // Before a key's last rank, each part has too few common ranks for one. The rest are skips.
+      int mostCommon = 0;
+      for (int next = group.common().start(data, rows.entry(i)); next < end; next++) {
+        char rank = data[at + next];
+        int part = parts.of(rank);
+        int count = counts[part]++;
+        if (count == earlier[part].length) {
+          earlier[part] = Arrays.copyOf(earlier[part], 2 * count);
+        }
+        earlier[part][count] = rank;
+        if (count < parts.keyRanks() - 1) {
+          mostCommon++;
+        } else if (next - mostCommon <= mostSkips && isInPass(rank, pass)) {
+          writeKeys(earlier[part], count, at, next - mostCommon, out);
+        }
       }
-      Arrays.fill(lastOfPart, -1);
-      int partsSeen = 0;
-      for (int next = 0; next < end; next++) {
-        int rank = data[at + next];
-        int part = part(rank, parts);
-        partsSeen |= 1 << part;
-        // Before the second rank, each part has at most one common rank. The others are skips.
-        int skips = next - Integer.bitCount(partsSeen);
-        boolean wanted = skips <= mostSkips && isInPass(rank, pass);
-        int earlier = lastOfPart[part];
-        if (earlier >= 0 && data[at + earlier] == rank) {
-          if (wanted && earlier == next - 1) {
-            out.add(rank, Row.entry(at, rank, skips));
-          }
-          continue;
-        }
-        earlierOfPart[next] = earlier;
-        lastOfPart[part] = next;
-        for (long entry = Row.entry(at, rank, skips); wanted && earlier >= 0; ) {
-          out.add(data[at + earlier], entry);
-          earlier = earlierOfPart[earlier];
-        }
+    }
+  }
+
+  /** Of a rank that repeats, a pair shares the first occurrences. So no key is written twice. */
+  private void writeKeys(char[] ranks, int last, int at, int skips, Buckets.Writer out) {
+    int from = ranks[last] == ranks[last - 1] ? last - 1 : 0;
+    if (parts.keyRanks() == 2) {
+      writeFirstRanks(ranks, from, last, Row.entry(at, ranks[last], skips), out);
+      return;
+    }
+    for (int middle = Math.max(1, from); middle < last; middle++) {
+      from = ranks[middle] == ranks[middle - 1] ? middle - 1 : 0;
+      writeFirstRanks(ranks, from, middle, Row.entry(at, ranks[last], ranks[middle]), out);
+    }
+  }
+
+  private static void writeFirstRanks(
+      char[] ranks, int from, int to, long entry, Buckets.Writer out) {
+    for (int first = from; first < to; first++) {
+      if (first == 0 || ranks[first] != ranks[first - 1]) {
+        out.add(ranks[first], entry);
       }
     }
   }
 
   @Override
-  void visitBucket(int first, Rows left, Rows right, Consumer<Group> visit) {
-    int keys = Math.max(highestSecond(left), highestSecond(right)) + 1 - first;
-    int[] leftStarts = new int[keys + 2];
-    int[] rightStarts = group.self() ? leftStarts : new int[keys + 2];
-    Rows a = sortBySecond(left, first, leftStarts);
-    Rows b = group.self() ? a : sortBySecond(right, first, rightStarts);
-    int[] shared = new int[keys];
-    int count = 0;
-    for (int key = 0; key < keys; key++) {
-      if (leftStarts[key] < leftStarts[key + 1] && rightStarts[key] < rightStarts[key + 1]) {
-        shared[count++] = key;
-      }
+  void visitBucket(int first, Group bucket, Consumer<Group> visit) {
+    if (parts.keyRanks() == 2) {
+      FieldSort.split(
+          workspace, bucket, LAST_SHIFT, (last, keyed) -> visit.accept(keyed(keyed, first, last)));
+      return;
     }
-    workspace.workers.forEach(
-        count,
-        i -> {
-          int key = shared[i];
-          Group child =
-              group.with(
-                  a.slice(leftStarts[key], leftStarts[key + 1]),
-                  b.slice(rightStarts[key], rightStarts[key + 1]));
-          visit.accept(child.knowing(CommonRanks.ofPart(parts, first, first + key)));
-        });
-    workspace.giveBack(a.entries());
-    if (!group.self()) {
-      workspace.giveBack(b.entries());
-    }
+    FieldSort.split(
+        workspace,
+        bucket,
+        MIDDLE_SHIFT,
+        (middle, some) ->
+            FieldSort.split(
+                workspace,
+                some,
+                LAST_SHIFT,
+                (last, keyed) -> visit.accept(keyed(keyed, first, middle, last))));
   }
 
-  private static int highestSecond(Rows rows) {
-    int highest = 0;
-    for (int i = 0; i < rows.count(); i++) {
-      highest = Math.max(highest, Row.passed(rows.entry(i)));
+  private Group keyed(Group child, int... ranks) {
+    char[] key = new char[ranks.length];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (char) ranks[i];
     }
-    return highest;
-  }
-
-  private Rows sortBySecond(Rows rows, int first, int[] starts) {
-    for (int i = 0; i < rows.count(); i++) {
-      starts[Row.passed(rows.entry(i)) - first + 2]++;
-    }
-    Buckets.accumulate(starts);
-    long[] sorted = workspace.borrow(rows.count());
-    for (int i = 0; i < rows.count(); i++) {
-      long entry = rows.entry(i);
-      int second = Row.passed(entry);
-      sorted[starts[second - first + 1]++] = entry - second;
-    }
-    return rows.withEntries(sorted, 0, rows.count());
+    return child.knowing(group.common().key(parts, key));
   }
 }

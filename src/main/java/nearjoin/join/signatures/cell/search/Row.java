@@ -1,14 +1,14 @@
 package nearjoin.join.signatures.cell.search;
 
 /**
- * The layout of a row in a {@code char[]}: its size (2), length (2), number in the store (2),
- * office (1) and ranks. A row is addressed by where its ranks begin.
+ * The layout of a row in a {@code char[]}: its number of local ranks (1), size (2), length (2),
+ * number in the store (2), office (1) and ranks. A row is addressed by where its ranks begin.
  *
  * <p>In a group, a row is an <em>entry</em>: a long that holds the least skips it can have there
  * (16 bits), its address (32), and how many of its ranks it has passed (16).
  */
 final class Row {
-  static final int HEADER = 7;
+  static final int HEADER = 8;
 
   /** An entry cannot count further. */
   static final int MOST_PASSED = Character.MAX_VALUE;
@@ -20,6 +20,20 @@ final class Row {
     put(data, at - 5, length);
     put(data, at - 3, number);
     data[at - 1] = (char) office;
+  }
+
+  /** Must follow {@link #writeHeader}. */
+  static void countLocals(char[] data, int at, int localRanks) {
+    int count = 0;
+    int most = Math.min(length(data, at), MOST_PASSED);
+    while (count < most && data[at + count] < localRanks) {
+      count++;
+    }
+    data[at - 8] = (char) count;
+  }
+
+  static int locals(char[] data, int at) {
+    return data[at - 8];
   }
 
   static int size(char[] data, int at) {

@@ -3,17 +3,22 @@ package nearjoin.join.signatures.cell.search;
 import java.util.Arrays;
 
 /**
- * A copy of one side's rows, end to end, by size and then by skips. A scan reads each many times,
- * and in the block they lie far apart. The rows of one size are a <em>run</em>. Reused.
+ * A copy of one side's rows, listed by size and then by skips. A scan reads each many times, and in
+ * the block they lie far apart. The rows of one size are a <em>run</em>. Reused.
  */
 final class SortedRows {
-  private static final int SKIP_BITS = 4;
-  private static final int MOST_SORTED_SKIPS = (1 << SKIP_BITS) - 1;
+  private static final int INDEX_BITS = 28;
+  private static final int MOST_SORTED_SKIPS = (1 << (Integer.SIZE - INDEX_BITS)) - 1;
+
+  /** So many rows are fetched at once, and are still in the nearest cache when they are copied. */
+  private static final int BATCH = 64;
 
   char[] data = {};
   int count;
   int[] addresses = {};
-  int[] passed = {};
+
+  /** Where the ranks begin that each row has not passed. */
+  int[] firstRanks = {};
 
   /** Capped, so that they ascend within a run. */
   int[] skips = {};
@@ -23,36 +28,39 @@ final class SortedRows {
   int[] runSizes = {};
   int[] runLeastLengths = {};
 
-  private int[] sizes = {};
-  private int[] order = {};
-  private int[] starts = {};
-
   /** Keeps the compiler from dropping the reads that fetch rows into the cache. */
   int touched;
 
-  void load(Rows rows) {
+  /** For each row, its size (32 bits), its capped skips (4) and its index (28). */
+  private long[] keys = {};
+
+  private long[] sortedKeys = {};
+  private int[] copies = {};
+  private int[] starts = {};
+
+  void load(Rows rows, CommonRanks common) {
     count = rows.count();
     reserve();
-    measure(rows);
-    sort(rows);
-    char[] source = rows.data();
+    for (int from = 0, end = 0; from < count; from += BATCH) {
+      int to = Math.min(count, from + BATCH);
+      fetch(rows, from, to, end);
+      end = copy(rows, common, from, to, end);
+    }
+    long[] sorted = sort();
     runs = 0;
-    for (int i = 0, end = 0; i < count; i++) {
-      long entry = rows.entry(order[i]);
-      int at = Row.address(entry);
-      int length = Row.length(source, at);
-      System.arraycopy(source, at - Row.HEADER, data, end, Row.HEADER + length);
-      addresses[i] = end + Row.HEADER;
-      passed[i] = Row.passed(entry);
-      skips[i] = cappedSkips(entry);
-      end += Row.HEADER + length;
-      int size = sizes[order[i]];
+    for (int i = 0; i < count; i++) {
+      int index = (int) sorted[i] & ((1 << INDEX_BITS) - 1);
+      int size = (int) (sorted[i] >>> Integer.SIZE);
+      int at = copies[index];
+      addresses[i] = at;
+      firstRanks[i] = at + common.start(data, Row.entry(at, Row.passed(rows.entry(index)), 0));
+      skips[i] = (int) sorted[i] >>> INDEX_BITS;
       if (runs == 0 || runSizes[runs - 1] != size) {
         runStarts[runs] = i;
         runSizes[runs] = size;
-        runLeastLengths[runs++] = length;
+        runLeastLengths[runs++] = Integer.MAX_VALUE;
       }
-      runLeastLengths[runs - 1] = Math.min(runLeastLengths[runs - 1], length);
+      runLeastLengths[runs - 1] = Math.min(runLeastLengths[runs - 1], Row.length(data, at));
     }
     runStarts[runs] = count;
   }
@@ -64,75 +72,76 @@ final class SortedRows {
   }
 
   /** Has no branch that depends on a row, so the processor fetches many rows at once. */
-  private void measure(Rows rows) {
+  private void fetch(Rows rows, int from, int to, int end) {
     char[] source = rows.data();
-    int chars = 1;
+    int chars = end + 1 + (to - from) * Row.HEADER;
     int sum = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       int at = rows.address(i);
-      sizes[i] = Row.size(source, at);
-      chars += Row.HEADER + Row.length(source, at);
-      sum += source[at + Block.PADDING];
+      chars += Row.length(source, at);
+      sum += source[at - Row.HEADER] + source[at + Block.PADDING];
     }
     touched = sum;
     if (data.length < chars) {
-      data = new char[chars + chars / 4];
+      data = Arrays.copyOf(data, chars + chars / 2);
     }
   }
 
-  private void sort(Rows rows) {
-    int least = Integer.MAX_VALUE;
-    int most = 0;
+  private int copy(Rows rows, CommonRanks common, int from, int to, int start) {
+    char[] source = rows.data();
+    int end = start;
+    for (int i = from; i < to; i++) {
+      int at = rows.address(i);
+      int chars = Row.HEADER + Row.length(source, at);
+      System.arraycopy(source, at - Row.HEADER, data, end, chars);
+      copies[i] = end + Row.HEADER;
+      end += chars;
+      long least = Math.min(common.leastSkips(source, rows.entry(i)), MOST_SORTED_SKIPS);
+      keys[i] = (long) Row.size(source, at) << Integer.SIZE | least << INDEX_BITS | i;
+    }
+    return end;
+  }
+
+  private long[] sort() {
+    long least = Long.MAX_VALUE;
+    long most = 0;
     for (int i = 0; i < count; i++) {
-      least = Math.min(least, sizes[i]);
-      most = Math.max(most, sizes[i]);
+      least = Math.min(least, keys[i] >>> INDEX_BITS);
+      most = Math.max(most, keys[i] >>> INDEX_BITS);
     }
-    long keys = (most - least + 1L) << SKIP_BITS;
-    if (keys > 32L * count) {
-      sortFew(rows);
-      return;
+    if (most - least > 32L * count) {
+      Arrays.sort(keys, 0, count);
+      return keys;
     }
-    if (starts.length <= keys) {
-      starts = new int[2 * (int) keys];
+    int range = (int) (most - least) + 1;
+    if (starts.length <= range) {
+      starts = new int[2 * range];
     }
-    Arrays.fill(starts, 0, (int) keys + 1, 0);
+    Arrays.fill(starts, 0, range + 1, 0);
     for (int i = 0; i < count; i++) {
-      starts[((sizes[i] - least) << SKIP_BITS | cappedSkips(rows.entry(i))) + 1]++;
+      starts[(int) ((keys[i] >>> INDEX_BITS) - least) + 1]++;
     }
-    for (int key = 1; key < keys; key++) {
+    for (int key = 1; key < range; key++) {
       starts[key] += starts[key - 1];
     }
     for (int i = 0; i < count; i++) {
-      order[starts[(sizes[i] - least) << SKIP_BITS | cappedSkips(rows.entry(i))]++] = i;
+      sortedKeys[starts[(int) ((keys[i] >>> INDEX_BITS) - least)]++] = keys[i];
     }
-  }
-
-  private void sortFew(Rows rows) {
-    long[] keys = new long[count];
-    for (int i = 0; i < count; i++) {
-      keys[i] = (long) sizes[i] << 32 | (long) cappedSkips(rows.entry(i)) << 28 | i;
-    }
-    Arrays.sort(keys);
-    for (int i = 0; i < count; i++) {
-      order[i] = (int) keys[i] & (1 << 28) - 1;
-    }
-  }
-
-  private static int cappedSkips(long entry) {
-    return Math.min(Row.leastSkips(entry), MOST_SORTED_SKIPS);
+    return sortedKeys;
   }
 
   private void reserve() {
     if (addresses.length <= count) {
       int room = count + count / 4 + 1;
       addresses = new int[room];
-      passed = new int[room];
+      firstRanks = new int[room];
       skips = new int[room];
       runStarts = new int[room];
       runSizes = new int[room];
       runLeastLengths = new int[room];
-      sizes = new int[room];
-      order = new int[room];
+      keys = new long[room];
+      sortedKeys = new long[room];
+      copies = new int[room];
     }
   }
 }

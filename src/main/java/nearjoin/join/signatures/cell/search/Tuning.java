@@ -7,9 +7,24 @@ package nearjoin.join.signatures.cell.search;
  * @param scanPairs a group with no more pairs than this is scanned without further thought
  * @param tileRows the most rows of each side in one scan, so that they stay in a core's cache
  * @param eager splits every larger group whatever it costs, so that small tests reach deep groups
+ * @param vectorPairs a join of fewer pairs uses no vectors, which are slow until they are compiled
+ * @param localRanks two offices seldom share a rank below this one
  */
-public record Tuning(long memoryBytes, long scanPairs, int tileRows, boolean eager) {
+public record Tuning(
+    long memoryBytes,
+    long scanPairs,
+    int tileRows,
+    boolean eager,
+    double vectorPairs,
+    int localRanks) {
   /** Leaves over half of the heap to the rest of the node. */
-  public static final Tuning DEFAULT =
-      new Tuning(Runtime.getRuntime().maxMemory() / 5 * 2, 1 << 16, 1 << 13, false);
+  static final long USUAL_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
+
+  Tuning withoutLocals() {
+    return new Tuning(memoryBytes, scanPairs, tileRows, eager, vectorPairs, 0);
+  }
+
+  public static Tuning usual(int localRanks) {
+    return new Tuning(USUAL_MEMORY_BYTES, 1 << 16, 1 << 13, false, 2e13, localRanks);
+  }
 }

@@ -15,7 +15,8 @@ final class Workspace {
   private static final int SMALLEST_LENT = 1 << 10;
 
   final SizeBounds bounds;
-  final PairFilter filter;
+
+  final CountFilter countFilter;
   final PairSink sink;
   final Tuning tuning;
   final int offices;
@@ -24,16 +25,25 @@ final class Workspace {
   /** Roughly how many of all pairs have been dealt with. */
   final DoubleAdder pairsDone = new DoubleAdder();
 
+  private final PairFilter filter;
   private final ConcurrentHashMap<Integer, Queue<long[]>> buffers = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Scan> scans = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Buckets.Writer> writers = new ConcurrentHashMap<>();
 
-  Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices) {
+  Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices, double pairs) {
+    countFilter = CountFilter.best(pairs >= tuning.vectorPairs());
     bounds = new SizeBounds(threshold);
     filter = new PairFilter(threshold);
     this.sink = sink;
     this.tuning = tuning;
     this.offices = offices;
+  }
+
+  /** The exact test of two rows. */
+  boolean inDoubt(char[] x, int atX, char[] y, int atY) {
+    int sizeX = Row.size(x, atX);
+    int sizeY = Row.size(y, atY);
+    return filter.inDoubt(sizeX, x, atX, Row.length(x, atX), sizeY, y, atY, Row.length(y, atY));
   }
 
   /** This thread's. Its user must not wait for other steps, which the thread might then run. */

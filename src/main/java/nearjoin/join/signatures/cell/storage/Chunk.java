@@ -9,6 +9,7 @@ import nearjoin.common.codec.ByteWriter;
  *
  * @param offsets each id minus the first; empty if the ids are consecutive
  * @param ranks how many ranks the rows have in all
+ * @param whole whether every row has a rank for each token
  * @param position where the chunk's bytes begin in the data file
  */
 public record Chunk(
@@ -17,6 +18,7 @@ public record Chunk(
     long firstId,
     char[] offsets,
     int ranks,
+    boolean whole,
     long position,
     int bytes,
     int checksum) {
@@ -68,7 +70,7 @@ public record Chunk(
     for (char offset : offsets) {
       out.number(offset);
     }
-    out.number(ranks).number(bytes).fixed(checksum, Integer.BYTES);
+    out.number(ranks).flag(whole).number(bytes).fixed(checksum, Integer.BYTES);
   }
 
   static Chunk read(ByteReader in, int firstRow, long position) {
@@ -80,8 +82,9 @@ public record Chunk(
       offsets[i] = (char) in.number();
     }
     int ranks = in.smallNumber();
+    boolean whole = in.flag();
     int bytes = in.smallNumber();
     int checksum = (int) in.fixed(Integer.BYTES);
-    return new Chunk(firstRow, rows, firstId, offsets, ranks, position, bytes, checksum);
+    return new Chunk(firstRow, rows, firstId, offsets, ranks, whole, position, bytes, checksum);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.DiskErrors;
@@ -82,6 +83,7 @@ public final class RowStore {
               ids[from],
               Chunk.offsetsOf(ids, from, to),
               signatures.start(to) - signatures.start(from),
+              IntStream.range(from, to).allMatch(i -> signatures.length(i) == signatures.size(i)),
               index.endPosition() + bytes.size(),
               content.length,
               AppendFile.checksum(content, 0, content.length)));

@@ -1,0 +1,30 @@
+package nearjoin.join.signatures.cell.search;
+
+/**
+ * The innermost loop of the join. It adds up the columns of a probe's ranks in a {@link BitMatrix},
+ * in counters of one bit for each row, and notes the rows that reach a small count.
+ */
+interface CountFilter {
+  /** The launcher gives a node the module. Without it, no class of it is loaded. */
+  static CountFilter best(boolean mayUseVectors) {
+    boolean hasVectors = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+
+    return hasVectors && mayUseVectors ? VectorFilter.orScalar() : new ScalarFilter();
+  }
+
+  /** The longs in a column. */
+  int words();
+
+  /** The highest count that it can look for. */
+  int mostCount();
+
+  /**
+   * Finds the first probe that a row of another office shares {@code needed} ranks with, of those
+   * before position {@code end}, and leaves these rows in the matrix's hits. It may read one more
+   * rank, and gives up at a probe with too many skips.
+   *
+   * @return the probe's index, or -1
+   */
+  int next(
+      BitMatrix matrix, SortedRows probes, int from, int to, int mostSkips, int end, int needed);
+}
