@@ -36,6 +36,19 @@ public interface ClusterFilter {
                         .filter(it -> segment.clusters().highestPercent(it) >= leastPercent)));
   }
 
+  /** Those with a pair that scores under this. */
+  static ClusterFilter scoringBelow(int percent) {
+    return percent > 100
+        ? ALL
+        : (_, segment, clusters) ->
+            clusters.and(
+                remembered(
+                    segment,
+                    List.of("below", percent),
+                    IntStream.range(0, segment.clusters().count())
+                        .filter(it -> segment.clusters().lowestPercent(it) < percent)));
+  }
+
   /** Those with a record that has both the office and the kind, as far as they are given. */
   static ClusterFilter withRecord(Optional<String> office, Optional<String> kind) {
     if (office.isEmpty() && kind.isEmpty()) {

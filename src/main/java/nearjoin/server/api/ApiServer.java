@@ -27,14 +27,19 @@ public final class ApiServer implements AutoCloseable {
   /** Held here, since java.util.logging forgets the level of a logger that nobody holds. */
   private static final Logger JETTY = Logger.getLogger("org.eclipse.jetty");
 
-  private static final Duration TIME_WITHOUT_CREDENTIAL = Duration.ofSeconds(10);
-
   /** How long a client with a credential may neither send nor read. */
   private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int INPUT_BUFFER_BYTES = 32 << 10;
   private static final int POOLED_BYTES = 256 << 10;
+
+  /**
+   * How long a client may take to show a credential, and to stall a download that others wait for.
+   */
+  record Waits(Duration withoutCredential, Duration stalledDownload) {
+    static final Waits USUAL = new Waits(Duration.ofSeconds(10), Duration.ofSeconds(30));
+  }
 
   private final Server server;
   private final ClientConnections connections;
@@ -43,7 +48,7 @@ public final class ApiServer implements AutoCloseable {
   public ApiServer(
       InetSocketAddress address, @Nullable SSLContext tls, Credentials credentials, Router router)
       throws IOException {
-    this(address, tls, credentials, router, TIME_WITHOUT_CREDENTIAL);
+    this(address, tls, credentials, router, Waits.USUAL);
   }
 
   ApiServer(
@@ -51,7 +56,7 @@ public final class ApiServer implements AutoCloseable {
       @Nullable SSLContext tls,
       Credentials credentials,
       Router router,
-      Duration timeWithoutCredential)
+      Waits waits)
       throws IOException {
     if (tls == null) {
       requireLoopback(address);
@@ -62,10 +67,12 @@ public final class ApiServer implements AutoCloseable {
             new VirtualThreadPool(0),
             null,
             new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
-    connections = new ClientConnections(server, address, timeWithoutCredential, protocols(tls));
+    connections = new ClientConnections(server, address, waits.withoutCredential, protocols(tls));
     connections.setIdleTimeout(LONGEST_STALL.toMillis());
     server.addConnector(connections);
-    server.setHandler(new RequestHandler(new Dispatch(router, credentials)));
+    server.setHandler(
+        new RequestHandler(
+            new Dispatch(router, credentials), new RequestSlots(waits.stalledDownload)));
     server.setErrorHandler(RequestHandler::refuseMalformed);
     connections.open();
     LifeCycle.start(server);

@@ -17,9 +17,10 @@ final class RequestHandler extends Handler.Abstract {
   private static final System.Logger LOG = System.getLogger(RequestHandler.class.getName());
 
   private final Dispatch dispatch;
-  private final RequestSlots slots = new RequestSlots();
+  private final RequestSlots slots;
 
-  RequestHandler(Dispatch dispatch) {
+  RequestHandler(Dispatch dispatch, RequestSlots slots) {
+    this.slots = slots;
     this.dispatch = dispatch;
   }
 

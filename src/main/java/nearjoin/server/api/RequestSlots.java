@@ -19,9 +19,6 @@ import org.eclipse.jetty.io.IdleTimeout;
 final class RequestSlots {
   static final int OF_EACH_KIND = 64;
 
-  /** A download whose client has read nothing for this long gives way to a new one. */
-  private static final Duration STALLED = Duration.ofSeconds(30);
-
   enum Kind {
     WRITES,
     DOWNLOADS,
@@ -29,6 +26,13 @@ final class RequestSlots {
   }
 
   private final Map<Kind, Set<ClientConnections.Client>> holders = new EnumMap<>(Kind.class);
+
+  private final Duration stalled;
+
+  /** A download that has stood still for {@code stalled} gives way to a new one. */
+  RequestSlots(Duration stalled) {
+    this.stalled = stalled;
+  }
 
   /** Gives up the slot that the client holds, if any. Throws {@code NOT_READY} if none is free. */
   synchronized void take(Kind kind, ClientConnections.Client client) {
@@ -49,10 +53,10 @@ final class RequestSlots {
         ErrorCode.NOT_READY, "This node is serving its limit of " + limit + ". Try again.");
   }
 
-  private static boolean evictStalled(Set<ClientConnections.Client> taken) {
+  private boolean evictStalled(Set<ClientConnections.Client> taken) {
     ClientConnections.Client slowest =
         Collections.max(taken, Comparator.comparingLong(IdleTimeout::getIdleFor));
-    if (slowest.getIdleFor() < STALLED.toMillis()) {
+    if (slowest.getIdleFor() < stalled.toMillis()) {
       return false;
     }
     slowest.close();

@@ -37,20 +37,6 @@ final class ClusterFilters {
             .forEach(range -> clusters.clear(range.from(), range.to()));
   }
 
-  /** Those with a pair that scores under this. */
-  static ClusterFilter scoringBelow(int percent) {
-    if (percent == Selection.ABOVE_ALL_SCORES) {
-      return ClusterFilter.ALL;
-    }
-    return (_, segment, clusters) -> {
-      for (int at = clusters.nextSetBit(0); at >= 0; at = clusters.nextSetBit(at + 1)) {
-        if (segment.clusters().lowestPercent(at) >= percent) {
-          clusters.clear(at);
-        }
-      }
-    };
-  }
-
   static ClusterFilter standing(Selection.Standing standing, Verdicts verdicts) {
     if (standing == Selection.Standing.NONE) {
       return verdicts.unreviewed();

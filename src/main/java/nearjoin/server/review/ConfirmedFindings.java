@@ -1,13 +1,14 @@
 package nearjoin.server.review;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictReader;
@@ -16,13 +17,21 @@ import nearjoin.results.segment.Segments;
 import nearjoin.server.review.Findings.Finding;
 
 /**
- * The records of some offices that a verdict calls duplicates, by office. It holds only their
- * numbers, and makes a finding when one is read: a page needs twelve of perhaps millions.
+ * The records of some offices that a verdict calls duplicates, by office. It counts them, and makes
+ * a finding only when one is read: a page needs twelve of perhaps millions.
  */
 final class ConfirmedFindings extends AbstractList<Finding> {
   private final Review review;
-  private final IntArrayList records = new IntArrayList();
+  private final List<BitSet> clustersBySegment;
+  private final BitSet inConfirmedPairs = new BitSet();
   private final Map<String, Long> countByOffice = new HashMap<>();
+  private final NavigableMap<Integer, String> officeByFirstIndex = new TreeMap<>();
+  private int size;
+
+  /** The office that was last read, and its records. */
+  private String openOffice = "";
+
+  private int[] openRecords = {};
 
   /** For records of large clusters, a verdict on one of their pairs. */
   private final Map<Integer, VerdictReader.Applied> byPairVerdict = new HashMap<>();
@@ -32,23 +41,17 @@ final class ConfirmedFindings extends AbstractList<Finding> {
 
   ConfirmedFindings(Review review, List<String> offices) {
     this.review = review;
-    List<LiveSegment> segments = review.result().segments().all();
-    List<BitSet> confirmed = segments.stream().map(it -> confirmedClusters(it, offices)).toList();
-    BitSet inConfirmedPairs = new BitSet();
+    clustersBySegment =
+        review.result().segments().all().stream()
+            .map(it -> confirmedClusters(it, offices))
+            .toList();
     byPairVerdict.keySet().forEach(inConfirmedPairs::set);
     for (String office : offices) {
-      int before = records.size();
-      for (int at = 0; at < segments.size(); at++) {
-        LiveSegment segment = segments.get(at);
-        BitSet clusters = confirmed.get(at);
-        IntStream.range(segment.records().start(office), segment.records().end(office))
-            .filter(
-                it ->
-                    clusters.get(segment.clusters().of(it))
-                        || inConfirmedPairs.get(segment.firstRecord() + it))
-            .forEach(it -> records.add(segment.firstRecord() + it));
-      }
-      countByOffice.put(office, (long) records.size() - before);
+      long count = recordsOf(office).count();
+      countByOffice.put(office, count);
+      // An office with none gives way to the next.
+      officeByFirstIndex.put(size, office);
+      size += (int) count;
     }
   }
 
@@ -68,12 +71,18 @@ final class ConfirmedFindings extends AbstractList<Finding> {
 
   @Override
   public int size() {
-    return records.size();
+    return size;
   }
 
   @Override
   public Finding get(int index) {
-    int record = records.get(index);
+    Map.Entry<Integer, String> office =
+        Objects.requireNonNull(officeByFirstIndex.floorEntry(index));
+    if (!office.getValue().equals(openOffice)) {
+      openOffice = office.getValue();
+      openRecords = recordsOf(openOffice).toArray();
+    }
+    int record = openRecords[index - office.getKey()];
     VerdictReader.Applied applied =
         Objects.requireNonNullElseGet(byPairVerdict.get(record), () -> onClusterOf(record));
     int other =
@@ -90,6 +99,20 @@ final class ConfirmedFindings extends AbstractList<Finding> {
         name.idB(),
         applied.records().length,
         applied.verdict());
+  }
+
+  private IntStream recordsOf(String office) {
+    return review.result().segments().all().stream()
+        .flatMapToInt(
+            segment -> {
+              BitSet clusters = clustersBySegment.get(segment.place());
+              return IntStream.range(segment.records().start(office), segment.records().end(office))
+                  .filter(
+                      it ->
+                          clusters.get(segment.clusters().of(it))
+                              || inConfirmedPairs.get(segment.firstRecord() + it))
+                  .map(it -> segment.firstRecord() + it);
+            });
   }
 
   private VerdictReader.Applied onClusterOf(int record) {

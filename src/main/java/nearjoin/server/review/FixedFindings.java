@@ -25,18 +25,19 @@ record FixedFindings(Review review) {
     Set<String> wanted = Set.copyOf(offices);
     NavigableSet<Finding> found =
         new TreeSet<>(Comparator.comparing(Finding::office).thenComparing(Finding::id));
-    fixed().filter(it -> wanted.contains(it.office())).forEach(found::add);
+    fixed(wanted).filter(it -> wanted.contains(it.office())).forEach(found::add);
     return List.copyOf(found);
   }
 
   /** Other settings, or an office's retirement, end a pair without anyone correcting it. */
-  private Stream<Finding> fixed() throws InterruptedException {
+  private Stream<Finding> fixed(Set<String> offices) throws InterruptedException {
     review.requireComplete("which findings are fixed");
     RunReport now = review.pinned().report();
     List<VerdictReader.Lapsed> lapsed =
         review
             .verdicts()
             .lapsed()
+            .filter(it -> it.records().stream().anyMatch(name -> offices.contains(name.office())))
             .filter(
                 it ->
                     it.verdict().finding() == Verdict.Finding.DUPLICATE

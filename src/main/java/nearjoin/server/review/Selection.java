@@ -84,7 +84,7 @@ public record Selection(
             assignee
                 .map(name -> review.verdicts().having(mark -> name.equals(mark.assignee())))
                 .orElse(ClusterFilter.ALL),
-            ClusterFilters.scoringBelow(belowPercent));
+            ClusterFilter.scoringBelow(belowPercent));
   }
 
   boolean wants(ResultRecords records, int record) {

@@ -9,12 +9,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,14 +30,15 @@ class DownloadStreamsTest {
 
   private final List<Socket> sockets = new ArrayList<>();
   private final AtomicInteger passes = new AtomicInteger();
+  private final Router router = new Router();
+  private Path credentials;
   private ApiServer server;
   private String secret;
 
   @BeforeEach
-  void serve(@TempDir Path folder) throws IOException {
-    Path credentials = folder.resolve("credentials.json");
+  void start(@TempDir Path folder) throws IOException {
+    credentials = folder.resolve("credentials.json");
     secret = CredentialFile.add(credentials, new Credential("root", Role.ADMIN, null));
-    Router router = new Router();
     router.put("/write", Access.WRITE_RECORDS, _ -> Response.json("saved"));
     router.get("/call", Access.ADMIN, _ -> Response.json("answered"));
     stream(router, "/whole", out -> out.write(new byte[BYTES]));
@@ -65,8 +68,18 @@ class DownloadStreamsTest {
             out.write(new byte[BYTES]);
           }
         });
+    serve(Duration.ofHours(1));
+  }
+
+  private void serve(Duration stalledDownload) throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
+    server =
+        new ApiServer(
+            anyPort,
+            null,
+            new CredentialFile(credentials),
+            router,
+            new ApiServer.Waits(Duration.ofHours(1), stalledDownload));
   }
 
   @AfterEach
@@ -85,6 +98,16 @@ class DownloadStreamsTest {
     assertThat(answer("PUT /write HTTP/1.1")).endsWith("\"saved\"");
     assertThat(answer("GET /call HTTP/1.1")).endsWith("\"answered\"");
     assertThat(answer("GET /whole HTTP/1.1")).contains("limit of 64 downloads");
+  }
+
+  @Test
+  void aDownloadThatStandsStillGivesWayToANewOne() throws Exception {
+    server.close();
+    serve(Duration.ofMillis(200));
+    for (int download = 0; download < RequestSlots.OF_EACH_KIND; download++) {
+      assertThat(send("GET /endless HTTP/1.1").readNBytes(12)).asString().endsWith("200");
+    }
+    TestCluster.await("one gives way", () -> answer("GET /whole HTTP/1.1").length() > BYTES);
   }
 
   @Test

@@ -92,7 +92,13 @@ class SlowStrangersTest {
     router.post("/upload", Access.ADMIN, request -> Response.json(request.body(2).length));
     router.get("/download", Access.TICKET, _ -> slowDownload());
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new ApiServer(loopback, null, new CredentialFile(credentials), router, longestStay);
+    server =
+        new ApiServer(
+            loopback,
+            null,
+            new CredentialFile(credentials),
+            router,
+            new ApiServer.Waits(longestStay, longestStay));
   }
 
   private Response slowDownload() {

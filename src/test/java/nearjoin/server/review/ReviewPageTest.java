@@ -111,7 +111,7 @@ class ReviewPageTest {
                 .contains("office=c"));
     browser.reload();
     browser.awaitText(".news", "Run 2 is newer");
-    browser.awaitText(".news", "run 3 is waiting for c");
+    browser.awaitText(".news", "Run 3 is waiting for c");
     browser.awaitText(".comparison .notice", "c is down or cut off");
     assertThat(browser.texts("tbody td")).contains(AuditedCluster.DEED + "Meier");
 

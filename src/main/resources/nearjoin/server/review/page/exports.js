@@ -54,7 +54,7 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
     narrowed && offer("Pairs that pass your filters", narrowed, filters),
     offer(
       "Worklist",
-      div("worklist", `${narrowed || "All pairs"}, each with its cluster and verdict`, fields),
+      div("worklist", `Pairs with their cluster and verdict${narrowed && `: ${narrowed}`}`, fields),
       () => ({ ...filters(), content: "worklist", fields: fields.value }),
     ),
     comparable && offer("New pairs", interim ? "So far" : size(new_pairs), () => ({ only: "new" })),

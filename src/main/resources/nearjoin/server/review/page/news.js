@@ -70,6 +70,6 @@ export async function interimOffer(shown) {
 function underWay({ run, progress }) {
   const awaited = (progress?.awaited ?? []).map((it) => `${it.office} (since ${time(it.since)})`);
   return awaited.length === 0
-    ? notice(`The newer run ${run} is under way${progress ? ` (${progress.phase})` : ""}.`)
-    : notice(`The newer run ${run} is waiting for `, listing(awaited, "office"), ".");
+    ? notice(`Run ${run} is under way${progress ? ` (${progress.phase})` : ""}.`)
+    : notice(`Run ${run} is waiting for `, listing(awaited, "office"), ".");
 }
