@@ -58,6 +58,8 @@ class LoadFormatsTest {
           json  » [{'id':1,'who':'Ines'},{'id':2,'who':'Omar'}]  »
           jsonl » [¶{'id':1,'who':'Ines'},¶{'id':2,'who':'Omar'}¶] »
           jsonl » {¶ 'id':1,¶ 'who':'Ines'¶}¶{'id':2,¶'who':'Omar'} »
+          jsonl » {'features':['well'],'id':1,'who':'Ines'}¶{'id':2,'who':'Omar'} » --exclude features
+          jsonl » {'features':[{'id':1,'properties':{'who':'Ines'},'type':'Feature'},{'id':2,'properties':{'who':'Omar'},'type':'Feature'}]} »
           jsonl » {'type':'FeatureCollection','features':[{'type':'Feature','id':1,'properties':{'who':'Ines'},'geometry':null},{'type':'Feature','properties':{'id':2,'who':'Omar'}}],'bbox':[1,2]} »
           """)
   void givesTheSameTwoRecords(String extension, String text, String options) throws Exception {

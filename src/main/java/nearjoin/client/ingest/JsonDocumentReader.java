@@ -17,17 +17,22 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
   private static final int HEAD_CHARS = 4096;
   private static final Pattern NOT_LINES =
       Pattern.compile(
-          "\\s*(\\[|\\{\\s*\"features\"|\\{([^\r\n]*[{\\[,])?[ \t]*[\r\n]+\\s*[\"\\]}]|\\{[^\r\n]*\\[[ \t]*[\r\n])");
+          "\\s*(\\[|\\{([^\r\n]*[{\\[,])?[ \t]*[\r\n]+\\s*[\"\\]}]|\\{[^\r\n]*\\[[ \t]*[\r\n])");
+
+  /** Its type may come after its features, and so beyond the head. */
   private static final Pattern COLLECTION =
-      Pattern.compile("\"type\"\\s*:\\s*\"FeatureCollection\"");
+      Pattern.compile(
+          "\"type\"\\s*:\\s*\"FeatureCollection\"|\"features\"\\s*:\\s*\\[\\s*\\{[^\\]]*\"(geometry|properties)\"");
 
   private final TextFile file;
   private final JsonParser parser;
   private final JsonRecords records;
+  private final boolean geoJson;
   private long line = 1;
 
-  JsonDocumentReader(TextFile file, JsonRecords records) throws IOException {
-    this.file = file;
+  JsonDocumentReader(EncodedFile source, JsonRecords records) throws IOException {
+    geoJson = COLLECTION.matcher(source.head(HEAD_CHARS)).find();
+    file = source.open();
     this.records = records;
     parser = JsonText.FACTORY.createParser(file);
   }
@@ -104,7 +109,7 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
       String name = parser.currentName();
       if (parser.nextToken() == JsonToken.START_ARRAY
           && name.equals("features")
-          && (collection || members.isEmpty())) {
+          && (collection || (geoJson && members.isEmpty()))) {
         return null;
       }
       String value = JsonText.ofValue(parser);

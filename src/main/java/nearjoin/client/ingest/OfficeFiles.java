@@ -114,13 +114,12 @@ public record OfficeFiles(@Nullable Path records, @Nullable Path deletions) {
       return header.isEmpty() ? null : new CsvReader(file, header.get(), options);
     }
     JsonRecords records = new JsonRecords(options.rows());
-    boolean document =
-        RecordFolder.extension(file.path()).matches("(geo)?json")
-            || JsonDocumentReader.isNeededFor(file);
+    if (RecordFolder.extension(file.path()).matches("(geo)?json")
+        || JsonDocumentReader.isNeededFor(file)) {
+      return new JsonDocumentReader(file, records);
+    }
     TextFile text = file.open();
-    return document
-        ? new JsonDocumentReader(text, records)
-        : new LineEntryReader<>(text, line -> records.parserOf(line, text));
+    return new LineEntryReader<>(text, line -> records.parserOf(line, text));
   }
 
   private static <T> void visitEntries(
