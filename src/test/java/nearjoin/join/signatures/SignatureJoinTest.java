@@ -3,13 +3,19 @@ package nearjoin.join.signatures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import nearjoin.faults.Folders;
 import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.Plan;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.query.Result;
@@ -199,6 +205,21 @@ class SignatureJoinTest {
         .hasSize(1600);
     assertThat(rig.bytes("tokens")).isPositive();
     assertThat(rig.bytes("findings") + recordBytes() - before).isLessThan(6000);
+  }
+
+  @Test
+  void aFormerLeadersLateAssignmentDoesNotStallTheRun() throws InterruptedException {
+    rig.network.cut("a", "d");
+    long run = rig.begin(false);
+    rig.awaitInterim(run, "d");
+    SortedMap<String, Assignment.Owed> unknown = new TreeMap<>();
+    OFFICES.forEach(office -> unknown.put(office, Assignment.Owed.UNKNOWN));
+    long plan = Plan.decode(rig.runs.kept("plan").orElseThrow()).digest();
+    int cell = rig.runs.standing.owners().indexOf("a");
+    byte[] late = new Assignment(run, plan, cell, 0, 1, 0, 0, run, false, unknown).encode();
+    rig.network.join("former").call("a", SignatureRoutes.ASSIGN, late, Duration.ofSeconds(5));
+    rig.network.heal();
+    rig.awaitComplete(run);
   }
 
   @Test

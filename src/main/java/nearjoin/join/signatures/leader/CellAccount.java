@@ -63,8 +63,8 @@ final class CellAccount {
     hasState = false;
   }
 
-  Poll poll(int cell, Duration hold) {
-    return new Poll(cell, firstValidToken, stamp, mark, hold.toMillis());
+  Poll poll(int cell, long acknowledgedToken, Duration hold) {
+    return new Poll(cell, firstValidToken, acknowledgedToken, stamp, mark, hold.toMillis());
   }
 
   /** Returns whether the findings have changed. */

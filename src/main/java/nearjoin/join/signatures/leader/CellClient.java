@@ -69,7 +69,7 @@ final class CellClient implements AutoCloseable {
       assign(wanted, known);
     }
     if (known != null && firstUndecided() <= wanted.newestRun() && polls.isFree(owner)) {
-      poll();
+      poll(known.token());
     }
   }
 
@@ -108,11 +108,13 @@ final class CellClient implements AutoCloseable {
         _ -> acknowledged = null);
   }
 
-  private void poll() {
+  private void poll(long token) {
     boolean waits = account.progress.stage() == CellProgress.Stage.WAITING && current;
     Poll poll =
         account.poll(
-            cell, node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS));
+            cell,
+            token,
+            node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS));
     polls.start(
         owner,
         () -> {

@@ -85,7 +85,7 @@ final class LeaderSession implements AutoCloseable {
         return Optional.of(complete(complete.getAsInt()));
       }
       boolean rests = ownersRest && naming.isAtRest() && !statements.isWorking();
-      report(rests);
+      report(rests, more);
       offerInterim(ownersRest && naming.isAtRest());
       mailbox.drain(node.ticks(1).dividedBy(rests ? 2 : 10));
     }
@@ -213,13 +213,14 @@ final class LeaderSession implements AutoCloseable {
     }
   }
 
-  private void report(boolean rests) {
+  private void report(boolean rests, boolean more) {
     Map<String, String> awaited = new TreeMap<>(naming.awaited());
     awaited.putAll(cells.awaited());
     awaited.putAll(statements.awaited());
     Timeline.Phase earliest =
         accounts.cells.stream()
-            .map(cell -> Timeline.phaseOf(cell.progress.stage()))
+            .map(
+                cell -> Timeline.phaseOf(cell.progress.stage(), cell.firstUndecided() > 0 && !more))
             .min(Comparator.naturalOrder())
             .orElseThrow();
     boolean uncut = window.runs().getLast().cutoffs().size() < covered.size();

@@ -44,12 +44,13 @@ final class Timeline {
     return phase;
   }
 
-  static Phase phaseOf(CellProgress.Stage stage) {
+  /** An owner waits before its work as well as after it. */
+  static Phase phaseOf(CellProgress.Stage stage, boolean decided) {
     return switch (stage) {
       case SIGNATURES -> Phase.SIGNATURES;
       case JOIN -> Phase.JOIN;
       case VERIFY -> Phase.VERIFY;
-      case WAITING -> Phase.IDS;
+      case WAITING -> decided ? Phase.IDS : Phase.SIGNATURES;
     };
   }
 

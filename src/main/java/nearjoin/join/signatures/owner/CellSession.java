@@ -105,8 +105,8 @@ final class CellSession implements AutoCloseable {
     }
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates();
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
-    boolean wasIdle = idle;
     idle = calls.isQuiet() && !state.hasNew();
+    showProgress();
     if (idle) {
       // The leader may publish on this report, and offices then drop their batches.
       dirty |= state.findings.endPage(state.clusters.takeNews());
@@ -114,10 +114,9 @@ final class CellSession implements AutoCloseable {
         commit();
       }
       report(Math.min(firstUndecidedRun(), assignment.newestRun() + 1));
-    } else if (wasIdle || state.findings.pages().size() != encodedPages.size()) {
+    } else {
       report(0);
     }
-    showProgress();
   }
 
   @Override
@@ -180,6 +179,7 @@ final class CellSession implements AutoCloseable {
       commit();
     }
     show(CellProgress.Stage.JOIN, 0);
+    report(0);
     CellProgress.Counts counts = state.counts();
     state.join(
         done ->

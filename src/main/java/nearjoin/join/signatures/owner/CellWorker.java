@@ -65,7 +65,10 @@ final class CellWorker implements AutoCloseable {
       wake();
     }
     heardNanos = System.nanoTime();
-    return board.answer(poll);
+    requireLatest(poll);
+    CellStatus status = board.answer(poll);
+    requireLatest(poll);
+    return status;
   }
 
   @Override
@@ -73,6 +76,13 @@ final class CellWorker implements AutoCloseable {
     closed = true;
     thread.interrupt();
     CompletableFuture.runAsync(this::awaitEnd, Thread::startVirtualThread).join();
+  }
+
+  private void requireLatest(Poll poll) {
+    if (poll.isOvertakenBy(assignment.token())) {
+      throw new NearjoinException(
+          ErrorCode.STATE_LOST, "It has been given an outdated assignment.");
+    }
   }
 
   private void awaitEnd() {

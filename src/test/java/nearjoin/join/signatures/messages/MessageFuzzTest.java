@@ -83,7 +83,7 @@ class MessageFuzzTest {
             new Assignment(4, -1, 2, 0, 6, 2, 13, 3, true, owed),
             Assignment::encode,
             Assignment::decode),
-        Message.of(new Poll(1, 2, 3, 4, 5000), Poll::encode, Poll::decode),
+        Message.of(new Poll(1, 2, 6, 3, 4, 5000), Poll::encode, Poll::decode),
         Message.of(
             new CellStatus(
                 1,
