@@ -51,4 +51,7 @@ public interface Cluster {
 
   /** Starts a node for one more office, which has yet to join, and says where it is. */
   BootstrapConfig.Member add(String office) throws InterruptedException;
+
+  /** Starts a second node for an office, on the folders data and mirror here. Returns its end. */
+  Runnable startClone(String office, Path folder);
 }

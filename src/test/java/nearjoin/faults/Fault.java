@@ -2,7 +2,7 @@ package nearjoin.faults;
 
 import java.util.Random;
 
-/** What can happen to a node. The last four crash it, and harm a part of it while it is down. */
+/** What can happen to a node. */
 public enum Fault {
   CRASH,
   PAUSE,
@@ -24,9 +24,16 @@ public enum Fault {
   WRONG_CLOCK,
   /** A voter is given the run log of another cluster with the same offices and authority. */
   FOREIGN_LOG,
+  /** This and the next three crash it, and harm a part of it while it is down. */
   WIPE,
   ROLL_BACK,
-  DAMAGE;
+  DAMAGE,
+  /** It gets another office's working files. */
+  FOREIGN_WORK,
+  /** Bits flip in its working files while it runs. */
+  BIT_ROT,
+  /** An old copy of its disks is started at another address, while it runs. */
+  CLONE;
 
   public static Fault draw(Random random) {
     return values()[random.nextInt(values().length)];

@@ -139,6 +139,20 @@ public final class Nemesis {
         cluster.setClockError(victim, Duration.ofDays(random.nextBoolean() ? 365 : -365));
         yield () -> cluster.setClockError(victim, Duration.ZERO);
       }
+      case FOREIGN_WORK -> {
+        String other = List.copyOf(copiesTaken.keySet()).get(random.nextInt(copiesTaken.size()));
+        Path foreign = oldCopy(other, Part.WORK, copiesTaken.get(other) - 1);
+        yield crash(victim, () -> Folders.replace(folder(victim, Part.WORK), foreign));
+      }
+      case BIT_ROT -> {
+        note(BitRot.strike(folder(victim, Part.WORK), random));
+        yield () -> {};
+      }
+      case CLONE -> {
+        Path folder = oldCopies.resolve("clone-of-" + victim);
+        Folders.replace(folder, oldCopies.resolve(victim + "-" + (copiesTaken.get(victim) - 1)));
+        yield cluster.startClone(victim, folder)::run;
+      }
       case PAUSE -> {
         cluster.pause(victim);
         yield () -> cluster.resume(victim);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import nearjoin.cli.Main;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
@@ -133,6 +134,31 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   @Override
   public Path mirrorFolder(String office) {
     return config(office).mirror();
+  }
+
+  /** It shares the office's host, so a partition treats the two as one site. */
+  @Override
+  public Runnable startClone(String office, Path folder) {
+    Path file = folder.resolve(NodeConfig.FILE_NAME);
+    Clones.configure(config(office), folder).write(file);
+    try {
+      Process clone =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-Xmx256m",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Main.class.getName(),
+                  "node",
+                  "--config",
+                  file.toString())
+              .redirectErrorStream(true)
+              .redirectOutput(folder.resolve("node.log").toFile())
+              .start();
+      return () -> clone.destroyForcibly().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Optional<String> leader() throws InterruptedException {

@@ -24,6 +24,7 @@ import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.server.node.JoinFactory;
+import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 
 /** Real nodes on a network in memory, each with a disk that loses unsynced writes in a crash. */
@@ -138,6 +139,16 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
             logSizes);
     nodes.put(office, node);
     node.boot();
+  }
+
+  @Override
+  public Runnable startClone(String office, Path folder) {
+    Transport transport = network.joinAsClone(office);
+    Node clone = nodes.get(office).bootClone(transport, folder);
+    return () -> {
+      network.endClone(transport);
+      clone.close();
+    };
   }
 
   private void reached(String step, String actor, String peer) {

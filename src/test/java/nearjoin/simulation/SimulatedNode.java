@@ -15,6 +15,7 @@ import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
+import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 import nearjoin.server.node.JoinFactory;
 import nearjoin.server.node.Node;
@@ -108,6 +109,24 @@ final class SimulatedNode {
     } else {
       disk.heal();
     }
+  }
+
+  /** Another node with this one's configuration, on the folders data and mirror given here. */
+  Node bootClone(Transport transport, Path folder) {
+    return new Node(
+        new NodeContext(
+            parts.cluster(),
+            parts.founding(),
+            folder.resolve("data"),
+            folder.resolve("mirror"),
+            transport,
+            new Traffic(),
+            new Peers(),
+            new FaultyDisk(0),
+            parts.timing(),
+            parts.logSizes(),
+            parts.clock(),
+            parts.joinFactory()));
   }
 
   FaultyDisk disk() {

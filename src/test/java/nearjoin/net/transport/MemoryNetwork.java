@@ -53,6 +53,8 @@ public final class MemoryNetwork {
     LOSE_ANSWER
   }
 
+  private final Set<Transport> clones = ConcurrentHashMap.newKeySet();
+
   private record Fate(
       boolean lostRequest, boolean lostAnswer, boolean duplicate, int outMs, int backMs) {}
 
@@ -67,6 +69,17 @@ public final class MemoryNetwork {
     paused.remove(office);
     endpoints.put(office, endpoint);
     return endpoint;
+  }
+
+  /** A second process under the office's name. It can call, but calls go to the first. */
+  public Transport joinAsClone(String office) {
+    Endpoint endpoint = new Endpoint(office);
+    clones.add(endpoint);
+    return endpoint;
+  }
+
+  public void endClone(Transport clone) {
+    clones.remove(clone);
   }
 
   /** Calls to and from the office fail, those under way too, until it joins again. */
@@ -251,7 +264,7 @@ public final class MemoryNetwork {
     }
 
     private boolean isUp() {
-      return Objects.equals(endpoints.get(office), this);
+      return Objects.equals(endpoints.get(office), this) || clones.contains(this);
     }
 
     private boolean reaches(Endpoint other) {
