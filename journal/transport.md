@@ -67,6 +67,21 @@ A night starts with no connection open, and an office's whole budget is about 25
 - Not done: a warm call stays at 3 packets and 263 bytes. 198 of them are TCP, IP and Ethernet headers, and the JDK pads each
   TLS 1.3 record by 16 bytes, with no setting. Bulk costs 6% over its payload, nearly all of it headers and acks.
 
+## After a partition
+
+One call is repeated until it is answered, with a patience of 120 s, while `nft` drops every packet. The figures are the seconds from
+the heal to the answer, for partitions of 15, 30 and 60 s; each is one run.
+
+| Cut off while | Before | With a second connection and short dials |
+|---|---|---|
+| The request is on its way | 12.2, 25.1, 48.5 | 0.6, 0.5, 0.8 |
+| The answer is on its way | 12.8, 24.6, 47.9 | 0.6, 1.5, 2.2 |
+| Dialling | 4.9, 6.3, 9.8 | 1.8, 0.8, 2.8 |
+
+A minute's partition now costs 2.3 to 4.7 KB of dropped packets, against 0.6 to 2.2. Java exposes neither `TCP_USER_TIMEOUT` nor the
+count of unacknowledged bytes, so only a probe can raise doubt. A paused process accepts TCP connections, so the proof is a whole
+handshake. Its last flight is held back, and the peer drops the old connection only if that was still silent.
+
 ## Many senders and no rate cap
 
 A hub fetches from many offices through the kernel's `tbf`, which has a 200 ms queue. Each row is one run on a busy machine.
