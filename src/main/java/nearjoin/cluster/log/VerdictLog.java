@@ -52,7 +52,7 @@ public final class VerdictLog {
       long flushedUpTo,
       List<byte[]> recent,
       long triedRun,
-      long carriedRun) {
+      long carriedRun, long lastLateSerial) {
     /** That of the last event. */
     public long serial() {
       return flushedUpTo + recent.size();
@@ -64,7 +64,7 @@ public final class VerdictLog {
   }
 
   public Head head() {
-    return new Head(files, filesVersion, flushedUpTo, recent, triedRun, carriedRun);
+    return new Head(files, filesVersion, flushedUpTo, recent, triedRun, carriedRun, lastLateSerial);
   }
 
   void append(Entry.AppendVerdicts entry, long latestRun) {

@@ -1,8 +1,8 @@
 package nearjoin.cluster.verdicts;
 
 /**
- * A Bloom filter that spares most records a look in the verdict files. It takes 2 to 4 bytes an
- * event. Anchors are only ever added, so a reader is not misled while one thread adds more.
+ * A Bloom filter that spares a look in a verdict file, or in all. It takes 2 bytes for each event
+ * that it has room for. Anchors are only ever added, so a reader is not misled while one thread adds more.
  */
 final class AnchorFilter {
   private static final int EVENTS_PER_WORD = 4;
@@ -10,9 +10,8 @@ final class AnchorFilter {
 
   private final long[] words;
 
-  /** Has room for twice as many. */
   AnchorFilter(long events) {
-    words = new long[Math.toIntExact(1 + 2 * events / EVENTS_PER_WORD)];
+    words = new long[Math.toIntExact(1 + events / EVENTS_PER_WORD)];
   }
 
   boolean hasRoomFor(long events) {

@@ -23,6 +23,7 @@ final class VerdictFile {
   private final PackedNumbers serials;
   private final PackedNumbers kinds;
   private final ByteStrings events;
+  private final AnchorFilter filter;
 
   /** An event's bytes, and its serial number. */
   record Row(long serial, long anchor, byte[] event) {
@@ -35,7 +36,7 @@ final class VerdictFile {
     }
   }
 
-  VerdictFile(PagedFile file) {
+  private VerdictFile(PagedFile file) {
     this.file = file;
     PagedReader in = file.open(FORMAT);
     lastSerial = in.directory().number();
@@ -43,6 +44,12 @@ final class VerdictFile {
     serials = in.numbers();
     kinds = in.numbers();
     events = in.strings();
+    filter = new AnchorFilter(size());
+    anchorsAfter(0).forEach(filter::add);
+  }
+
+  static VerdictFile open(PagedFile file) {
+    return file.memo().get(VerdictFile.class, VerdictFile.class, () -> new VerdictFile(file));
   }
 
   static byte[] encode(Stream<Row> unsorted) {
@@ -73,7 +80,7 @@ final class VerdictFile {
   }
 
   void addAnchoredAt(long anchor, List<Row> rows) {
-    for (int at = search(anchor); at < size() && anchors.get(at) == anchor; at++) {
+    for (int at = filter.mayHave(anchor) ? search(anchor) : size(); at < size() && anchors.get(at) == anchor; at++) {
       rows.add(row(at));
     }
   }

@@ -24,7 +24,7 @@ public final class VerdictStore {
   /** An entry of the run log takes a megabyte. */
   static final int MOST_BATCH_BYTES = 400 << 10;
 
-  /** How long a reader of a run that was just published waits for verdicts to be carried to it. */
+  /** How long readers of a run that was just published wait for verdicts to be carried to it. */
   private static final Duration CARRY_WAIT = Duration.ofSeconds(10);
 
   private final StoreContext context;
@@ -32,6 +32,8 @@ public final class VerdictStore {
   private final ClusterMarks marks = new ClusterMarks();
   private final Turns viewing = new Turns();
   private @Nullable VerdictView view;
+  private List<Long> awaitedPass = List.of();
+  private long waitEndsAtNanos;
 
   public VerdictStore(StoreContext context, Disk disk, Path folder) {
     this.context = context;
@@ -51,7 +53,7 @@ public final class VerdictStore {
           if (last == null
               || !last.head().equals(head)
               || !open.equals(last.files().stream().map(VerdictFile::file).toList())) {
-            last = new VerdictView(head, open.stream().map(VerdictFile::new).toList(), last);
+            last = new VerdictView(head, open.stream().map(VerdictFile::open).toList(), last);
             view = last;
           }
           return last;
@@ -61,11 +63,10 @@ public final class VerdictStore {
   /** The view, once the leader has carried the verdicts to a run or taken too long about it. */
   public VerdictView viewFor(long asked) throws InterruptedException {
     long run = carriedAs(asked);
-    long end = System.nanoTime() + CARRY_WAIT.toNanos();
     while (context
         .log()
         .read(state -> hasVerdicts(state) && state.verdictLog().head().triedRun() < run)) {
-      if (System.nanoTime() - end < 0) {
+      if (System.nanoTime() - endOfWait() < 0) {
         Thread.sleep(context.timing().pause().dividedBy(5));
       } else if (context
           .log()
@@ -152,5 +153,16 @@ public final class VerdictStore {
 
   ClusterMarks marks() {
     return marks;
+  }
+
+  /** All readers wait for one pass together, so a long pass does not slow each of them. */
+  private synchronized long endOfWait() {
+    List<Long> pass =
+        context.log().read(state -> List.of(state.runs().latestComplete().map(RunReport::run).orElse(0L), state.verdictLog().head().lastLateSerial()));
+    if (!pass.equals(awaitedPass)) {
+      awaitedPass = pass;
+      waitEndsAtNanos = System.nanoTime() + CARRY_WAIT.toNanos();
+    }
+    return waitEndsAtNanos;
   }
 }

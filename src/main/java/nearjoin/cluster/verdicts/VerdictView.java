@@ -28,7 +28,7 @@ public final class VerdictView {
     recent = recentRows().collect(Collectors.groupingBy(VerdictFile.Row::anchor));
     boolean reuses =
         earlier != null && earlier.serial() <= serial() && earlier.filter.hasRoomFor(serial());
-    filter = earlier != null && reuses ? earlier.filter : new AnchorFilter(serial());
+    filter = earlier != null && reuses ? earlier.filter : new AnchorFilter(2 * serial());
     anchorsAfter(earlier != null && reuses ? earlier.serial() : 0).forEach(filter::add);
   }
 
