@@ -52,7 +52,8 @@ public final class VerdictLog {
       long flushedUpTo,
       List<byte[]> recent,
       long triedRun,
-      long carriedRun, long lastLateSerial) {
+      long carriedRun,
+      long lastLateSerial) {
     /** That of the last event. */
     public long serial() {
       return flushedUpTo + recent.size();

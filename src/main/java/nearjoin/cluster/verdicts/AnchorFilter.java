@@ -2,7 +2,8 @@ package nearjoin.cluster.verdicts;
 
 /**
  * A Bloom filter that spares a look in a verdict file, or in all. It takes 2 bytes for each event
- * that it has room for. Anchors are only ever added, so a reader is not misled while one thread adds more.
+ * that it has room for. Anchors are only ever added, so a reader is not misled while one thread
+ * adds more.
  */
 final class AnchorFilter {
   private static final int EVENTS_PER_WORD = 4;

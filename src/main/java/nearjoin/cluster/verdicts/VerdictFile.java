@@ -80,7 +80,9 @@ final class VerdictFile {
   }
 
   void addAnchoredAt(long anchor, List<Row> rows) {
-    for (int at = filter.mayHave(anchor) ? search(anchor) : size(); at < size() && anchors.get(at) == anchor; at++) {
+    for (int at = filter.mayHave(anchor) ? search(anchor) : size();
+        at < size() && anchors.get(at) == anchor;
+        at++) {
       rows.add(row(at));
     }
   }

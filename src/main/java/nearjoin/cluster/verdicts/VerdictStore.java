@@ -158,7 +158,13 @@ public final class VerdictStore {
   /** All readers wait for one pass together, so a long pass does not slow each of them. */
   private synchronized long endOfWait() {
     List<Long> pass =
-        context.log().read(state -> List.of(state.runs().latestComplete().map(RunReport::run).orElse(0L), state.verdictLog().head().lastLateSerial()));
+        context
+            .log()
+            .read(
+                state ->
+                    List.of(
+                        state.runs().latestComplete().map(RunReport::run).orElse(0L),
+                        state.verdictLog().head().lastLateSerial()));
     if (!pass.equals(awaitedPass)) {
       awaitedPass = pass;
       waitEndsAtNanos = System.nanoTime() + CARRY_WAIT.toNanos();
