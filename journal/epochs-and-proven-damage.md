@@ -20,7 +20,7 @@ The price is by arithmetic: a term takes nine bytes instead of one, so about 30 
 ## What went wrong
 
 - **An index is not a place.** A returning voter was ready once it had applied the index of an entry that the leader committed for it. Its old log was longer, so it had done so at once.
-  The tests missed the moment. On real processes it left a second folder of kept results, which gave it away. The wait now compares the term too.
+  The tests missed the moment. On real processes it checked its results twice, which gave it away. The wait now compares the term too.
 - **Ratis's lenient reader was part of the fault.** It catches any `IOException`, returns no entries, and the file is then deleted. Sorting its exceptions by message seemed brittle, so we parse the format.
 - **A wrong guess about a lock.** To find a candidate that had failed to store its term, we compared the two terms under the server's lock. A candidate locks another object, so healthy voters were reopened during elections,
   and one lost an operator's trust that way. The mismatch must now last six election timeouts.

@@ -1,5 +1,8 @@
 package nearjoin.simulation;
 
+import nearjoin.cluster.log.LogSizes;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Tag;
 import static nearjoin.simulation.Rig.OFFICES;
 import static nearjoin.simulation.Rig.PLAIN_OFFICE;
 import static nearjoin.simulation.Rig.VOTERS;
@@ -31,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoriesTest {
   private static final int INTO_THE_FIRST_ENTRY = 12;
 
+  private static final String WHOLE_LOG = "whole-log";
+
   @RegisterExtension final QuietLogs logs = new QuietLogs(true);
 
   private final Rig rig = new Rig(1);
@@ -39,7 +44,11 @@ class StoriesTest {
   StoriesTest() throws IOException {}
 
   @BeforeEach
-  void aFirstGoodNight() {
+  void aFirstGoodNight(TestInfo test) {
+    if (test.getTags().contains(WHOLE_LOG)) {
+      // Each read logs an entry, so on a slow machine a snapshot would purge the first ones.
+      cluster.sizeLogs(new LogSizes(Integer.MAX_VALUE, LogSizes.DEFAULT.fileBytes()));
+    }
     cluster.startAll();
     rig.night(800, 60).requireComplete();
   }
@@ -94,6 +103,7 @@ class StoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag(WHOLE_LOG)
   void aVoterLosesTheFirstEntriesOfItsRunLog(boolean withTheirFile)
       throws IOException, InterruptedException {
     String voter = VOTERS.getFirst();

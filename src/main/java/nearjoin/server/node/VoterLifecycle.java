@@ -34,7 +34,6 @@ final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport amongVoters;
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
-  private final UnloggedResults unlogged;
   private final BackgroundTask chore;
   private volatile @Nullable Voter voter;
   private volatile @Nullable String whyHalted;
@@ -45,7 +44,6 @@ final class VoterLifecycle implements AutoCloseable {
     this.roster = roster;
     this.meter = meter;
     this.joins = joins;
-    unlogged = new UnloggedResults(parts);
     amongVoters = new AuthorizingTransport(transport, roster::requireVoter);
     forMembers = new AuthorizingTransport(transport, roster::requireMember);
     forAnyone = new AuthorizingTransport(transport, _ -> {});
@@ -96,7 +94,9 @@ final class VoterLifecycle implements AutoCloseable {
       }
       undisturbed(this::stop);
     } else if (running.log().read(LogState::founded)) {
-      learnFrom(running.log());
+      if (running.log().isUndisputed()) {
+ roster.adopt(running.log().read(LogState::roster));
+}
     } else if (running.log().leads()) {
       running.log().append(founding());
     }
@@ -105,15 +105,6 @@ final class VoterLifecycle implements AutoCloseable {
       throw new NearjoinException(ErrorCode.NOT_READY, whyHalted);
     }
     return voter == null && !hasSeat();
-  }
-
-  private void learnFrom(RunLog log) {
-    if (log.isUndisputed()) {
-      roster.adopt(log.read(LogState::roster));
-    }
-    if (log.obstacle().isEmpty()) {
-      unlogged.note(log.read(state -> state.runs().latestComplete()));
-    }
   }
 
   /**
@@ -139,7 +130,7 @@ final class VoterLifecycle implements AutoCloseable {
             parts.timing(),
             parts.logSizes(),
             parts.clock().millis());
-    RunLog log = new RatisRunLog(setup, amongVoters, roster, unlogged::keepIfForgotten);
+    RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext seat = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     voter = new Voter(parts, seat, joins, roster.edits());
     new VoterRpcHandlers(seat).serve(forMembers, forAnyone);

@@ -33,7 +33,7 @@ class DivergedLogTest extends VoterCluster {
       cluster.close();
       List<Path> old = List.of(cluster.copy("a"), cluster.copy("b"));
       cluster.up();
-      addPairAndRun(cluster, 2);
+      RunReport lost = addPairAndRun(cluster, 2);
       latestAt(cluster, "c");
       if (onlyCutOff) {
         cluster.isolate("c");
@@ -51,7 +51,8 @@ class DivergedLogTest extends VoterCluster {
 
       await("c has the new log", () -> deadlineAt(cluster, "c") == 77);
       assertThat(latestAt(cluster, "c").run()).isEqualTo(1);
-      assertThat(setAside(cluster, "c")).contains("run-log.diverged-0", "results.kept-0");
+      assertThat(setAside(cluster, "c")).containsExactly("run-log.diverged-0");
+      awaitKept(cluster, "c", lost);
       assertThat(setAside(cluster, "a")).isEmpty();
     }
   }
@@ -117,19 +118,17 @@ class DivergedLogTest extends VoterCluster {
   @Test
   void losingEveryLogDeletesNoResultAndDropsNoMember() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 5, 3).up()) {
-      addPairAndRun(cluster, 1);
+      RunReport lost = addPairAndRun(cluster, 1);
       cluster.start("f");
       cluster.control("a").putMember(new Member("f", "localhost:1", "", false, false));
       await("f has joined", cluster.node("f")::isReady);
       latestAt(cluster, "a");
       VOTERS.forEach(cluster::stop);
-      Path results = cluster.parts("a").resultsFolder();
-      List<String> names = List.of(results.toFile().list());
       VOTERS.forEach(voter -> Folders.wipe(log(cluster, voter)));
       cluster.up();
-      cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
 
-      assertThat(results.resolveSibling("results.kept-0").toFile().list()).containsAll(names);
+      awaitKept(cluster, "a", lost);
+      cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
       assertThat(cluster.completeRun("a").cutoffs()).containsKey("f");
     }
   }
@@ -170,6 +169,11 @@ class DivergedLogTest extends VoterCluster {
       awaitProblem(cluster, "a", "belongs to a voter of cluster 0000000000000007");
       assertThat(setAside(cluster, "a")).isEmpty();
     }
+  }
+
+  private static void awaitKept(TestCluster cluster, String voter, RunReport run) throws Exception {
+    Path aside = cluster.parts(voter).resultsFolder().resolve("set-aside");
+    await("the result is kept", () -> Files.exists(aside.resolve(run.facts().digest())));
   }
 
   private static void startAndTrust(TestCluster cluster, String... voters) throws Exception {

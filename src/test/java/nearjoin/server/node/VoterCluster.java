@@ -63,12 +63,12 @@ abstract class VoterCluster {
     }
   }
 
-  /** The names of the logs and results that a voter has set aside. */
+  /** The names of the logs that a voter has set aside. */
   static List<String> setAside(TestCluster cluster, String voter) throws IOException {
     try (Stream<Path> files = Files.list(cluster.parts(voter).data())) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(name -> name.startsWith("run-log.") || name.startsWith("results."))
+          .filter(name -> name.startsWith("run-log."))
           .toList();
     }
   }

@@ -29,7 +29,6 @@ public final class RatisRunLog implements RunLog {
   private final Transport transport;
   private final Timing timing;
   private final LogFolder folder;
-  private final Consumer<LogState> beforeServing;
   private final RecoveryProtocol recovery = new RecoveryProtocol();
   private final LogStateMachine machine = new LogStateMachine(Disk.REAL);
   private final Quiescence quiescence;
@@ -41,15 +40,12 @@ public final class RatisRunLog implements RunLog {
 
   /**
    * @param roster the newest that this node knows
-   * @param beforeServing sees the state once it has caught up. The log waits until that succeeds
    */
   public RatisRunLog(
       LogSetup setup,
       Transport transport,
-      Supplier<Roster> roster,
-      Consumer<LogState> beforeServing) {
+      Supplier<Roster> roster) {
     this.transport = transport;
-    this.beforeServing = beforeServing;
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
     quiescence = new Quiescence(timing, () -> machine.read(state -> state.runs().areAtRest()));
@@ -214,12 +210,7 @@ public final class RatisRunLog implements RunLog {
     Optional<LogPosition> barrier = catchUp.commitBarrier();
     if (barrier.isPresent()) {
       awaitApplied(barrier.get());
-      caughtUp =
-          read(
-              state -> {
-                beforeServing.accept(state);
-                return true;
-              });
+      caughtUp = true;
     }
     return caughtUp;
   }

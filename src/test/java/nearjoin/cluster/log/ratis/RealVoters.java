@@ -68,8 +68,7 @@ abstract class RealVoters {
                 LogSizes.DEFAULT,
                 System.currentTimeMillis()),
             connect(voter),
-            () -> Roster.founding(members()),
-            _ -> {}));
+            () -> Roster.founding(members())));
   }
 
   void stop(String voter) {
