@@ -1,8 +1,5 @@
 package nearjoin.simulation;
 
-import nearjoin.cluster.log.LogSizes;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.Tag;
 import static nearjoin.simulation.Rig.OFFICES;
 import static nearjoin.simulation.Rig.PLAIN_OFFICE;
 import static nearjoin.simulation.Rig.VOTERS;
@@ -21,11 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.faults.Folders;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

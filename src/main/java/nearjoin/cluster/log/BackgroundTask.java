@@ -12,7 +12,7 @@ public final class BackgroundTask implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(BackgroundTask.class.getName());
 
   private final Thread thread;
-  private final Semaphore wakings = new Semaphore(0);
+  private final Semaphore wakeUps = new Semaphore(0);
   private volatile @Nullable String trouble;
 
   /** One turn of the task. */
@@ -31,7 +31,7 @@ public final class BackgroundTask implements AutoCloseable {
 
   /** Has the step taken again, if it had nothing left to do. */
   public void wake() {
-    wakings.release();
+    wakeUps.release();
   }
 
   /** Why the last step failed, if it did. */
@@ -65,9 +65,9 @@ public final class BackgroundTask implements AutoCloseable {
     try {
       int failures = 0;
       while (true) {
-        wakings.drainPermits();
+        wakeUps.drainPermits();
         if (tryOnce(step)) {
-          wakings.acquire();
+          wakeUps.acquire();
         }
         failures = trouble == null ? 0 : failures + 1;
         Thread.sleep(new RetryPolicy(timing.pause(), timing.election()).pause(failures));

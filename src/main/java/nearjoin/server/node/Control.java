@@ -60,7 +60,7 @@ public interface Control {
   /** Takes an office and its records out of later runs. A voter must be replaced first. */
   void retire(String office) throws InterruptedException;
 
-  /** Hands one voter's seat to another member, and returns once that member holds it. */
+  /** Makes another member a voter in place of one, and returns once it votes. */
   void replaceVoter(String leaving, String joining) throws InterruptedException;
 
   /** Lets an office that is behind its logged position go on with the records that it has. */

@@ -88,7 +88,7 @@ final class KnownRoster implements Supplier<Roster> {
     Optional.ofNullable(news.roster()).ifPresent(this::adopt);
   }
 
-  /** Asks the voters that it knows. One that has given up its seat knows its successor. */
+  /** Asks the voters that it knows. One that no longer votes knows its successor. */
   void refresh() throws InterruptedException {
     refreshFrom(roster.voters());
   }

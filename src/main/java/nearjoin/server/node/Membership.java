@@ -28,21 +28,21 @@ import nearjoin.server.node.NodeCalls.Replacement;
 final class Membership {
   private static final int MAX_TEXT_CHARACTERS = 1000;
 
-  private final VoterContext seat;
+  private final VoterContext context;
   private final RosterDelivery delivery;
   private final Lock replacing = new ReentrantLock();
 
-  Membership(VoterContext seat, RosterDelivery delivery) {
+  Membership(VoterContext context, RosterDelivery delivery) {
     this.delivery = delivery;
-    this.seat = seat;
-    NodeCalls.REPLACE_VOTER.serve(seat.transport(), (_, change) -> replaceInTurn(change));
+    this.context = context;
+    NodeCalls.REPLACE_VOTER.serve(context.transport(), (_, change) -> replaceInTurn(change));
   }
 
   void put(Member member) throws InterruptedException {
     OfficeName.check(member.office());
     Address.parse(member.address());
     requireShort("An API's address", member.api());
-    seat.log().submit(new Entry.PutMember(member));
+    context.log().submit(new Entry.PutMember(member));
     delivery.tell(List.of(member.office()));
   }
 
@@ -50,8 +50,8 @@ final class Membership {
    * Every member is told now, and not at its next cutoff, so that it stops answering the office.
    */
   void retire(String office) throws InterruptedException {
-    seat.log().submit(new Entry.Retire(office, seat.clock().millis()));
-    Set<String> offices = new TreeSet<>(seat.log().read(LogState::roster).members().keySet());
+    context.log().submit(new Entry.Retire(office, context.clock().millis()));
+    Set<String> offices = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
     offices.add(office);
     delivery.tell(offices);
   }
@@ -62,7 +62,7 @@ final class Membership {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "A serial number is 1 to 40 lower-case hexadecimal digits.");
     }
-    seat.log().submit(new Entry.Revoke(serial));
+    context.log().submit(new Entry.Revoke(serial));
     delivery.tell(delivery.notTold());
     return delivery.notTold();
   }
@@ -70,9 +70,10 @@ final class Membership {
   /** The office begins its new incarnation first, and takes no write until that is logged. */
   AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
     requireShort("A reason", reason);
-    seat.log().readConfirmed(state -> state.roster().member(office));
+    context.log().readConfirmed(state -> state.roster().member(office));
     Position logged =
-        seat.log()
+        context
+            .log()
             .read(state -> state.position(office))
             .orElseThrow(
                 () ->
@@ -81,7 +82,9 @@ final class Membership {
                         "The voters know of no write at " + office + ", so no loss is known."));
     Position left;
     try {
-      left = NodeCalls.GIVE_UP_ON.ask(seat.transport(), office, logged, seat.timing().patience());
+      left =
+          NodeCalls.GIVE_UP_ON.ask(
+              context.transport(), office, logged, context.timing().patience());
     } catch (NearjoinException e) {
       return acceptedJustNow(office, logged)
           .filter(_ -> e.code() == ErrorCode.BAD_INPUT)
@@ -94,8 +97,8 @@ final class Membership {
             logged.sequence(),
             left.sequence(),
             reason,
-            seat.clock().millis());
-    seat.log().submit(new Entry.AcceptLoss(loss, left));
+            context.clock().millis());
+    context.log().submit(new Entry.AcceptLoss(loss, left));
     delivery.tell(List.of(office));
     return loss;
   }
@@ -103,10 +106,13 @@ final class Membership {
   void replaceVoter(String leaving, String joining) throws InterruptedException {
     Replacement change = new Replacement(leaving, joining);
     Retry.within(
-        seat.timing(),
+        context.timing(),
         () ->
             NodeCalls.REPLACE_VOTER.ask(
-                seat.transport(), seat.log().requireLeader(), change, seat.timing().patience()));
+                context.transport(),
+                context.log().requireLeader(),
+                change,
+                context.timing().patience()));
   }
 
   /** Two at once could each remove a voter by a list that the other has outdated. */
@@ -123,29 +129,31 @@ final class Membership {
 
   /** Adds before it removes, so the log and the results are never on fewer voters than before. */
   private Nothing replaceAsLeader(Replacement change) throws InterruptedException {
-    seat.log().append(new Entry.Barrier());
-    Roster roster = seat.log().read(LogState::roster);
+    context.log().append(new Entry.Barrier());
+    Roster roster = context.log().read(LogState::roster);
     if (!isStillToDo(change, roster)) {
       return NOTHING;
     }
     // The joining office must answer before the log counts on it.
-    OfficeCalls.ROSTER.ask(seat.transport(), change.joining(), roster, seat.timing().patience());
-    seat.log().append(new Entry.SetVoter(change.joining(), true));
+    OfficeCalls.ROSTER.ask(
+        context.transport(), change.joining(), roster, context.timing().patience());
+    context.log().append(new Entry.SetVoter(change.joining(), true));
     delivery.tell(List.of(change.joining()));
-    Set<String> voters = new TreeSet<>(seat.voters());
+    Set<String> voters = new TreeSet<>(context.voters());
     Set<String> staying = new TreeSet<>(voters);
     staying.remove(change.leaving());
     // After a half-done replacement, the one whom the log lacks need not be the one named now.
-    if (!seat.log().voters().containsAll(staying)) {
-      seat.log().setVoters(voters);
+    if (!context.log().voters().containsAll(staying)) {
+      context.log().setVoters(voters);
     }
     awaitCaughtUp(change.joining());
-    if (change.leaving().equals(seat.self())) {
-      seat.log().handOverTo(change.joining());
-      throw new NearjoinException(ErrorCode.NOT_LEADER, seat.self() + " has handed over the lead.");
+    if (change.leaving().equals(context.self())) {
+      context.log().handOverTo(change.joining());
+      throw new NearjoinException(
+          ErrorCode.NOT_LEADER, context.self() + " has handed over the lead.");
     }
-    seat.log().setVoters(staying);
-    seat.log().append(new Entry.SetVoter(change.leaving(), false));
+    context.log().setVoters(staying);
+    context.log().append(new Entry.SetVoter(change.leaving(), false));
     delivery.tell(List.of(change.leaving()));
     return NOTHING;
   }
@@ -171,10 +179,11 @@ final class Membership {
 
   private void awaitCaughtUp(String voter) throws InterruptedException {
     Retry.within(
-        seat.timing(),
+        context.timing(),
         () -> {
           NodeCalls.Health health =
-              NodeCalls.HEALTH.ask(seat.transport(), voter, NOTHING, seat.timing().patience());
+              NodeCalls.HEALTH.ask(
+                  context.transport(), voter, NOTHING, context.timing().patience());
           if (health.overview() == null || health.problem() != null) {
             throw new NearjoinException(
                 ErrorCode.NOT_READY,
@@ -186,7 +195,7 @@ final class Membership {
   }
 
   private Optional<AcceptedLoss> acceptedJustNow(String office, Position logged) {
-    return seat.log().read(LogState::losses).stream()
+    return context.log().read(LogState::losses).stream()
         .filter(loss -> loss.office().equals(office))
         .filter(loss -> loss.incarnation() == logged.incarnation())
         .filter(loss -> loss.survivingSequence() == logged.sequence())

@@ -39,7 +39,7 @@ public final class Node implements AutoCloseable {
   private final TrafficMeter meter;
   private final DuplicateGuard duplicates;
   private final WriteGate gate;
-  private final VoterLifecycle post;
+  private final VoterLifecycle voterRole;
   private final Control control;
   private final Audits audits;
   private final ClusterCredentials credentials;
@@ -76,11 +76,11 @@ public final class Node implements AutoCloseable {
       close();
       throw e;
     }
-    post = own(new VoterLifecycle(parts, guarded, roster, meter, joins));
+    voterRole = own(new VoterLifecycle(parts, guarded, roster, meter, joins));
     gate = own(new WriteGate(parts, store, roster, voters, duplicates));
     own(new PositionLodger(parts, store, gate, voters));
-    credentials = new ClusterCredentials(parts, roster, voters, post);
-    control = new NodeControl(parts, roster, voters, post);
+    credentials = new ClusterCredentials(parts, roster, voters, voterRole);
+    control = new NodeControl(parts, roster, voters, voterRole);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
     vitals = new VitalsProbe(parts);
@@ -176,7 +176,7 @@ public final class Node implements AutoCloseable {
   public Optional<NearjoinException> obstacle() {
     return duplicates
         .refusal()
-        .or(() -> post.obstacle().map(why -> new NearjoinException(ErrorCode.NOT_READY, why)))
+        .or(() -> voterRole.obstacle().map(why -> new NearjoinException(ErrorCode.NOT_READY, why)))
         .or(gate::obstacle);
   }
 
@@ -190,12 +190,12 @@ public final class Node implements AutoCloseable {
    * @param run empty for the latest
    */
   public PinnedResult openResult(OptionalLong run) throws InterruptedException {
-    return post.require().openResult(run);
+    return voterRole.require().openResult(run);
   }
 
   /** Voters only: what is verified so far of the newest run that is not complete. */
   public PinnedInterim openInterim() throws InterruptedException {
-    return post.require().openInterim();
+    return voterRole.require().openInterim();
   }
 
   @Override
@@ -231,6 +231,6 @@ public final class Node implements AutoCloseable {
         meter.sentIn(run),
         sources().readAtMillis(),
         machine,
-        post.current().map(Voter::overview).orElse(null));
+        voterRole.current().map(Voter::overview).orElse(null));
   }
 }

@@ -24,7 +24,7 @@ import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */
-record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, VoterLifecycle post)
+record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, VoterLifecycle voterRole)
     implements Control {
 
   @Override
@@ -56,7 +56,7 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   @Override
   public ClusterStatus status() throws InterruptedException {
     StatusRound round = StatusRound.ask(parts, roster.get());
-    if (post.current().isEmpty()) {
+    if (voterRole.current().isEmpty()) {
       roster.refreshFrom(round.reachableVoters());
     }
     Roster newest = roster.get();
@@ -70,7 +70,7 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
 
   @Override
   public Settings changeSettings(UnaryOperator<Settings> change) throws InterruptedException {
-    RunLog log = post.require().log();
+    RunLog log = voterRole.require().log();
     while (true) {
       Settings before = log.readConfirmed(LogState::settings);
       Settings after = change.apply(before);
@@ -94,32 +94,32 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
 
   @Override
   public void putMember(Member member) throws InterruptedException {
-    post.require().membership().put(member);
+    voterRole.require().membership().put(member);
   }
 
   @Override
   public void retire(String office) throws InterruptedException {
-    post.require().membership().retire(office);
+    voterRole.require().membership().retire(office);
   }
 
   @Override
   public void replaceVoter(String leaving, String joining) throws InterruptedException {
-    post.require().membership().replaceVoter(leaving, joining);
+    voterRole.require().membership().replaceVoter(leaving, joining);
   }
 
   @Override
   public AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
-    return post.require().membership().acceptLoss(office, reason);
+    return voterRole.require().membership().acceptLoss(office, reason);
   }
 
   @Override
   public Set<String> revoke(String serial) throws InterruptedException {
-    return post.require().membership().revoke(serial);
+    return voterRole.require().membership().revoke(serial);
   }
 
   @Override
   public void trustThisVoter() {
-    post.require().log().trustDisk();
+    voterRole.require().log().trustDisk();
   }
 
   @Override
@@ -130,16 +130,16 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
 
   @Override
   public VerdictStore verdicts() {
-    return post.require().verdicts();
+    return voterRole.require().verdicts();
   }
 
   @Override
   public VoterBackup backUpVoters() throws InterruptedException {
-    return post.require().backUp();
+    return voterRole.require().backUp();
   }
 
   @Override
   public VoterRestore restoreVoters() {
-    return post.require().restore();
+    return voterRole.require().restore();
   }
 }

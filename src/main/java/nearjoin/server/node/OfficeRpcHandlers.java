@@ -90,8 +90,8 @@ final class OfficeRpcHandlers {
     roster.adopt(offered);
     // A joining voter's first check-in waits for the caller to add it, so it stays in the
     // background.
-    boolean awaitsOwnSeat = roster.get().hasVoter(office) && !gate.hasRefused();
-    if (!awaitsOwnSeat && (gate.obstacle().isPresent() || !offered.hasMember(office))) {
+    boolean awaitsItsAddition = roster.get().hasVoter(office) && !gate.hasRefused();
+    if (!awaitsItsAddition && (gate.obstacle().isPresent() || !offered.hasMember(office))) {
       try {
         gate.checkIn();
       } catch (NearjoinException e) {

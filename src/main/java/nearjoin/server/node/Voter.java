@@ -25,9 +25,9 @@ import nearjoin.server.node.NodeCalls.Overview;
 
 /** The parts that only a voter has. */
 final class Voter implements AutoCloseable {
-  private final VoterContext seat;
-  private final ResultStore archive;
-  private final ResultRepairer archivist;
+  private final VoterContext context;
+  private final ResultStore results;
+  private final ResultRepairer repairer;
   private final VerdictStore verdicts;
   private final VerdictKeeper verdictKeeper;
   private final ClusterId cluster;
@@ -36,23 +36,23 @@ final class Voter implements AutoCloseable {
   private final RosterDelivery delivery;
   private final Membership membership;
 
-  Voter(NodeContext parts, VoterContext seat, Joins joins, AddressEdits edits) {
-    this.seat = seat;
-    StoreContext stores = new StoreContext(seat.transport(), seat.log(), seat.timing());
-    archive = new ResultStore(stores, parts.disk(), parts.resultsFolder());
-    archivist = new ResultRepairer(stores, archive);
+  Voter(NodeContext parts, VoterContext context, Joins joins, AddressEdits edits) {
+    this.context = context;
+    StoreContext stores = new StoreContext(context.transport(), context.log(), context.timing());
+    results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
+    repairer = new ResultRepairer(stores, results);
     verdicts = new VerdictStore(stores, parts.disk(), parts.data().resolve("verdicts"));
-    verdictKeeper = new VerdictKeeper(verdicts, archive);
+    verdictKeeper = new VerdictKeeper(verdicts, results);
     cluster = parts.cluster();
-    restore = new VoterRestore(cluster, stores, archive, verdicts);
-    coordinator = new Coordinator(seat, archive, joins);
-    delivery = new RosterDelivery(seat, edits);
-    membership = new Membership(seat, delivery);
-    NodeCalls.OVERVIEW.serve(seat.transport(), (_, _) -> overview());
+    restore = new VoterRestore(cluster, stores, results, verdicts);
+    coordinator = new Coordinator(context, results, joins);
+    delivery = new RosterDelivery(context, edits);
+    membership = new Membership(context, delivery);
+    NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
   }
 
   RunLog log() {
-    return seat.log();
+    return context.log();
   }
 
   VerdictStore verdicts() {
@@ -60,7 +60,7 @@ final class Voter implements AutoCloseable {
   }
 
   VoterBackup backUp() throws InterruptedException {
-    return new VoterBackup(cluster, log(), archive, verdicts);
+    return new VoterBackup(cluster, log(), results, verdicts);
   }
 
   VoterRestore restore() {
@@ -73,7 +73,7 @@ final class Voter implements AutoCloseable {
 
   /** Why this voter has not caught up, if it has not. */
   Optional<String> obstacle() {
-    return log().obstacle().or(archivist::obstacle).or(verdictKeeper::obstacle);
+    return log().obstacle().or(repairer::obstacle).or(verdictKeeper::obstacle);
   }
 
   Overview overview() {
@@ -98,7 +98,7 @@ final class Voter implements AutoCloseable {
     RunReport report = log().readConfirmed(state -> readable(state, run));
     return new PinnedResult(
         report,
-        archive
+        results
             .result(report.facts().digest())
             .orElseThrow(
                 () ->
@@ -115,7 +115,7 @@ final class Voter implements AutoCloseable {
             .orElseThrow(
                 () -> notFound("There is no interim result: no run is waiting for an office."));
     Result result =
-        archive
+        results
             .result(interim.facts().digest())
             .orElseThrow(
                 () ->
@@ -129,7 +129,7 @@ final class Voter implements AutoCloseable {
     delivery.close();
     coordinator.close();
     verdictKeeper.close();
-    archivist.close();
+    repairer.close();
     log().close();
   }
 

@@ -23,7 +23,7 @@ import nearjoin.common.identity.Stamp;
 import nearjoin.net.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link Voter} on this node for as long as the roster gives it a seat. */
+/** Runs a {@link Voter} on this node for as long as the roster makes it a voter. */
 final class VoterLifecycle implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(VoterLifecycle.class.getName());
 
@@ -34,7 +34,7 @@ final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport amongVoters;
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
-  private final BackgroundTask chore;
+  private final BackgroundTask task;
   private volatile @Nullable Voter voter;
   private volatile @Nullable String whyHalted;
 
@@ -47,9 +47,9 @@ final class VoterLifecycle implements AutoCloseable {
     amongVoters = new AuthorizingTransport(transport, roster::requireVoter);
     forMembers = new AuthorizingTransport(transport, roster::requireMember);
     forAnyone = new AuthorizingTransport(transport, _ -> {});
-    chore = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::tend);
-    roster.onChange(chore::wake);
-    chore.start();
+    task = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::step);
+    roster.onChange(task::wake);
+    task.start();
   }
 
   Optional<Voter> current() {
@@ -58,7 +58,7 @@ final class VoterLifecycle implements AutoCloseable {
 
   /** The refusal's code sends a client on to another node. */
   Voter require() {
-    if (!hasSeat()) {
+    if (!isVoter()) {
       throw new NearjoinException(
           ErrorCode.NOT_LEADER,
           "%s is not a voter. Ask one of %s."
@@ -69,42 +69,42 @@ final class VoterLifecycle implements AutoCloseable {
 
   /** Why this node cannot do a voter's part, if it should and cannot. */
   Optional<String> obstacle() {
-    return hasSeat()
+    return isVoter()
         ? current().map(Voter::obstacle).orElseGet(() -> Optional.of(whyAbsent()))
         : Optional.empty();
   }
 
   @Override
   public void close() {
-    chore.close();
+    task.close();
     undisturbed(this::stop);
   }
 
-  private boolean tend() throws InterruptedException {
+  private boolean step() throws InterruptedException {
     Voter running = voter;
     if (running == null) {
       whyHalted = roster.whyOutdated().orElse(whyHalted);
-      if (hasSeat() && whyHalted == null) {
+      if (isVoter() && whyHalted == null) {
         undisturbed(this::start);
       }
-    } else if (!hasSeat() || !running.log().alive() || roster.whyOutdated().isPresent()) {
+    } else if (!isVoter() || !running.log().alive() || roster.whyOutdated().isPresent()) {
       whyHalted = running.log().whyHalted().or(roster::whyOutdated).orElse(null);
-      if (hasSeat() && whyHalted == null) {
+      if (isVoter() && whyHalted == null) {
         LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());
       }
       undisturbed(this::stop);
     } else if (running.log().read(LogState::founded)) {
       if (running.log().isUndisputed()) {
- roster.adopt(running.log().read(LogState::roster));
-}
+        roster.adopt(running.log().read(LogState::roster));
+      }
     } else if (running.log().leads()) {
       running.log().append(founding());
     }
     if (whyHalted != null) {
-      // As the chore's trouble, it is logged once.
+      // As the task's trouble, it is logged once.
       throw new NearjoinException(ErrorCode.NOT_READY, whyHalted);
     }
-    return voter == null && !hasSeat();
+    return voter == null && !isVoter();
   }
 
   /**
@@ -131,9 +131,9 @@ final class VoterLifecycle implements AutoCloseable {
             parts.logSizes(),
             parts.clock().millis());
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
-    VoterContext seat = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
-    voter = new Voter(parts, seat, joins, roster.edits());
-    new VoterRpcHandlers(seat).serve(forMembers, forAnyone);
+    VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
+    voter = new Voter(parts, context, joins, roster.edits());
+    new VoterRpcHandlers(context).serve(forMembers, forAnyone);
   }
 
   private void stop() {
@@ -159,13 +159,13 @@ final class VoterLifecycle implements AutoCloseable {
     return new Entry.Found(parts.founders(), known, settings, parts.clock().millis());
   }
 
-  private boolean hasSeat() {
+  private boolean isVoter() {
     return roster.get().hasVoter(parts.office());
   }
 
   private String whyAbsent() {
     return Optional.ofNullable(whyHalted)
-        .or(() -> Optional.ofNullable(chore.trouble()))
+        .or(() -> Optional.ofNullable(task.trouble()))
         .orElse(parts.office() + " is opening the run log.");
   }
 }

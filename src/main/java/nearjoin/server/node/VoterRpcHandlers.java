@@ -21,37 +21,41 @@ import nearjoin.server.node.NodeCalls.Start;
 import nearjoin.server.node.NodeCalls.Watch;
 
 /** A voter's answers to the members, itself included. An outsider may only check in. */
-record VoterRpcHandlers(VoterContext seat) {
+record VoterRpcHandlers(VoterContext context) {
   private static final int MAX_KEY_CHARACTERS = 256;
   private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
 
   void serve(Transport offices, Transport anyone) {
     NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
-    new PositionRegister(seat).serve(offices);
+    new PositionRegister(context).serve(offices);
     NodeCalls.START.serve(offices, (_, start) -> start(start));
     NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
     NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));
     NodeCalls.RUNS.serve(offices, (_, limit) -> newest(limit));
-    NodeCalls.SETTINGS.serve(offices, (_, _) -> seat.log().readConfirmed(LogState::settings));
+    NodeCalls.SETTINGS.serve(offices, (_, _) -> context.log().readConfirmed(LogState::settings));
     NodeCalls.LATEST.serve(
         offices,
         (_, _) ->
-            seat.log()
+            context
+                .log()
                 .readConfirmed(
                     state -> new Reports(state.runs().latestComplete().stream().toList())));
   }
 
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
     boolean isNews =
-        seat.log()
+        context
+            .log()
             .read(
                 state ->
                     state.roster().hasMember(office)
                         && !state.members().release(office).equals(Optional.of(hello.release())));
     // Either entry confirms the read that follows.
-    seat.log()
+    context
+        .log()
         .submit(isNews ? new Entry.NoteRelease(office, hello.release()) : new Entry.Barrier());
-    return seat.log()
+    return context
+        .log()
         .read(
             state ->
                 new CheckIn(
@@ -63,7 +67,7 @@ record VoterRpcHandlers(VoterContext seat) {
   private RunReport start(Start start) throws InterruptedException {
     Duration deadline =
         start.deadlineMillis() == null
-            ? Duration.ofSeconds(seat.log().readConfirmed(LogState::settings).deadlineSeconds())
+            ? Duration.ofSeconds(context.log().readConfirmed(LogState::settings).deadlineSeconds())
             : Duration.ofMillis(start.deadlineMillis());
     if (!deadline.isPositive() || deadline.compareTo(Settings.LONGEST_DEADLINE) > 0) {
       throw new NearjoinException(
@@ -73,9 +77,9 @@ record VoterRpcHandlers(VoterContext seat) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT, "A run's key has at most " + MAX_KEY_CHARACTERS + " characters.");
     }
-    long now = seat.clock().millis();
-    seat.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
-    return seat.log().read(state -> state.runs().requestedAs(start.key())).orElseThrow();
+    long now = context.clock().millis();
+    context.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
+    return context.log().read(state -> state.runs().requestedAs(start.key())).orElseThrow();
   }
 
   /** Waits on this voter's own copy, which costs no bytes. A finished run never changes. */
@@ -84,13 +88,13 @@ record VoterRpcHandlers(VoterContext seat) {
     long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
     Function<LogState, RunReport> reader = state -> state.runs().report(watch.run());
     boolean known =
-        seat.log().obstacle().isEmpty()
-            && seat.log().read(state -> state.runs().newest(1)).stream()
+        context.log().obstacle().isEmpty()
+            && context.log().read(state -> state.runs().newest(1)).stream()
                 .anyMatch(newest -> newest.run() >= watch.run());
-    RunReport report = known ? seat.log().read(reader) : seat.log().readConfirmed(reader);
+    RunReport report = known ? context.log().read(reader) : context.log().readConfirmed(reader);
     while (!report.finished() && end - System.nanoTime() > 0) {
-      Thread.sleep(seat.timing().pause().dividedBy(5));
-      report = seat.log().read(reader);
+      Thread.sleep(context.timing().pause().dividedBy(5));
+      report = context.log().read(reader);
     }
     return report.finished() ? new RunView(report, null) : withProgress(report);
   }
@@ -99,24 +103,26 @@ record VoterRpcHandlers(VoterContext seat) {
   private RunView withProgress(RunReport report) throws InterruptedException {
     NodeCalls.Overview overview =
         Retry.within(
-            seat.timing(),
+            context.timing(),
             () ->
                 NodeCalls.OVERVIEW.ask(
-                    seat.transport(),
-                    seat.log().requireLeader(),
+                    context.transport(),
+                    context.log().requireLeader(),
                     NOTHING,
-                    seat.timing().briefPatience()));
+                    context.timing().briefPatience()));
     return new RunView(report.brief(), overview.progress());
   }
 
   private RunReport cancel(long run) throws InterruptedException {
-    seat.log().submit(new Entry.Fail(run, "An operator cancelled the run.", seat.clock().millis()));
-    return seat.log().read(state -> state.runs().report(run));
+    context
+        .log()
+        .submit(new Entry.Fail(run, "An operator cancelled the run.", context.clock().millis()));
+    return context.log().read(state -> state.runs().report(run));
   }
 
   private Reports newest(int limit) throws InterruptedException {
     List<RunReport> reports =
-        seat.log().readConfirmed(state -> state.runs().newest(Math.max(0, limit)));
+        context.log().readConfirmed(state -> state.runs().newest(Math.max(0, limit)));
     return new Reports(reports.stream().map(RunReport::brief).toList());
   }
 }

@@ -48,7 +48,7 @@ final class LocalMembership {
    * How far a log must reach to get this voter's vote. As a rule that is the end of its own.
    *
    * <p>A leaving voter that alone held the newest entries would so refuse every candidate. It asks
-   * only for the last list that seats it, and for what it knows to be committed. That list has 2k
+   * only for the last list that names it, and for what it knows to be committed. That list has 2k
    * voters and the next 2k - 1. Whatever was committed under either is held by k of those 2k - 1,
    * and a winner needs the votes of k of them. So one of the others refuses a log that lacks it.
    */
@@ -60,7 +60,7 @@ final class LocalMembership {
     for (long index = log.entries().getNextIndex() - 1; index > applied().getIndex(); index--) {
       try {
         LogEntryProto entry = log.entries().get(index);
-        if (entry != null && isSeatedBy(entry)) {
+        if (entry != null && isNamedBy(entry)) {
           return new LogPosition(entry.getTerm(), index);
         }
       } catch (IOException e) {
@@ -100,7 +100,7 @@ final class LocalMembership {
     return log.machine().getLastAppliedTermIndex();
   }
 
-  private boolean isSeatedBy(LogEntryProto entry) {
+  private boolean isNamedBy(LogEntryProto entry) {
     return entry.getConfigurationEntry().getPeersList().stream()
         .anyMatch(voter -> voter.getId().equals(self.toByteString()));
   }

@@ -106,7 +106,7 @@ final class Quiescence {
     return request.getEntriesCount() == 0 && reply.getResult() == AppendResult.SUCCESS;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The next lull may bring an equal heartbeat.
+  @SuppressWarnings("ReferenceEquality") // The next quiescence may bring an equal heartbeat.
   private void keepRepeating(AppendEntriesRequestProto heartbeat, Way toSelf) {
     Duration gap = timing.election().dividedBy(2);
     try {

@@ -21,29 +21,31 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 /** Takes other voters' requests one at a time, as far as the {@link RecoveryProtocol} allows. */
 final class RaftInbox {
   private final Transport transport;
-  private final RecoveryProtocol admission;
-  private final VoteRequestHandler ballots;
-  private final Quiescence lull;
+  private final RecoveryProtocol recovery;
+  private final VoteRequestHandler voteHandler;
+  private final Quiescence quiescence;
   private final HistoryCheck history;
 
   RaftInbox(
-      Transport transport, RecoveryProtocol admission, Quiescence lull, HistoryCheck history) {
+      Transport transport, RecoveryProtocol recovery, Quiescence quiescence, HistoryCheck history) {
     this.history = history;
     this.transport = transport;
-    this.admission = admission;
-    this.ballots = new VoteRequestHandler(admission);
-    this.lull = lull;
+    this.recovery = recovery;
+    this.voteHandler = new VoteRequestHandler(recovery);
+    this.quiescence = quiescence;
   }
 
   void deliverTo(Receivers receivers) {
     RaftServerProtocol server = receivers.server();
-    serve(RaftRoutes.VOTE, bytes -> ballots.cast(receivers, hearCandidate(bytes)));
-    serve(RaftRoutes.VOTE_IF_KNOWN, bytes -> ballots.castIfKnown(server, hearCandidate(bytes)));
+    serve(RaftRoutes.VOTE, bytes -> voteHandler.cast(receivers, hearCandidate(bytes)));
+    serve(RaftRoutes.VOTE_IF_KNOWN, bytes -> voteHandler.castIfKnown(server, hearCandidate(bytes)));
     Quiescence.Way toSelf = request -> append(receivers, request);
     serve(
-        RaftRoutes.APPEND, bytes -> lull.take(AppendEntriesRequestProto.parseFrom(bytes), toSelf));
+        RaftRoutes.APPEND,
+        bytes -> quiescence.take(AppendEntriesRequestProto.parseFrom(bytes), toSelf));
     serve(
-        RaftRoutes.LULL, bytes -> lull.repeat(AppendEntriesRequestProto.parseFrom(bytes), toSelf));
+        RaftRoutes.LULL,
+        bytes -> quiescence.repeat(AppendEntriesRequestProto.parseFrom(bytes), toSelf));
     serve(
         RaftRoutes.SNAPSHOT,
         bytes -> install(receivers, InstallSnapshotRequestProto.parseFrom(bytes)));
@@ -60,7 +62,7 @@ final class RaftInbox {
   }
 
   private RequestVoteRequestProto hearCandidate(byte[] request) throws IOException {
-    lull.end();
+    quiescence.end();
     return RequestVoteRequestProto.parseFrom(request);
   }
 
@@ -74,7 +76,7 @@ final class RaftInbox {
           ? receivers.follower().append(request)
           : outdated(term);
     } finally {
-      receivers.seat().standOnlyIfListed();
+      receivers.membership().standOnlyIfListed();
     }
   }
 
@@ -90,7 +92,7 @@ final class RaftInbox {
               .setTerm(term)
               .build();
     } finally {
-      receivers.seat().standOnlyIfListed();
+      receivers.membership().standOnlyIfListed();
     }
   }
 
@@ -107,7 +109,7 @@ final class RaftInbox {
   }
 
   private long floorTerm() {
-    return admission
+    return recovery
         .floor()
         .orElseThrow(
             () ->

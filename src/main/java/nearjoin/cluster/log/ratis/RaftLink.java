@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftLink implements RaftServerRpc {
   private final Transport transport;
-  private final RecoveryProtocol admission;
-  private final VoteRequestHandler ballots;
-  private final Quiescence lull;
+  private final RecoveryProtocol recovery;
+  private final VoteRequestHandler voteHandler;
+  private final Quiescence quiescence;
   private final Timing timing;
   private final RaftInbox inbox;
   private final HistoryCheck history;
@@ -47,14 +47,14 @@ final class RaftLink implements RaftServerRpc {
   private volatile BooleanSupplier joining = () -> false;
   private volatile BooleanSupplier unsureOfVoters = () -> false;
 
-  RaftLink(Transport transport, RecoveryProtocol admission, Quiescence lull, Timing timing) {
+  RaftLink(Transport transport, RecoveryProtocol recovery, Quiescence quiescence, Timing timing) {
     this.transport = transport;
-    this.admission = admission;
-    this.ballots = new VoteRequestHandler(admission);
-    this.lull = lull;
+    this.recovery = recovery;
+    this.voteHandler = new VoteRequestHandler(recovery);
+    this.quiescence = quiescence;
     this.timing = timing;
     this.history = new HistoryCheck(transport, timing);
-    this.inbox = new RaftInbox(transport, admission, lull, history);
+    this.inbox = new RaftInbox(transport, recovery, quiescence, history);
   }
 
   HistoryCheck history() {
@@ -75,7 +75,7 @@ final class RaftLink implements RaftServerRpc {
     if (unsureOfVoters.getAsBoolean()) {
       throw new IOException(transport.self() + " is not sure who the voters are.");
     }
-    Optional<RequestVoteReplyProto> refusal = ballots.refusal(request);
+    Optional<RequestVoteReplyProto> refusal = voteHandler.refusal(request);
     Route route = joining.getAsBoolean() ? RaftRoutes.VOTE_IF_KNOWN : RaftRoutes.VOTE;
     return refusal.isPresent()
         ? refusal.get()
@@ -85,8 +85,8 @@ final class RaftLink implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    if (request.getLeaderTerm() < admission.term()) {
-      return RaftInbox.outdated(admission.term());
+    if (request.getLeaderTerm() < recovery.term()) {
+      return RaftInbox.outdated(recovery.term());
     }
     // Commit infos, half of a heartbeat, serve only watch requests and a purge rule. We use
     // neither.
@@ -99,7 +99,7 @@ final class RaftLink implements RaftServerRpc {
     String follower = request.getServerRequest().getReplyId().toStringUtf8();
     appending.add(follower);
     AppendEntriesReplyProto reply =
-        lull.send(lean.build(), way(RaftRoutes.APPEND), way(RaftRoutes.LULL));
+        quiescence.send(lean.build(), way(RaftRoutes.APPEND), way(RaftRoutes.LULL));
     appending.remove(follower);
     Optional.ofNullable(snapshotRetries).ifPresent(retries -> retries.succeeded(follower));
     if (request.getInitializing() && reply.getResult() == AppendResult.NOT_LEADER) {
@@ -141,7 +141,7 @@ final class RaftLink implements RaftServerRpc {
    * for ever. The floor passes that term on with its next heartbeat to any other voter.
    */
   private void heedTermOfNewcomer(long term) {
-    admission.raiseTo(term);
+    recovery.raiseTo(term);
   }
 
   private Quiescence.Way way(Route route) {

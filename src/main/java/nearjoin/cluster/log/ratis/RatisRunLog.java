@@ -3,7 +3,6 @@ package nearjoin.cluster.log.ratis;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
@@ -41,10 +40,7 @@ public final class RatisRunLog implements RunLog {
   /**
    * @param roster the newest that this node knows
    */
-  public RatisRunLog(
-      LogSetup setup,
-      Transport transport,
-      Supplier<Roster> roster) {
+  public RatisRunLog(LogSetup setup, Transport transport, Supplier<Roster> roster) {
     this.transport = transport;
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
@@ -59,7 +55,7 @@ public final class RatisRunLog implements RunLog {
       throw cannotOpen(e, setup.replicated());
     }
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
-    RaftRoutes.STATUS.serve(transport, (_, _) -> server.standing(folder.wasDamaged()));
+    RaftRoutes.STATUS.serve(transport, (_, _) -> server.status(folder.wasDamaged()));
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
     catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
     catchingUp.start();

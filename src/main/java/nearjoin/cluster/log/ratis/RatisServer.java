@@ -43,7 +43,7 @@ final class RatisServer implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final OpenLog log;
-  private final LocalMembership seat;
+  private final LocalMembership membership;
   private final VoteFile votes;
   private final Duration wait;
   private final long openedInEpoch;
@@ -80,12 +80,12 @@ final class RatisServer implements AutoCloseable {
       division = server.getDivision(GROUP);
       log = new OpenLog(server, division, machine);
       log.syncFolders();
-      seat = new LocalMembership(log);
+      membership = new LocalMembership(log);
       votes = new VoteFile(log.folder());
       Follower follower = new Follower(log);
       SnapshotInstaller snapshots = new SnapshotInstaller(log, follower);
       link.deliverTo(
-          new Receivers(server, follower, snapshots, seat, votes, this::standingWhileAlive),
+          new Receivers(server, follower, snapshots, membership, votes, this::statusWhileAlive),
           machine);
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -138,15 +138,15 @@ final class RatisServer implements AutoCloseable {
         .toList();
   }
 
-  PeerLogStatus standing(boolean afterDamage) {
-    LogPosition last = seat.endOfLog();
+  PeerLogStatus status(boolean afterDamage) {
+    LogPosition last = membership.endOfLog();
     return new PeerLogStatus(
         Math.max(division.getInfo().getCurrentTerm(), votes.term()),
         last,
         voters(),
         alive() && division.getInfo().isLeader(),
         afterDamage && last.equals(LogPosition.NONE),
-        seat.isSidelined(),
+        membership.isSidelined(),
         log.epochEndsBefore(last),
         Math.max(openedInEpoch, last.epoch() + 1));
   }
@@ -192,7 +192,8 @@ final class RatisServer implements AutoCloseable {
 
   void giveUpLeadIfNeglecting(String voter) throws InterruptedException {
     boolean neglected;
-    // Ratis's own lock, under which it drops a leaving voter's sender and then its seat.
+    // Ratis's own lock, under which it drops a leaving voter's sender and then its place in the
+    // list.
     synchronized (division) {
       neglected = voters().contains(voter) && neglects(voter);
     }
@@ -232,9 +233,9 @@ final class RatisServer implements AutoCloseable {
   }
 
   /**
-   * Ratis does not replace a sender that fails before its voter is seated. A busy leader then never
-   * ends the change, and an idle one seats the voter and sends it nothing. Only a new term mends a
-   * leader's senders.
+   * Ratis does not replace a sender that fails before its voter is in the list. A busy leader then
+   * never ends the change, and an idle one adds the voter and sends it nothing. Only a new term
+   * mends a leader's senders.
    */
   private boolean neglects(String voter) {
     RoleInfoProto role;
@@ -250,12 +251,12 @@ final class RatisServer implements AutoCloseable {
   }
 
   /** A log that is being closed may look shorter than it is. */
-  private PeerLogStatus standingWhileAlive() {
-    PeerLogStatus standing = standing(false);
+  private PeerLogStatus statusWhileAlive() {
+    PeerLogStatus status = status(false);
     if (!alive()) {
       throw new NearjoinException(ErrorCode.NOT_READY, server.getId() + " is closing its run log.");
     }
-    return standing;
+    return status;
   }
 
   /** Without a successor, the voters elect one. */

@@ -8,7 +8,7 @@ record Receivers(
     RaftServerProtocol server,
     Follower follower,
     SnapshotInstaller snapshots,
-    LocalMembership seat,
+    LocalMembership membership,
     VoteFile votes,
     Supplier<PeerLogStatus> own) {
 

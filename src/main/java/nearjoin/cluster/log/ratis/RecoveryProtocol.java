@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>The second round passes over a voter that is being added or removed. It cannot be elected, so
- * a floor that only its log reached would stop every election. Nothing is lost by that: one seat
+ * a floor that only its log reached would stop every election. Nothing is lost by that: one voter
  * changes at a time, and every majority is large enough to leave an intact disk besides that one.
  *
  * <p>If the voters that answer cannot vouch for all that was committed, the floor's term begins a
@@ -62,17 +62,17 @@ final class RecoveryProtocol {
   }
 
   /**
-   * Takes a round that began after the last one ended. It counts if the standings, this voter's
+   * Takes a round that began after the last one ended. It counts if the statuses, this voter's
    * among them, cover every voter.
    *
    * @return why they are not enough
    */
-  synchronized Optional<String> heard(Map<String, PeerLogStatus> standings) {
-    Optional<String> doubt = doubt(standings);
+  synchronized Optional<String> heard(Map<String, PeerLogStatus> statuses) {
+    Optional<String> doubt = doubt(statuses);
     if (doubt.isEmpty()) {
-      List<PeerLogStatus> round = List.copyOf(standings.values());
+      List<PeerLogStatus> round = List.copyOf(statuses.values());
       if (lastRound != null) {
-        settleOn(inNewEpochIfNeeded(floorOf(lastRound, round), standings));
+        settleOn(inNewEpochIfNeeded(floorOf(lastRound, round), statuses));
       }
       lastRound = round;
     }
@@ -110,24 +110,24 @@ final class RecoveryProtocol {
     }
   }
 
-  private static Floor inNewEpochIfNeeded(Floor floor, Map<String, PeerLogStatus> standings) {
-    List<String> voters = votersAmong(standings);
-    long logs = standings.values().stream().filter(one -> !one.holdsNothing()).count();
+  private static Floor inNewEpochIfNeeded(Floor floor, Map<String, PeerLogStatus> statuses) {
+    List<String> voters = votersAmong(statuses);
+    long logs = statuses.values().stream().filter(one -> !one.holdsNothing()).count();
     boolean needed =
         Epochs.of(floor.term()) == 0
-            || !standings.keySet().containsAll(voters)
+            || !statuses.keySet().containsAll(voters)
             || 2 * logs < voters.size();
     // An only voter elects itself without a floor, and has no other log to disagree with.
     if (!needed || voters.size() == 1) {
       return floor;
     }
     // The highest proposal, so that all who hear the same voters begin the same epoch.
-    long epoch = standings.values().stream().mapToLong(PeerLogStatus::nextEpoch).max().orElse(0);
+    long epoch = statuses.values().stream().mapToLong(PeerLogStatus::nextEpoch).max().orElse(0);
     return new Floor(Math.max(floor.term(), Epochs.firstTerm(epoch)), floor.last());
   }
 
-  private static List<String> votersAmong(Map<String, PeerLogStatus> standings) {
-    return best(standings.values().stream()).map(PeerLogStatus::voters).orElse(List.of());
+  private static List<String> votersAmong(Map<String, PeerLogStatus> statuses) {
+    return best(statuses.values().stream()).map(PeerLogStatus::voters).orElse(List.of());
   }
 
   private static Floor floorOf(List<PeerLogStatus> first, List<PeerLogStatus> second) {
@@ -147,24 +147,24 @@ final class RecoveryProtocol {
         term, last.equals(LogPosition.NONE) ? best(second.stream()).orElseThrow().last() : last);
   }
 
-  private Optional<String> doubt(Map<String, PeerLogStatus> standings) {
-    List<String> voters = votersAmong(standings);
-    List<String> unheard = voters.stream().filter(voter -> !standings.containsKey(voter)).toList();
+  private Optional<String> doubt(Map<String, PeerLogStatus> statuses) {
+    List<String> voters = votersAmong(statuses);
+    List<String> unheard = voters.stream().filter(voter -> !statuses.containsKey(voter)).toList();
     if (voters.isEmpty()) {
       return Optional.of("it has not heard from any voter");
     } else if (trusted) {
       return Optional.empty();
     } else if (!unheard.isEmpty()) {
       return Optional.of("it has not heard from " + String.join(", ", unheard));
-    } else if (standings.values().stream().filter(PeerLogStatus::lostLog).count()
+    } else if (statuses.values().stream().filter(PeerLogStatus::lostLog).count()
         > voters.size() / 2) {
       return Optional.of("most voters have set a damaged log aside");
     }
     return Optional.empty();
   }
 
-  private static Optional<PeerLogStatus> best(Stream<PeerLogStatus> standings) {
-    return standings.max(
+  private static Optional<PeerLogStatus> best(Stream<PeerLogStatus> statuses) {
+    return statuses.max(
         Comparator.comparing(PeerLogStatus::last).thenComparingInt(one -> one.voters().size()));
   }
 }

@@ -11,7 +11,7 @@ import org.apache.ratis.server.protocol.RaftServerProtocol;
 /**
  * Answers a candidate: first by the {@link RecoveryProtocol}'s floor, and then by Raft's own rules.
  */
-record VoteRequestHandler(RecoveryProtocol admission) {
+record VoteRequestHandler(RecoveryProtocol recovery) {
   RequestVoteReplyProto cast(Receivers voter, RequestVoteRequestProto request) throws IOException {
     if (refusal(request).isEmpty() && needsFloor(request, voter.own().get())) {
       return castByFloor(request, voter);
@@ -57,11 +57,11 @@ record VoteRequestHandler(RecoveryProtocol admission) {
   private RequestVoteReplyProto castByFloor(RequestVoteRequestProto request, Receivers voter) {
     long term = request.getCandidateTerm();
     if (request.getPreVote()) {
-      return ballot(request, isUpToDate(request, voter.seat()), term);
+      return ballot(request, isUpToDate(request, voter.membership()), term);
     }
-    boolean unspent = admission.raiseTo(term);
+    boolean unspent = recovery.raiseTo(term);
     // Only now can Ratis neither stand in this term nor get further in an earlier one.
-    boolean upToDate = isUpToDate(request, voter.seat());
+    boolean upToDate = isUpToDate(request, voter.membership());
     // Last, since it throws if the log has begun to close, and so may have looked shorter.
     PeerLogStatus settled = voter.own().get();
     boolean granted = unspent && settled.term() < term && upToDate;
@@ -73,14 +73,14 @@ record VoteRequestHandler(RecoveryProtocol admission) {
 
   /** A refusal names the floor's term, so that the candidate's next election lies above it. */
   Optional<RequestVoteReplyProto> refusal(RequestVoteRequestProto request) {
-    Optional<RecoveryProtocol.Floor> floor = admission.floor();
+    Optional<RecoveryProtocol.Floor> floor = recovery.floor();
     if (floor.isPresent()
         && floor
             .get()
             .allowsVote(request.getCandidateTerm(), request.getPreVote(), lastEntry(request))) {
       return Optional.empty();
     }
-    return Optional.of(ballot(request, false, admission.term()));
+    return Optional.of(ballot(request, false, recovery.term()));
   }
 
   private static RequestVoteReplyProto ballot(
@@ -93,8 +93,8 @@ record VoteRequestHandler(RecoveryProtocol admission) {
         .build();
   }
 
-  private static boolean isUpToDate(RequestVoteRequestProto request, LocalMembership seat) {
-    return lastEntry(request).compareTo(seat.leastForVote()) >= 0;
+  private static boolean isUpToDate(RequestVoteRequestProto request, LocalMembership membership) {
+    return lastEntry(request).compareTo(membership.leastForVote()) >= 0;
   }
 
   private static LogPosition lastEntry(RequestVoteRequestProto request) {

@@ -28,13 +28,13 @@ class AbsentNewcomerTest extends ScriptedLeader {
             new LogStateMachine(disk),
             TIMING.patience())) {
       await("it leads", alone::leads);
-      long term = alone.standing(false).term();
+      long term = alone.status(false).term();
 
       assertThatThrownBy(() -> alone.setVoters(List.of("b", "d")))
           .hasRootCauseInstanceOf(ReconfigurationTimeoutException.class);
 
       assertThat(alone.leads()).isTrue();
-      assertThat(alone.standing(false).term()).isEqualTo(term);
+      assertThat(alone.status(false).term()).isEqualTo(term);
     }
   }
 }

@@ -38,7 +38,7 @@ class LogDurabilityTest extends ScriptedLeader {
       }
     }
     try (RatisServer restarted = follower()) {
-      assertThat(restarted.standing(false).last()).isEqualTo(new LogPosition(TERM, ENTRIES - 1));
+      assertThat(restarted.status(false).last()).isEqualTo(new LogPosition(TERM, ENTRIES - 1));
     }
   }
 

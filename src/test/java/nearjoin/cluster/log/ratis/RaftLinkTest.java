@@ -23,7 +23,7 @@ class RaftLinkTest extends ScriptedLeader {
         long first = next;
         List<Long> acknowledged = Parallel.map(2, extra -> append(first, first + extra));
         assertThat(acknowledged).containsExactly(first, first + 1);
-        assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, first + 1));
+        assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM, first + 1));
       }
     }
   }
@@ -35,7 +35,7 @@ class RaftLinkTest extends ScriptedLeader {
       LogEntryProto.Builder replacing = votersAt(3, "a", "b", "c", "d").setTerm(TERM + 1);
       leader.appendEntries(
           appendAt(3).setLeaderTerm(TERM + 1).setLeaderCommit(3).addEntries(replacing).build());
-      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
+      assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
       assertThat(follower.voters()).contains("d");
     }
   }
@@ -81,7 +81,7 @@ class RaftLinkTest extends ScriptedLeader {
       assertThat(getsVote("d", TERM + 5, 9)).isTrue();
     }
     try (RatisServer restarted = follower(link(network.join("b")))) {
-      assertThat(restarted.standing(false).term()).isEqualTo(TERM + 5);
+      assertThat(restarted.status(false).term()).isEqualTo(TERM + 5);
     }
   }
 

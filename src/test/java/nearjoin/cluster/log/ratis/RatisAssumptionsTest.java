@@ -68,7 +68,7 @@ class RatisAssumptionsTest extends ScriptedLeader {
       follower.enterEpochOf(term);
     }
     try (RatisServer restarted = follower()) {
-      assertThat(restarted.standing(false).term()).isEqualTo(term);
+      assertThat(restarted.status(false).term()).isEqualTo(term);
     }
   }
 

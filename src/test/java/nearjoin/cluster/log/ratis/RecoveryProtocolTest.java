@@ -11,12 +11,12 @@ class RecoveryProtocolTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
   private static final PeerLogStatus EMPTY = follower(0, LogPosition.NONE);
 
-  private final RecoveryProtocol admission = new RecoveryProtocol();
+  private final RecoveryProtocol recovery = new RecoveryProtocol();
 
   @Test
   void aMajorityIsNotEnoughToHearFrom() {
     assertThat(hearTwice(Map.of("a", EMPTY, "b", EMPTY))).contains("it has not heard from c");
-    assertThat(admission.floor()).isEmpty();
+    assertThat(recovery.floor()).isEmpty();
   }
 
   @Test
@@ -26,7 +26,7 @@ class RecoveryProtocolTest {
             2, new LogPosition(2, 9), List.of("a", "b", "d"), false, false, false, List.of(), 0);
     assertThat(hearTwice(Map.of("a", EMPTY, "b", newer, "c", EMPTY)))
         .contains("it has not heard from d");
-    assertThat(admission.floor()).isEmpty();
+    assertThat(recovery.floor()).isEmpty();
   }
 
   @Test
@@ -35,7 +35,7 @@ class RecoveryProtocolTest {
     PeerLogStatus candidate = follower(5, new LogPosition(2, 30));
     hearTwice(Map.of("a", EMPTY, "b", follower(3, longest), "c", candidate));
 
-    RecoveryProtocol.Floor floor = admission.floor().orElseThrow();
+    RecoveryProtocol.Floor floor = recovery.floor().orElseThrow();
     assertThat(floor.allowsVote(6, false, longest)).isTrue();
     assertThat(floor.allowsVote(5, false, longest)).as("a term it may have voted in").isFalse();
     assertThat(floor.allowsVote(6, false, candidate.last())).as("an older log").isFalse();
@@ -48,17 +48,17 @@ class RecoveryProtocolTest {
     PeerLogStatus holder = follower(1, new LogPosition(1, 4));
     hearTwice(Map.of("a", EMPTY, "b", holder, "c", EMPTY));
     hearTwice(Map.of("a", EMPTY, "c", EMPTY));
-    assertThat(admission.floor())
+    assertThat(recovery.floor())
         .as("b is only absent")
         .contains(new RecoveryProtocol.Floor(1, holder.last()));
 
     Map<String, PeerLogStatus> afterTheLoss = Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY);
     hearTwice(afterTheLoss);
-    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, EMPTY.last()));
+    assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(1, EMPTY.last()));
 
-    admission.committed(holder.last());
+    recovery.committed(holder.last());
     hearTwice(afterTheLoss);
-    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, holder.last()));
+    assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(1, holder.last()));
   }
 
   @Test
@@ -66,55 +66,55 @@ class RecoveryProtocolTest {
     PeerLogStatus lost =
         new PeerLogStatus(0, LogPosition.NONE, VOTERS, false, true, false, List.of(), 0);
     PeerLogStatus intact = follower(2, new LogPosition(2, 9));
-    Map<String, PeerLogStatus> standings = Map.of("a", lost, "b", lost, "c", intact);
-    assertThat(hearTwice(standings)).isPresent();
-    assertThat(admission.floor()).isEmpty();
+    Map<String, PeerLogStatus> statuses = Map.of("a", lost, "b", lost, "c", intact);
+    assertThat(hearTwice(statuses)).isPresent();
+    assertThat(recovery.floor()).isEmpty();
 
-    admission.trust();
-    hearTwice(standings);
-    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(2, intact.last()));
+    recovery.trust();
+    hearTwice(statuses);
+    assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(2, intact.last()));
   }
 
   @Test
   void oneRoundIsNotEnough() {
-    assertThat(admission.heard(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY))).isEmpty();
-    assertThat(admission.floor()).isEmpty();
+    assertThat(recovery.heard(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY))).isEmpty();
+    assertThat(recovery.floor()).isEmpty();
   }
 
   @Test
   void noVoterAtAllMayAnswer() {
     assertThat(hearTwice(Map.of())).contains("it has not heard from any voter");
-    admission.trust();
+    recovery.trust();
     assertThat(hearTwice(Map.of())).isPresent();
-    assertThat(admission.floor()).isEmpty();
+    assertThat(recovery.floor()).isEmpty();
   }
 
   @Test
   void aVoterThatCannotBeElectedCountsOnlyWhileItLeads() {
     PeerLogStatus old = follower(1, new LogPosition(1, 4));
     LogPosition longer = new LogPosition(1, 5);
-    admission.heard(Map.of("a", old, "b", old, "c", old, "d", newcomer(longer, true)));
+    recovery.heard(Map.of("a", old, "b", old, "c", old, "d", newcomer(longer, true)));
     Map<String, PeerLogStatus> deposed =
         Map.of("a", old, "b", old, "c", old, "d", newcomer(longer, false));
 
-    admission.heard(deposed);
-    assertThat(admission.floor())
+    recovery.heard(deposed);
+    assertThat(recovery.floor())
         .as("it may have committed after the others answered")
         .contains(new RecoveryProtocol.Floor(1, longer));
-    admission.heard(deposed);
-    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, old.last()));
+    recovery.heard(deposed);
+    assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(1, old.last()));
   }
 
   @Test
   void emptyDisksNeverOutvoteTheOnlyLog() {
     LogPosition only = new LogPosition(1, 5);
     hearTwice(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY, "d", newcomer(only, false)));
-    assertThat(admission.floor()).contains(new RecoveryProtocol.Floor(1, only));
+    assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(1, only));
   }
 
-  private Optional<String> hearTwice(Map<String, PeerLogStatus> standings) {
-    admission.heard(standings);
-    return admission.heard(standings);
+  private Optional<String> hearTwice(Map<String, PeerLogStatus> statuses) {
+    recovery.heard(statuses);
+    return recovery.heard(statuses);
   }
 
   private static PeerLogStatus follower(long term, LogPosition last) {

@@ -194,9 +194,9 @@ abstract class ScriptedLeader {
   }
 
   static RaftLink link(Transport transport) {
-    RecoveryProtocol admission = new RecoveryProtocol();
-    admission.committed(LogPosition.NONE);
-    return new RaftLink(transport, admission, new Quiescence(TIMING, () -> true), TIMING);
+    RecoveryProtocol recovery = new RecoveryProtocol();
+    recovery.committed(LogPosition.NONE);
+    return new RaftLink(transport, recovery, new Quiescence(TIMING, () -> true), TIMING);
   }
 
   RatisServer follower() throws IOException {

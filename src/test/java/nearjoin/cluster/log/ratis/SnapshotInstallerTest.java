@@ -44,7 +44,7 @@ class SnapshotInstallerTest extends ScriptedLeader {
     try (RatisServer follower = follower()) {
       append(0, 5);
       sendSnapshot(TERM + 1, 3);
-      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
+      assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
     }
     assertThat(files("log_")).isEmpty();
   }
@@ -72,7 +72,7 @@ class SnapshotInstallerTest extends ScriptedLeader {
       }
       assertThat(answered).succeedsWithin(TIMING.patience());
       sendAfterReplacement(last + 20);
-      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, last + 20));
+      assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM, last + 20));
     }
   }
 
@@ -96,7 +96,7 @@ class SnapshotInstallerTest extends ScriptedLeader {
         assertThat(answered).failsWithin(A_WHILE).withThrowableOfType(TimeoutException.class);
       }
       assertThat(answered).succeedsWithin(TIMING.patience());
-      assertThat(follower.standing(false).last()).isEqualTo(new LogPosition(TERM, 20));
+      assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM, 20));
     } finally {
       updater.setFilter(null);
       updater.setLevel(null);
@@ -139,7 +139,7 @@ class SnapshotInstallerTest extends ScriptedLeader {
     }
     FileUtils.move(files("sm").getFirst().toFile(), ".tmp" + StringUtils.currentDateTime());
     try (RatisServer restarted = follower()) {
-      assertThat(restarted.standing(false).last()).isEqualTo(new LogPosition(TERM, 12));
+      assertThat(restarted.status(false).last()).isEqualTo(new LogPosition(TERM, 12));
     }
   }
 
