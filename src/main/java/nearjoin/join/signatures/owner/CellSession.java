@@ -100,7 +100,7 @@ final class CellSession implements AutoCloseable {
     }
     SignatureTable all = state.steps.getFirst().table;
     if ((state.hasNew() && quiet && !assignment.more())
-        || all.newCount() >= Math.max(MANY_NEW, all.count() / 3)) {
+        || all.newCount() >= Math.max(MANY_NEW, all.count() / 2)) {
       join();
     }
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates();

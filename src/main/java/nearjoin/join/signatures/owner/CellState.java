@@ -56,8 +56,7 @@ final class CellState implements AutoCloseable {
     }
     try {
       for (int step = 0; step < plan.steps(); step++) {
-        steps.add(
-            new Step(files.path().resolve("step-" + step), plan.settings().threshold(), saved));
+        steps.add(new Step(files.path().resolve("step-" + step), plan, step, saved));
       }
       if (saved != null) {
         read(saved);

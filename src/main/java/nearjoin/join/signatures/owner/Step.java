@@ -6,8 +6,8 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.cell.JoinOutput;
 import nearjoin.join.signatures.cell.SignatureTable;
+import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.signature.SignatureList;
-import nearjoin.records.tokens.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +23,15 @@ final class Step implements AutoCloseable {
   /** The first run to which a signature that is not yet joined may matter. */
   private long firstNewRun = Long.MAX_VALUE;
 
-  Step(Path folder, Threshold threshold, @Nullable ByteReader saved) {
-    table = SignatureTable.open(folder, threshold, saved == null ? new byte[0] : saved.bytes());
+  Step(Path folder, Plan plan, int number, @Nullable ByteReader saved) {
+    // The last step's ranks are of another scale.
+    int localRanks = number < plan.steps() - 1 ? plan.order().localRanks() : 0;
+    table =
+        SignatureTable.open(
+            folder,
+            plan.settings().threshold(),
+            localRanks,
+            saved == null ? new byte[0] : saved.bytes());
     if (saved != null) {
       firstNewRun = saved.number();
       crowded.read(saved);
