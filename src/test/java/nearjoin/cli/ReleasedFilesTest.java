@@ -25,7 +25,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ClusterAccess;
@@ -110,6 +112,22 @@ class ReleasedFilesTest {
     assertThat(blocks.blockOf(AS_IT_WAS, 1)).as("pair-1's block").isEqualTo(Blocks.NONE);
     assertThat(blocks.blockOf(AS_IT_WAS, 2)).as("copy-1's block").isNotEqualTo(Blocks.NONE);
     aNightBuildsOnIt();
+    for (Member member : TestCluster.persistently(nodes.getFirst().control()::members)) {
+      if (member.voter()) {
+        itsRunLogHasGainedAnIdentity(config(member.office()));
+      }
+    }
+  }
+
+  private static void itsRunLogHasGainedAnIdentity(NodeConfig voter) throws Exception {
+    assertThat(voter.data()).isDirectoryNotContaining("glob:**/run-log.*");
+    Path log = voter.data().resolve("run-log");
+    assertThat(new FolderStamp(Disk.REAL, log).read().orElseThrow().cluster())
+        .isEqualTo(voter.stamp().cluster());
+    try (Stream<Path> files = Files.find(log, 3, (file, _) -> file.endsWith("raft-meta"))) {
+      // An epoch is a time in milliseconds, in the term's high bits.
+      assertThat(files.findAny().orElseThrow()).content().containsPattern("term=[0-9]{19}");
+    }
   }
 
   private void itAnswersAsTheReleaseDid() throws Exception {
