@@ -33,6 +33,7 @@ final class ClientConnections extends ServerConnector {
   private final PerSourceLimiter silent =
       new PerSourceLimiter(GuardedListener.PLACES, LONGEST_SILENCE);
   private final PerSourceLimiter unauthenticated;
+  private final AcceptThrottle throttle = new AcceptThrottle();
 
   /** One client's socket, below TLS. */
   final class Client extends SocketChannelEndPoint {
@@ -61,6 +62,7 @@ final class ClientConnections extends ServerConnector {
     public void onOpen() {
       super.onOpen();
       awaitRequest();
+      throttle.counted(getChannel());
     }
 
     @Override
@@ -88,8 +90,8 @@ final class ClientConnections extends ServerConnector {
       InetSocketAddress address,
       Duration timeWithoutCredential,
       ConnectionFactory... protocols) {
-    // The one selector accepts too, so a flood cannot be accepted faster than it is evicted.
-    super(server, 0, 1, protocols);
+    super(server, /* acceptors= */ 1, /* selectors= */ 1, protocols);
+    getSelectorManager().addEventListener(throttle);
     unauthenticated = new PerSourceLimiter(MAX_UNAUTHENTICATED, timeWithoutCredential);
     setHost(address.getHostString());
     setPort(address.getPort());
