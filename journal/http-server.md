@@ -9,7 +9,7 @@ nothing, so a TCP relay of our own stood in front of it ([outsiders](outsiders.m
 | Helidon SE | Not built. It was 6 MB above the JDK's server in the first trials of the stack |
 | **Jetty 12.1, its core without servlets** | Four jars. It hands over each socket before its first byte, so the limits by source apply to connections directly, and the relay is gone |
 
-Jetty runs wholly on virtual threads here, with one selector and no acceptor. Its cache of parsed headers is off, and its buffer pool is capped at 256 KiB.
+Jetty runs wholly on virtual threads here, with one selector and one acceptor. Its cache of parsed headers is off, and its buffer pool is capped at 256 KiB.
 
 ## Measured
 
@@ -27,7 +27,22 @@ Jetty runs wholly on virtual threads here, with one selector and no acceptor. It
 | The same through `pairs`, with zstd | 9.5 to 11.0 s | 9.0 to 10.5 s |
 
 Right after the load, before their heaps were trimmed, offices had 62 to 85 MB, and 59 to 80 in 0.3.0. Jetty costs a thousand nodes 3 GB,
-and saves them 1,000 threads. The floods of [outsiders](outsiders.md) were not sent again. The tests of the limits pass as they were, with the `Host` header that HTTP/1.1 demands.
+and saves them 1,000 threads. The tests of the limits pass as they were, with the `Host` header that HTTP/1.1 demands.
+
+## Floods
+
+The first version passed those tests and still failed: 10,000 silent connections a second ran a 64 MB node out of memory within seconds. The wrong guess was that a selector which
+also accepts cannot run ahead. It hands each new connection to another thread, and only there is it counted. `AcceptThrottle` lets 64 be in between.
+
+One HTTPS node with a 64 MB heap, on a machine with a load near 70. A script opened connections for 6 s and kept its last 6,000, while 20 clients each paused 0.6 s after their handshake.
+
+| Flood, a second | At first | With the throttle |
+|---|---|---|
+| 10,000 silent, from another address | Out of memory | The script was held to 6,000. All got in, within 1.7 s |
+| The same from the clients' own address | | Held to 6,800. All, within 2.1 s |
+| 5,000 that send one byte | | All, within 0.7 s |
+
+The relay's clients had waited at most 0.8 s under such floods, on a less busy machine. Floods from many addresses were not sent again; the rule that evicts is the same code.
 
 ## What the old limits hid
 

@@ -1,14 +1,15 @@
 package nearjoin.server.api;
 
+import java.nio.channels.SelectableChannel;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.Set;
-import java.nio.channels.SelectableChannel;
 import org.eclipse.jetty.io.SelectorManager;
 
 /**
- * Keeps accepting from running ahead of the limits. Jetty sets a connection up on another thread, and
- * only then can it be counted and evicted, so a flood would otherwise pile up until the heap is full.
+ * Keeps accepting from running ahead of the limits. Jetty sets a connection up on another thread,
+ * and only then can it be counted and evicted, so a flood would otherwise pile up until the heap is
+ * full.
  */
 final class AcceptThrottle implements SelectorManager.AcceptListener {
   private static final int MOST_UNCOUNTED = 64;

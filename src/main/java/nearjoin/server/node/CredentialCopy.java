@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.cluster.log.ControlCodec;
@@ -32,6 +33,9 @@ final class CredentialCopy implements Credentials {
   private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(10);
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+  /** Anyone can show a wrong secret, and each waiting request holds memory. */
+  private final Semaphore unknownWaiting = new Semaphore(32);
 
   private final NodeContext context;
   private final KnownRoster roster;
@@ -59,8 +63,14 @@ final class CredentialCopy implements Credentials {
     Duration longestAge = roster.get().hasVoter(context.office()) ? BETWEEN_CHECKS : LONGEST_AGE;
     if (!known || isOlder(fetchedAt, longestAge)) {
       Thread running = startCheck();
-      if (!known || !cutOff) {
+      if (known && !cutOff) {
         boolean _ = running.join(LONGEST_WAIT);
+      } else if (!known && unknownWaiting.tryAcquire()) {
+        try {
+          boolean _ = running.join(LONGEST_WAIT);
+        } finally {
+          unknownWaiting.release();
+        }
       }
     }
     return HashedCredential.holderOf(secret, credentials);
