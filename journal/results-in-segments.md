@@ -67,4 +67,5 @@ in batches instead: 10 million took 212 s without Raft.
 
 - One Bloom filter over all verdict files seemed enough. With 10 million verdicts, searching each of the files was half of all samples. A filter for each file cut the first listing by verdict after a start from about 100 s to 49 s.
 - Each reader waited up to ten seconds for verdicts to be carried over. During a pass of minutes, that made every request take ten seconds. Readers now share one wait.
+- Counting open and confirmed records by office scanned all records for each request: 14 s. Each segment now corrects its last count, and sparse sets of clusters are not scanned: 1.1 s.
 - Streaming lost its batched reads in the move to mapped files, and scanned each UUID for commas: 1.0 µs of CPU a pair. Mending both gave 0.6 µs. The second record's id still misses the cache; ids in the order of their clusters would cure that.

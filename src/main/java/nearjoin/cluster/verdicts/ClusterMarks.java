@@ -67,7 +67,7 @@ final class ClusterMarks {
       if (!live.isEmpty()) {
         unassigned.values().forEach(clusters -> clusters.andNot(live));
         assigned.values().forEach(clusters -> clusters.removeAll(live::get));
-        reader.view().within(segment, live::get).forEach(history -> note(reader, segment, history));
+        reader.view().within(segment, live).forEach(history -> note(reader, segment, history));
         // What an older view found would miss the events since.
         known.or(events < 0 ? new BitSet() : live);
       }

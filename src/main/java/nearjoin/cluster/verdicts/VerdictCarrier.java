@@ -80,7 +80,7 @@ final class VerdictCarrier {
       List<BitSet> changed = segments.clustersNotIn(runs.getLast().result().segments());
       segments.all().stream()
           .filter(it -> !changed.get(it.place()).isEmpty())
-          .forEach(it -> parts.add(view.within(it, changed.get(it.place())::get)));
+          .forEach(it -> parts.add(view.within(it, changed.get(it.place()))));
     }
     return parts;
   }

@@ -1,7 +1,7 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.results.query.ClusterFilter;
@@ -36,7 +36,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   }
 
   /** Those on some of a segment's clusters, or on their pairs. */
-  public Stream<Applied> within(LiveSegment segment, IntPredicate clusters) {
+  public Stream<Applied> within(LiveSegment segment, BitSet clusters) {
     RecordFinder finder = new RecordFinder(List.of(segment));
     return view.within(segment, clusters)
         .flatMap(
@@ -71,6 +71,6 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   }
 
   Stream<Applied> within(LiveSegment segment) {
-    return within(segment, segment.live()::contains);
+    return within(segment, segment.live().toBitSet());
   }
 }

@@ -1,11 +1,12 @@
 package nearjoin.cluster.verdicts;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -62,9 +63,18 @@ public final class VerdictView {
   }
 
   /** The histories that are filed under a record of some clusters. */
-  Stream<VerdictHistory> within(LiveSegment segment, IntPredicate clusters) {
-    return IntStream.range(0, serial() == 0 ? 0 : segment.records().size())
-        .filter(record -> clusters.test(segment.clusters().of(record)))
+  Stream<VerdictHistory> within(LiveSegment segment, BitSet clusters) {
+    if (serial() == 0) {
+      return Stream.empty();
+    }
+    // Reading all ids in their order is quicker than jumping to many.
+    IntStream records =
+        clusters.cardinality() > segment.clusters().count() / 4
+            ? IntStream.range(0, segment.records().size())
+                .filter(record -> clusters.get(segment.clusters().of(record)))
+            : clusters.stream()
+                .flatMap(cluster -> Arrays.stream(segment.clusters().members(cluster)));
+    return records
         .mapToLong(record -> Subject.hash(segment, record))
         .filter(filter::mayHave)
         .boxed()

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.results.query.OfficeCounts;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Segments;
 import nearjoin.server.review.Findings.Finding;
@@ -46,9 +48,21 @@ final class ConfirmedFindings extends AbstractList<Finding> {
             .map(it -> confirmedClusters(it, offices))
             .toList();
     byPairVerdict.keySet().forEach(inConfirmedPairs::set);
+    Segments segments = review.result().segments();
+    for (LiveSegment segment : segments.all()) {
+      OfficeCounts.add("confirmed", segment, clustersBySegment.get(segment.place()), countByOffice);
+    }
+    for (int record : byPairVerdict.keySet()) {
+      LiveSegment home = segments.ofRecord(record);
+      if (!clustersBySegment
+          .get(home.place())
+          .get(home.clusters().of(record - home.firstRecord()))) {
+        countByOffice.merge(review.records().office(record), 1L, Long::sum);
+      }
+    }
+    countByOffice.keySet().retainAll(Set.copyOf(offices));
     for (String office : offices) {
-      long count = recordsOf(office).count();
-      countByOffice.put(office, count);
+      long count = countByOffice.getOrDefault(office, 0L);
       // An office with none gives way to the next.
       officeByFirstIndex.put(size, office);
       size += (int) count;
@@ -138,7 +152,7 @@ final class ConfirmedFindings extends AbstractList<Finding> {
     }
     review
         .verdicts()
-        .within(segment, large::get)
+        .within(segment, large)
         .filter(
             it -> it.records().length == 2 && it.verdict().finding() == Verdict.Finding.DUPLICATE)
         .forEach(

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.query.OfficeCounts;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Segments;
 
@@ -28,7 +28,7 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
         new FixedFindings(review)
             .of(offices).stream()
                 .collect(Collectors.groupingBy(Findings.Finding::office, Collectors.counting()));
-    Map<String, Long> open = openRecords(review, offices);
+    Map<String, Long> open = openRecords(review);
     Map<String, Long> confirmed = new ConfirmedFindings(review, offices).countByOffice();
     SortedMap<String, Counts> counts = new TreeMap<>();
     for (String office : offices) {
@@ -42,8 +42,7 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
     return new ReviewProgress(review.run(), counts);
   }
 
-  /** One pass over each segment's records, which lie by office. */
-  private static Map<String, Long> openRecords(Review review, List<String> offices) {
+  private static Map<String, Long> openRecords(Review review) {
     Segments segments = review.result().segments();
     ClusterFilter decided =
         review
@@ -61,13 +60,7 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
       segment.clusters().ranges().stream()
           .filter(range -> range.size() < 2)
           .forEach(range -> open.clear(range.from(), range.to()));
-      for (String office : offices) {
-        long records =
-            IntStream.range(segment.records().start(office), segment.records().end(office))
-                .filter(record -> open.get(segment.clusters().of(record)))
-                .count();
-        counts.merge(office, records, Long::sum);
-      }
+      OfficeCounts.add("open", segment, open, counts);
     }
     return counts;
   }

@@ -1,9 +1,9 @@
 package nearjoin.server.review;
 
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Mark;
@@ -82,7 +82,7 @@ public final class Verdicts {
     return reader().all();
   }
 
-  public Stream<VerdictReader.Applied> within(LiveSegment segment, IntPredicate clusters) {
+  public Stream<VerdictReader.Applied> within(LiveSegment segment, BitSet clusters) {
     return reader().within(segment, clusters);
   }
 
