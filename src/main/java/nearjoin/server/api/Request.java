@@ -1,13 +1,9 @@
 package nearjoin.server.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -170,42 +166,9 @@ public final class Request {
         throw badInput("The body must be a JSON object.");
       }
       jsonBody = tree;
-      return bind(tree, type);
+      return JsonBinding.bind(tree, type);
     } catch (JsonProcessingException e) {
       throw badInput("The body is not valid JSON.");
-    }
-  }
-
-  /** Refuses unknown fields, and lacking ones unless the record marks them {@code @Nullable}. */
-  static <T> T bind(JsonNode object, Class<T> type) {
-    if (type.isRecord()) {
-      requireFields(object, type);
-    }
-    try {
-      return Json.MAPPER.treeToValue(object, type);
-    } catch (UnrecognizedPropertyException e) {
-      throw badInput(
-          "Unknown field '" + e.getPropertyName() + "'; expected " + e.getKnownPropertyIds() + ".");
-    } catch (JsonProcessingException e) {
-      if (e.getCause() instanceof NearjoinException refusal) {
-        throw refusal;
-      }
-      throw badInput(
-          e instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()
-              ? "The field '"
-                  + mapping.getPath().getFirst().getFieldName()
-                  + "' has the wrong form."
-              : "A field of the body has the wrong form.");
-    }
-  }
-
-  private static void requireFields(JsonNode object, Class<?> type) {
-    for (RecordComponent field : type.getRecordComponents()) {
-      String name = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(field.getName());
-      if (!object.hasNonNull(name)
-          && !field.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-        throw badInput("The body needs the field '" + name + "'.");
-      }
     }
   }
 

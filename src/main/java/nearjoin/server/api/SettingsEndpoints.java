@@ -65,6 +65,6 @@ final class SettingsEndpoints {
   private static Settings merge(Settings before, ObjectNode changes) {
     ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
     merged.setAll(changes);
-    return Request.bind(merged, Flat.class).toSettings();
+    return JsonBinding.bind(merged, Flat.class).toSettings();
   }
 }

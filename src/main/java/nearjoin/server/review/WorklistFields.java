@@ -17,6 +17,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
 import nearjoin.results.query.ResultRecords;
+import org.jspecify.annotations.Nullable;
 
 /** The chosen fields of a worklist's records. An office that fails once is not waited for again. */
 public final class WorklistFields {
@@ -48,10 +49,18 @@ public final class WorklistFields {
                   side -> cells.add(String.join("\n", side.getOrDefault(name, List.of())))));
       cells.add(
           IntStream.of(a, b)
-              .mapToObj(it -> home(it).failure())
+              .mapToObj(this::whyMissing)
               .filter(Objects::nonNull)
               .collect(Collectors.joining(" ")));
       return cells;
+    }
+
+    private @Nullable String whyMissing(int record) {
+      HeldRecords home = home(record);
+      String id = review.records().id(record);
+      return home.failure() != null || home.versions().containsKey(id)
+          ? home.failure()
+          : "%s no longer has its record '%s'.".formatted(review.records().office(record), id);
     }
 
     private Map<String, List<String>> values(int record) {
