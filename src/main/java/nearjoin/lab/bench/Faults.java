@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What goes wrong during a benchmark's runs.
  *
  * @param firstDay the runs of earlier days are left alone
- * @param awayOffices so many offices that own nothing miss all of a run that can be done without
- *     them
+ * @param awayOffices so many offices that own nothing stay away until there is an interim result
  */
 public record Faults(
     int firstDay, @Nullable StrikePlan strike, @Nullable DropOuts dropOuts, int awayOffices) {

@@ -48,6 +48,10 @@ final class RunWatch {
     return ended.await(time.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  void awaitEnd() throws InterruptedException {
+    ended.await();
+  }
+
   double seconds() {
     return clock.seconds();
   }

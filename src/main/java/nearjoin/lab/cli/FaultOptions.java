@@ -58,7 +58,7 @@ final class FaultOptions {
   @Option(
       names = "--away",
       paramLabel = "N",
-      description = "Cut off so many offices that own nothing, until the others are done.")
+      description = "Cut off so many offices that own nothing, until the interim result is there.")
   int away;
 
   @Option(

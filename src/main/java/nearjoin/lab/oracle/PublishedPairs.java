@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
@@ -61,11 +62,19 @@ public final class PublishedPairs implements PairSource {
 
   @Override
   public PairTally tally() throws IOException, InterruptedException {
+    return tally(_ -> true);
+  }
+
+  public PairTally tally(Predicate<Pair> wanted) throws IOException, InterruptedException {
     var tallies = new PerThread<>(PairTally::new);
     read(
         () -> {
           PairTally tally = tallies.get();
-          return pair -> tally.add(pair.hash());
+          return pair -> {
+            if (wanted.test(pair)) {
+              tally.add(pair.hash());
+            }
+          };
         });
     return PairTally.sum(tallies.all());
   }
