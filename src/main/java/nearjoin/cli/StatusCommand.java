@@ -61,6 +61,9 @@ final class StatusCommand extends ClusterCall {
     JsonNode newest = status.path("newest_run");
     if (latest.isObject()) {
       terminal.line(RunText.headline(latest) + " " + RunText.bytesMoved(latest));
+      if (latest.at("/notes/estimate").isTextual() && !status.hasNonNull("progress")) {
+        terminal.line(latest.at("/notes/estimate").asText());
+      }
     }
     boolean underWay = newest.path("run").equals(status.at("/progress/run"));
     if (newest.isObject() && !RunText.isComplete(newest) && !underWay) {

@@ -45,7 +45,8 @@ class IndexBuilderTest {
     for (int shard = 0; shard < SHARDS; shard++) {
       bytes += Files.size(IndexSegment.postingsFile(folder, shard));
     }
-    assertThat(bytes).isEqualTo((long) RECORDS * TOKENS * Long.BYTES);
+    long checksums = SHARDS * Integer.BYTES;
+    assertThat(bytes).isEqualTo((long) RECORDS * TOKENS * Long.BYTES + checksums);
   }
 
   static void main(String[] arguments) throws IOException {
