@@ -176,7 +176,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- On two cores the optimising compiler competes with the tests. Less inlining halves its work. -->
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=600</argLine>
+          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=600 -Dnearjoin.port.range=${surefire.forkNumber}</argLine>
           <!-- One JVM for each ten cores. Within one, only the tests of classes marked @SideBySide overlap. -->
           <forkCount>0.1C</forkCount>
           <properties>
