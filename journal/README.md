@@ -10,9 +10,14 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 
 | Entry | Decision |
 |---|---|
+| [The signature protocol](signature-protocol.md) | Owners pull chains of batches; names last through rewrites; runs overlap only while they wait |
+
+## The posting protocol
+
+| Entry | Decision |
+|---|---|
 | [Starting design](starting-design.md) | Owners refute candidates from a census and sketches |
 | [First version](first-version.md) | Plain postings and shipped records moved several times the data |
-| [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Token order](token-order.md) | Local tokens go first |
 | [Stems](stems.md) | An office's identifiers share a few keys |
 | [Sketch rounds](sketch-rounds.md) | Short steps where postings are many; at night, a guess from the lead and five rounds in all |
@@ -28,9 +33,12 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 
 | Entry | Decision |
 |---|---|
-| [Format and streaming](result-format-and-streaming.md) | A whole result for each run, in compressed columns |
+| [Format and streaming](result-format-and-streaming.md) | Compressed columns, and how pairs are streamed |
+| [Results in segments](results-in-segments.md) | A manifest of mapped segments, and verdicts as a history in files |
 | [Counting blocks](counting-blocks.md) | Counts and a checksum by inclusion and exclusion, without expanding a block |
-| [Verdicts and the review page](verdicts-and-the-review-page.md) | A verdict belongs to record versions; no framework |
+| [Verdicts and the review page](verdicts-and-the-review-page.md) | No framework for the page |
+| [From a verdict to a correction](from-verdict-to-correction.md) | How findings reach an office, and close |
+| [Ids that are formulas](formulas-in-ids.md) | A saved file is guarded, and a pipe is exact |
 
 ## Agreement and transport
 
@@ -39,19 +47,27 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Transport](transport.md) | Receivers pull, and silence is probed |
 | [Raft over our transport](raft-over-our-transport.md) | One port and one byte count; a read commits an entry |
 | [Voter admission](voter-admission.md) | No starting voter trusts its disk |
+| [Epochs and proven damage](epochs-and-proven-damage.md) | A run log says which history it is of, and is set aside only on proof |
 | [Publication and the byte count](publication-and-byte-count.md) | Files are named by content; one end reports each byte |
 | [Outsiders](outsiders.md) | A certificate alone opens nothing, and a stranger gets ten seconds |
+| [The HTTP server](http-server.md) | Jetty, in place of the JDK's server and a relay |
+| [Credentials and the trail](credentials-and-the-trail.md) | Credentials live in the cluster; each node keeps an audit trail |
 
 ## Records
 
 | Entry | Decision |
 |---|---|
 | [Record store](record-store.md) | A mirrored log, not SQLite |
+| [Whose a file is](whose-files.md) | Stamps on folders and backups; calls go only to an office's own address |
+| [Lodging positions](lodging-positions.md) | An office tells the voters of its writes within a minute |
+| [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
+| [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese |
+| [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |
 | [Starting a command](command-start-up.md) | A class cache from a rehearsal, and no optimising compiler |
 | [Reading files](reading-files.md) | Check first, then send; the id column finds the header |
-| [Following a database](following-a-database.md) | Compare everything, and remember nothing |
+| [Following a database](following-a-database.md) | Compare everything on each pass |
 
 ## Evidence
 
@@ -59,6 +75,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 |---|---|
 | [Generator](generator.md) | A record is a function of its seed, within fixed limits |
 | [Oracle](oracle.md) | An independent join, list by list |
+| [Audit](audit.md) | A plain scan for a sample, at any size |
 | [Outside count](outside-count.md) | The kernel counts the bytes |
 | [Fault checking](fault-checking.md) | The verdict comes from what clients saw |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |

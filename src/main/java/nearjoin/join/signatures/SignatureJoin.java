@@ -1,9 +1,11 @@
 package nearjoin.join.signatures;
 
+import java.util.function.Consumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.leader.Leader;
+import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.office.OfficeService;
 import nearjoin.join.signatures.owner.OwnerService;
 import nearjoin.join.signatures.runtime.PlanCache;
@@ -15,12 +17,21 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final OwnerService owner;
   private final Leader leader;
 
-  /** Registers the node's routes. */
-  public SignatureJoin(SignatureContext node) {
+  /**
+   * Registers the node's routes.
+   *
+   * @param onPrepare runs whenever a leader has this office prepare for a run
+   */
+  public SignatureJoin(SignatureContext node, Runnable onPrepare) {
     PlanCache plans = new PlanCache(node);
     owner = new OwnerService(node, plans, cores);
     leader = new Leader(node, plans, cores);
-    new OfficeService(node, plans, cores, owner::follow).serve();
+    Consumer<PrepareRequest> follow =
+        request -> {
+          owner.follow(request);
+          onPrepare.run();
+        };
+    new OfficeService(node, plans, cores, follow).serve();
   }
 
   @Override

@@ -21,7 +21,9 @@ public record Ports(int base, int places) {
 
   private static final int SEARCH_WIDTH = 4096;
 
-  /** Programs that make clusters side by side, as the tests do, each search a range further down. */
+  /**
+   * Programs that make clusters side by side, as the tests do, each search a range further down.
+   */
   private static final int SEARCH_RANGE = Integer.getInteger("nearjoin.port.range", 0) % 6;
 
   private static final int SEARCH_TRIES = 100;
@@ -49,7 +51,11 @@ public record Ports(int base, int places) {
   public static Ports findFree(int offices) {
     int places = placesFor(offices);
     for (int tries = 0; tries < SEARCH_TRIES; tries++) {
-      int base = SEARCH_END - SEARCH_RANGE * SEARCH_WIDTH - 2 * places - ThreadLocalRandom.current().nextInt(SEARCH_WIDTH);
+      int base =
+          SEARCH_END
+              - SEARCH_RANGE * SEARCH_WIDTH
+              - 2 * places
+              - ThreadLocalRandom.current().nextInt(SEARCH_WIDTH);
       Ports ports = new Ports(base, places);
       if (ports.firstTaken().isEmpty()) {
         return ports;

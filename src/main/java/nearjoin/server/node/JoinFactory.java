@@ -1,9 +1,13 @@
 package nearjoin.server.node;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Joins;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.Folders;
 import nearjoin.config.NodeConfig;
 import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
@@ -17,6 +21,8 @@ import nearjoin.records.store.Snapshots;
 public interface JoinFactory {
   /** What the planner takes a link to carry if the configuration does not say. */
   Rate USUAL_LINK = Rate.parse("10mbit");
+
+  String SIGNATURES_FOLDER = "signatures";
 
   Joins create(NodeContext node, Transport transport, Snapshots snapshots);
 
@@ -45,9 +51,19 @@ public interface JoinFactory {
                     snapshots,
                     node.disk(),
                     node.stamp(),
-                    node.workFolder().resolve("signatures"),
+                    node.workFolder().resolve(SIGNATURES_FOLDER),
                     node.timing(),
                     link.kilobitsPerSecond() * 1000,
-                    leastCells)));
+                    leastCells),
+                () -> dropPostingFiles(node.workFolder())));
+  }
+
+  /** They take about as much disk as the records, and a return to postings starts from nothing. */
+  private static void dropPostingFiles(Path work) {
+    try {
+      Folders.sweep(work, name -> !name.equals(SIGNATURES_FOLDER));
+    } catch (IOException e) {
+      throw Parallel.explain(e);
+    }
   }
 }

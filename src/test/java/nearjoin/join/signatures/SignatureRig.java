@@ -102,7 +102,7 @@ final class SignatureRig implements AutoCloseable {
             10_000_000,
             cells);
     counters.add(network.traffic(office));
-    joins.put(office, new SignatureJoin(node));
+    joins.put(office, new SignatureJoin(node, () -> {}));
     cut(office);
     if (office.equals(leader)) {
       lead(office);
