@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import nearjoin.join.signatures.cell.storage.RowStore;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Registry;
@@ -45,6 +47,37 @@ public final class OwnerJoinBenchmark {
   private static final int CROWD_LIMIT = Integer.getInteger("crowdLimit", 1);
 
   private static final int LOCAL_RANKS = Integer.getInteger("localRanks", 1 << 14);
+
+  /** An office's records, several times over, made when they are read. */
+  private static final class RepeatedRecords extends AbstractList<byte[]> {
+    private final Workload workload;
+    private final int office;
+    private final int count;
+    private final int size;
+
+    RepeatedRecords(Workload workload, int office, long times) {
+      this.workload = workload;
+      this.office = office;
+      count = (int) workload.writtenIndexes(office, 0).count();
+      size = Math.toIntExact(count * times);
+    }
+
+    @Override
+    public byte[] get(int index) {
+      return workload.record(office, index % count, 0).fieldsJson();
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+
+    /** A registry streams them only to total their bytes, which one cell's plan does not use. */
+    @Override
+    public Stream<byte[]> stream() {
+      return Stream.of(get(0));
+    }
+  }
 
   private OwnerJoinBenchmark() {}
 
@@ -85,7 +118,7 @@ public final class OwnerJoinBenchmark {
     }
     long ranks = store.chunks().stream().mapToLong(chunk -> chunk.ranks()).sum();
     System.out.printf(
-        "%,d signatures of %.1f ranks%n", store.endRow(), (double) ranks / store.endRow());
+        "%,d signatures of %.1f ranks; %d ranks are local%n", store.endRow(), (double) ranks / store.endRow(), plan.order().localRanks());
   }
 
   private static void grow(Path folder, Path source, long records) throws IOException {
@@ -112,15 +145,12 @@ public final class OwnerJoinBenchmark {
     }
   }
 
+  /** A plan for {@code -DplanRecords}, if that is more, since a larger registry gets finer ranks. */
   private static Plan learn(Workload workload) throws InterruptedException {
+    long scale = Math.max(1, Long.getLong("planRecords", 0) / workload.spec().records());
     SortedMap<String, List<byte[]>> some = new TreeMap<>();
-    long oneIn = Math.max(1, workload.spec().records() / 1_000_000);
-    for (int i = 0; i < OFFICES; i++) {
-      int office = i;
-      IntStream indexes = workload.writtenIndexes(office, 0).filter(index -> index % oneIn == 0);
-      some.put(
-          workload.offices().get(office),
-          indexes.parallel().mapToObj(it -> workload.record(office, it, 0).fieldsJson()).toList());
+    for (int office = 0; office < OFFICES; office++) {
+      some.put(workload.offices().get(office), new RepeatedRecords(workload, office, scale));
     }
     Registry registry = new Registry(MatchSettings.DEFAULT, some);
     return registry.learn(registry.candidates(10_000_000).subList(0, 1));

@@ -9,6 +9,7 @@ final class GroupJoin {
   private static final int MOST_COMMON_RANKS = 100;
 
   private static final int SEED_ROWS = 128;
+ private static final double SPLIT_ROW_NANOS = 200;
 
   /** How many ranks a tile's rows are expected to have. Longer ones make a smaller tile. */
   private static final int USUAL_LENGTH = 32;
@@ -92,7 +93,7 @@ final class GroupJoin {
       descendByLocals(group, sample.rows.stepEntries(1));
     } else if (plan != null && (byParts || tuning.eager())) {
       plan.run(workspace, group, this::visit);
-    } else if (shared != GroupSample.NONE && (descends || repaysSplit(group, costs))) {
+    } else if (shared != GroupSample.NONE && (tuning.eager() || repaysSplit(group, sample, byNextRank))) {
       splitOnRank(group, shared);
     } else if (descends) {
       ExhaustedPairs.search(workspace, group, this::visit);
@@ -104,8 +105,17 @@ final class GroupJoin {
     return true;
   }
 
-  private static boolean repaysSplit(Group group, CostEstimate costs) {
-    return costs.scan() > 200.0 * group.rows();
+  /**
+   * Ranks that always come together are split off at little cost. Those that most rows have, but
+   * each in other rows, break the group into ever more pieces, so only a dear scan justifies that.
+   */
+  private static boolean repaysSplit(Group group, GroupSample sample, double byNextRank) {
+    double scan = sample.costs.scan();
+    if (group.common().rulesOut(sample.sharedRank())) {
+      return scan > SPLIT_ROW_NANOS * group.rows();
+    }
+    double pieces = Math.pow(1 + sample.partlySharedRanks(), 2.5);
+    return scan > SPLIT_ROW_NANOS * group.rows() * pieces && byNextRank > scan / 3;
   }
 
   /**

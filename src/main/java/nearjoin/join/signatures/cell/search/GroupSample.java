@@ -1,7 +1,8 @@
 package nearjoin.join.signatures.cell.search;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.Arrays;
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.cursors.IntIntCursor;
 import nearjoin.common.codec.Hashes;
 
 /** What a few of a group's pairs have in common. It steers the search, and cannot lose a pair. */
@@ -51,6 +52,17 @@ final class GroupSample {
     return mostFrequent(ranks);
   }
 
+  /** How many more ranks many pairs share, though clearly fewer than share the first. */
+  int partlySharedRanks() {
+    IntIntHashMap times = tally(ranks);
+    int most = times.get(sharedRank());
+    int partly = 0;
+    for (IntIntCursor rank : times) {
+      partly += isFrequent(rank.value) && rank.value < 0.95 * most ? 1 : 0;
+    }
+    return partly;
+  }
+
   /** Whether so many pairs are in doubt that a few rows would label most others. */
   boolean isDense() {
     return inDoubt * 32 >= count;
@@ -97,20 +109,28 @@ final class GroupSample {
   }
 
   private int mostFrequent(IntArrayList list) {
-    int[] values = list.buffer;
-    Arrays.sort(values, 0, list.size());
+    IntIntHashMap times = tally(list);
     int best = NONE;
-    // A small sample must be clearer.
-    double bestTimes = SPLIT_SHARE * count + 2;
-    for (int from = 0, to = 0; from < list.size(); from = to) {
-      while (to < list.size() && values[to] == values[from]) {
-        to++;
-      }
-      if (to - from > bestTimes) {
-        best = values[from];
-        bestTimes = to - from;
+    for (IntIntCursor value : times) {
+      int bestTimes = times.getOrDefault(best, 0);
+      if (isFrequent(value.value)
+          && (value.value > bestTimes || (value.value == bestTimes && value.key < best))) {
+        best = value.key;
       }
     }
     return best;
+  }
+
+  /** A small sample must be clearer. */
+  private boolean isFrequent(int times) {
+    return times > SPLIT_SHARE * count + 2;
+  }
+
+  private static IntIntHashMap tally(IntArrayList list) {
+    IntIntHashMap times = new IntIntHashMap();
+    for (int i = 0; i < list.size(); i++) {
+      times.addTo(list.get(i), 1);
+    }
+    return times;
   }
 }
