@@ -118,7 +118,8 @@ public final class OwnerJoinBenchmark {
     }
     long ranks = store.chunks().stream().mapToLong(chunk -> chunk.ranks()).sum();
     System.out.printf(
-        "%,d signatures of %.1f ranks; %d ranks are local%n", store.endRow(), (double) ranks / store.endRow(), plan.order().localRanks());
+        "%,d signatures of %.1f ranks; %d ranks are local%n",
+        store.endRow(), (double) ranks / store.endRow(), plan.order().localRanks());
   }
 
   private static void grow(Path folder, Path source, long records) throws IOException {
@@ -145,7 +146,9 @@ public final class OwnerJoinBenchmark {
     }
   }
 
-  /** A plan for {@code -DplanRecords}, if that is more, since a larger registry gets finer ranks. */
+  /**
+   * A plan for {@code -DplanRecords}, if that is more, since a larger registry gets finer ranks.
+   */
   private static Plan learn(Workload workload) throws InterruptedException {
     long scale = Math.max(1, Long.getLong("planRecords", 0) / workload.spec().records());
     SortedMap<String, List<byte[]>> some = new TreeMap<>();

@@ -20,7 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Sets the table against brute force. {@code -Dseeds=5000} tries more cells. */
+/**
+ * Sets the table against brute force. {@code -Dseeds=140} tries more cells. With the scan turned
+ * off altogether, some later ones split for many minutes.
+ */
 class TableJoinTest {
   private static final List<String> THRESHOLDS =
       List.of("0.8", "0.8", "0.8", "0.05", "0.5", "0.7", "0.8333", "0.95", "1");

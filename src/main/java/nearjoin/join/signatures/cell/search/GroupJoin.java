@@ -9,7 +9,7 @@ final class GroupJoin {
   private static final int MOST_COMMON_RANKS = 100;
 
   private static final int SEED_ROWS = 128;
- private static final double SPLIT_ROW_NANOS = 200;
+  private static final double SPLIT_ROW_NANOS = 200;
 
   /** How many ranks a tile's rows are expected to have. Longer ones make a smaller tile. */
   private static final int USUAL_LENGTH = 32;
@@ -93,7 +93,8 @@ final class GroupJoin {
       descendByLocals(group, sample.rows.stepEntries(1));
     } else if (plan != null && (byParts || tuning.eager())) {
       plan.run(workspace, group, this::visit);
-    } else if (shared != GroupSample.NONE && (tuning.eager() || repaysSplit(group, sample, byNextRank))) {
+    } else if (shared != GroupSample.NONE
+        && (tuning.eager() || repaysSplit(group, sample, byNextRank))) {
       splitOnRank(group, shared);
     } else if (descends) {
       ExhaustedPairs.search(workspace, group, this::visit);
