@@ -17,9 +17,10 @@ import nearjoin.records.tokens.Tokeniser;
 public final class Plan {
   /**
    * A few more ranks from both ends cost a sixth of a verification, so at first any candidate makes
-   * a crowd. Later steps cost more, and their candidates are mostly matches.
+   * a crowd. Later steps cost more, and their candidates are mostly matches. After the last, a
+   * crowd becomes a block, which costs a member about as much as a dozen pairs.
    */
-  private static final int[] CROWD_LIMITS = {1, 2, 3, 3};
+  private static final int[] CROWD_LIMITS = {1, 2, 3, 12};
 
   /** Change this with anything that moves a token's rank, a record's cells or a batch's bits. */
   private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("signatures-1");

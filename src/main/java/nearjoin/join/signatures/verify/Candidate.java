@@ -105,8 +105,9 @@ final class Candidate {
   }
 
   /** What it waits for from an end, in the stage of sums or of remainders. */
-  Check question(Side side, boolean wantsName) {
-    long place = SignatureId.place(side.subject.id);
+  Check question(Subject end, boolean wantsName) {
+    Side side = sideOf(end);
+    long place = SignatureId.place(end.id);
     return new Check(place, step, side.drops.positions(), wanted(side), wantsName);
   }
 

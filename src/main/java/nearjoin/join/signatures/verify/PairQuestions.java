@@ -1,17 +1,22 @@
 package nearjoin.join.signatures.verify;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.messages.Answers;
 import nearjoin.join.signatures.messages.Check;
 import nearjoin.join.signatures.signature.SignatureId;
 
+import java.nio.CharBuffer;
+import java.nio.IntBuffer;
+
 /** What verification asks one office in one round, and whom the answers are for. */
 public final class PairQuestions {
   private final List<Check> checks = new ArrayList<>();
-  private final List<Side> forChecks = new ArrayList<>();
+  private final List<List<Side>> forChecks = new ArrayList<>();
   private final List<Subject> forTokens = new ArrayList<>();
   private long tokensRead;
 
@@ -39,15 +44,21 @@ public final class PairQuestions {
       tokensRead += subject.size;
       return;
     }
+    // Pairs with look-alikes often have the same question for a record, which is then asked once.
+    Map<List<Object>, List<Side>> askers = new HashMap<>();
     boolean lacksName = subject.name == Subject.NO_NAME;
     for (Candidate pair : subject.candidates) {
       if (pair.awaits(subject) && tokensRead < mostTokens) {
-        // A match always passes through a digest, and most false candidates never do.
-        boolean wantsName = lacksName && pair.stage() == Candidate.Stage.REMAINDERS;
-        lacksName &= !wantsName;
-        forChecks.add(pair.sideOf(subject));
-        checks.add(pair.question(forChecks.getLast(), wantsName));
-        tokensRead += subject.size;
+        // A match always passes through a digest, and many false candidates never do.
+        Check check = pair.question(subject, lacksName && pair.stage() == Candidate.Stage.REMAINDERS);
+        List<Side> sides = askers.computeIfAbsent(topicOf(check), _ -> new ArrayList<>(1));
+        if (sides.isEmpty()) {
+          checks.add(check);
+          forChecks.add(sides);
+          lacksName &= !check.wantsName();
+          tokensRead += subject.size;
+        }
+        sides.add(pair.sideOf(subject));
       }
     }
   }
@@ -56,18 +67,27 @@ public final class PairQuestions {
   List<Subject> accept(Answers answers) {
     int name = answers.names().length - (int) checks.stream().filter(Check::wantsName).count();
     for (int i = 0; i < checks.size(); i++) {
-      forChecks.get(i).accept(checks.get(i).wanted(), answers.checks().get(i));
+      for (Side side : forChecks.get(i)) {
+        side.accept(checks.get(i).wanted(), answers.checks().get(i));
+      }
       if (checks.get(i).wantsName()) {
-        forChecks.get(i).subject.name = answers.names()[name++];
+        forChecks.get(i).getFirst().subject.name = answers.names()[name++];
       }
     }
     for (int i = 0; i < forTokens.size(); i++) {
       forTokens.get(i).name = answers.tokens().get(i).name();
       forTokens.get(i).tokens = SortedTokens.of(answers.tokens().get(i).tokens());
     }
-    return Stream.concat(forChecks.stream().map(side -> side.subject), forTokens.stream())
+    return Stream.concat(forChecks.stream().map(sides -> sides.getFirst().subject), forTokens.stream())
         .distinct()
         .toList();
+  }
+
+  /** Equal for two checks of one record that have the same answer. */
+  private static List<Object> topicOf(Check check) {
+    Object wanted = check.wanted() instanceof Check.Digest(char[] locator) ? CharBuffer.wrap(locator) : check.wanted();
+    int step = check.dropped().length == 0 ? 0 : check.step();
+    return List.of(step, IntBuffer.wrap(check.dropped()), wanted);
   }
 
   private static boolean needsTokens(Candidate pair, Subject end, IntPredicate isAway) {
