@@ -106,16 +106,15 @@ final class CellSession implements AutoCloseable {
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates();
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
     idle = calls.isQuiet() && !state.hasNew();
-    showProgress();
     if (idle) {
       // The leader may publish on this report, and offices then drop their batches.
       dirty |= state.findings.endPage(state.clusters.takeNews());
       if (dirty) {
         commit();
       }
-      report(Math.min(firstUndecidedRun(), assignment.newestRun() + 1));
+      report(Math.min(firstUndecidedRun(), assignment.newestRun() + 1), progress());
     } else {
-      report(0);
+      report(0, progress());
     }
   }
 
@@ -178,8 +177,7 @@ final class CellSession implements AutoCloseable {
     if (dirty && state.steps.getFirst().hasNew()) {
       commit();
     }
-    show(CellProgress.Stage.JOIN, 0);
-    report(0);
+    report(0, progress(CellProgress.Stage.JOIN, 0));
     CellProgress.Counts counts = state.counts();
     state.join(
         done ->
@@ -211,7 +209,7 @@ final class CellSession implements AutoCloseable {
     return first;
   }
 
-  private void report(long firstUndecided) {
+  private void report(long firstUndecided, CellProgress progress) {
     FindingsWriter writer = new FindingsWriter(state, List.copyOf(assignment.offices().keySet()));
     List<StatusBoard.Page> pages =
         state.findings.pages().stream()
@@ -222,33 +220,33 @@ final class CellSession implements AutoCloseable {
             .toList();
     encodedPages.values().retainAll(new HashSet<>(pages));
     board.post(
-        new StatusBoard.Report(assignment.token(), firstUndecided, state.findings.start(), pages));
+        new StatusBoard.Report(assignment.token(), firstUndecided, state.findings.start(), pages), progress);
   }
 
-  private void showProgress() {
+  private CellProgress progress() {
     long behind =
         assignment.offices().keySet().stream()
             .filter(it -> isBehind(it) || headOf(it) == 0)
             .count();
     if (idle) {
-      show(CellProgress.Stage.WAITING, 0);
+      return progress(CellProgress.Stage.WAITING, 0);
     } else if (assignment.more() || state.steps.getFirst().hasNew()) {
-      show(CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
+      return progress(CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
     } else {
       long candidates = Math.max(1, state.counts().candidates());
-      show(
+      return progress(
           CellProgress.Stage.VERIFY,
           Math.clamp(100 - 100 * state.undecided() / candidates, 0, 100));
     }
   }
 
-  private void show(CellProgress.Stage stage, int percent) {
+  private CellProgress progress(CellProgress.Stage stage, int percent) {
     Map<String, String> awaited =
         calls.awaited(
             office ->
                 isBehind(office)
                     || state.sources.of(office).filter(state::hasQuestionsFor).isPresent());
-    board.post(new CellProgress(stage, percent, "", awaited, state.counts()));
+    return new CellProgress(stage, percent, "", awaited, state.counts());
   }
 
   private boolean isBehind(String office) {

@@ -31,8 +31,17 @@ final class StatusBoard {
   private CellProgress progress = CellProgress.STARTING;
   private long stamp = Nonce.next() >>> 32;
 
-  void post(Report next) {
-    change(!next.equals(report), () -> report = next);
+  /**
+   * Both at once. A leader that saw an office no longer awaited, but not yet the pairs that it has
+   * answered for, would publish an interim result that lacks them and does not say so.
+   */
+  void post(Report next, CellProgress nextProgress) {
+    change(
+        !next.equals(report),
+        () -> {
+          report = next;
+          post(nextProgress);
+        });
   }
 
   /** Only a change in who holds the work up is worth a message of its own. */
