@@ -105,7 +105,8 @@ final class CellSession implements AutoCloseable {
     }
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates();
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
-    idle = calls.isQuiet() && !state.hasNew();
+    // Calls may have fallen silent only since, and then the other offices have not been asked.
+    idle = quiet && calls.isQuiet() && !state.hasNew();
     if (idle) {
       // The leader may publish on this report, and offices then drop their batches.
       dirty |= state.findings.endPage(state.clusters.takeNews());
