@@ -11,7 +11,6 @@ Leaves in percent of the records, and what is sent in all, measured on the half 
 | `national`, 1,000 offices | 61, 16, 15, 9; 103% | Largest 17; 108% |
 | `dense` | 78, 10, 8, 4; 102% | Largest 14; 112% |
 | `mixed` | 35, 25, 20, 20; 102% | Largest 19; 103% |
-| `tabular` | None found | |
 
 The first cuts only peel small families off, so a cell may be several leaves, and the search goes on for eight cuts after the last gain.
 

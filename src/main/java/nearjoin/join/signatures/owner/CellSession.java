@@ -221,7 +221,8 @@ final class CellSession implements AutoCloseable {
             .toList();
     encodedPages.values().retainAll(new HashSet<>(pages));
     board.post(
-        new StatusBoard.Report(assignment.token(), firstUndecided, state.findings.start(), pages), progress);
+        new StatusBoard.Report(assignment.token(), firstUndecided, state.findings.start(), pages),
+        progress);
   }
 
   private CellProgress progress() {
@@ -232,7 +233,8 @@ final class CellSession implements AutoCloseable {
     if (idle) {
       return progress(CellProgress.Stage.WAITING, 0);
     } else if (assignment.more() || state.steps.getFirst().hasNew()) {
-      return progress(CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
+      return progress(
+          CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
     } else {
       long candidates = Math.max(1, state.counts().candidates());
       return progress(

@@ -1,5 +1,7 @@
 package nearjoin.join.signatures.verify;
 
+import java.nio.CharBuffer;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +11,6 @@ import java.util.stream.Stream;
 import nearjoin.join.signatures.messages.Answers;
 import nearjoin.join.signatures.messages.Check;
 import nearjoin.join.signatures.signature.SignatureId;
-
-import java.nio.CharBuffer;
-import java.nio.IntBuffer;
 
 /** What verification asks one office in one round, and whom the answers are for. */
 public final class PairQuestions {
@@ -50,7 +49,8 @@ public final class PairQuestions {
     for (Candidate pair : subject.candidates) {
       if (pair.awaits(subject) && tokensRead < mostTokens) {
         // A match always passes through a digest, and many false candidates never do.
-        Check check = pair.question(subject, lacksName && pair.stage() == Candidate.Stage.REMAINDERS);
+        Check check =
+            pair.question(subject, lacksName && pair.stage() == Candidate.Stage.REMAINDERS);
         List<Side> sides = askers.computeIfAbsent(topicOf(check), _ -> new ArrayList<>(1));
         if (sides.isEmpty()) {
           checks.add(check);
@@ -78,14 +78,18 @@ public final class PairQuestions {
       forTokens.get(i).name = answers.tokens().get(i).name();
       forTokens.get(i).tokens = SortedTokens.of(answers.tokens().get(i).tokens());
     }
-    return Stream.concat(forChecks.stream().map(sides -> sides.getFirst().subject), forTokens.stream())
+    return Stream.concat(
+            forChecks.stream().map(sides -> sides.getFirst().subject), forTokens.stream())
         .distinct()
         .toList();
   }
 
   /** Equal for two checks of one record that have the same answer. */
   private static List<Object> topicOf(Check check) {
-    Object wanted = check.wanted() instanceof Check.Digest(char[] locator) ? CharBuffer.wrap(locator) : check.wanted();
+    Object wanted =
+        check.wanted() instanceof Check.Digest(char[] locator)
+            ? CharBuffer.wrap(locator)
+            : check.wanted();
     int step = check.dropped().length == 0 ? 0 : check.step();
     return List.of(step, IntBuffer.wrap(check.dropped()), wanted);
   }

@@ -56,7 +56,9 @@ final class SignatureTrial implements AutoCloseable {
     tokeniser = ThreadLocal.withInitial(() -> new Tokeniser(plan.settings()));
     for (int step = 0; step < plan.steps(); step++) {
       Path own = Files.createDirectories(folder.resolve("step-" + step));
-      tables.add(SignatureTable.open(own, plan.settings().threshold(), plan.order().localRanks(), new byte[0]));
+      tables.add(
+          SignatureTable.open(
+              own, plan.settings().threshold(), plan.order().localRanks(), new byte[0]));
     }
   }
 
