@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** Holds a history, once its clients have stopped, against promises 1 to 4. */
 public final class Checker {
-  private static final int EXAMPLES = 3;
+  static final int EXAMPLES = 3;
 
   private final History history;
   private final List<Violation> violations = new ArrayList<>();
@@ -33,6 +33,10 @@ public final class Checker {
       history.audits.forEach(checker::checkAudit);
       history.outcomes.stream().filter(RunFacts::complete).forEach(checker::checkRun);
       history.reads.forEach(checker::checkRead);
+      history.interimReads.forEach(checker::checkInterimRead);
+      history
+          .interims()
+          .forEach(it -> checker.violations.addAll(InterimChecker.check(history, it)));
     }
     return checker.violations.stream().distinct().toList();
   }
@@ -48,7 +52,9 @@ public final class Checker {
 
   private void checkAudit(History.Audit audit) {
     Map<String, String> saved = new HashMap<>();
-    live(audit.office(), audit.acknowledged()).forEach((id, edit) -> saved.put(id, edit.json()));
+    history
+        .live(audit.office(), audit.acknowledged())
+        .forEach((id, edit) -> saved.put(id, edit.json()));
     if (!saved.equals(audit.records())) {
       report(LOST_WRITE, audit.office() + difference(saved.entrySet(), audit.records().entrySet()));
     }
@@ -61,7 +67,7 @@ public final class Checker {
     }
     Map<String, Map<String, Edit>> live = new HashMap<>();
     for (String office : request.members()) {
-      live.put(office, live(office, checkedCutoff(run, request, office)));
+      live.put(office, history.live(office, checkedCutoff(run, request, office)));
     }
     List<Pair> pairs = BruteForce.pairs(live, request.threshold());
     rightPairs.put(run.run(), pairs);
@@ -102,12 +108,13 @@ public final class Checker {
     }
   }
 
-  private Map<String, Edit> live(String office, long sequence) {
-    Map<String, Edit> live = new HashMap<>();
-    for (Edit edit : history.sent.get(office).subList(0, (int) sequence)) {
-      live.compute(edit.id(), (_, _) -> edit.deletes() ? null : edit);
+  private void checkInterimRead(History.InterimRead read) {
+    if (read.run() <= read.newestSeenBefore()) {
+      report(
+          STALE_READ,
+          "the interim result of run %d from %s was read after run %d was seen"
+              .formatted(read.run(), read.voter(), read.newestSeenBefore()));
     }
-    return live;
   }
 
   private static <T> String difference(Collection<T> right, Collection<T> found) {

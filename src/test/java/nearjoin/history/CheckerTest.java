@@ -4,12 +4,14 @@ import static nearjoin.history.Violation.Kind.LOST_WRITE;
 import static nearjoin.history.Violation.Kind.STALE_READ;
 import static nearjoin.history.Violation.Kind.UNPUBLISHED_READ;
 import static nearjoin.history.Violation.Kind.WRONG_CUTOFF;
+import static nearjoin.history.Violation.Kind.WRONG_INTERIM;
 import static nearjoin.history.Violation.Kind.WRONG_RESULT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +94,46 @@ class CheckerTest {
     history.audited("b", Map.of());
     history.acknowledged("b", history.sending("b", List.of(new Edit(5, "2", false, List.of()))), 1);
     assertThat(kinds()).containsExactly(LOST_WRITE, LOST_WRITE);
+  }
+
+  @Test
+  void acceptsAnInterimPairWithAnAbsentOfficeAsOfTheBase() {
+    write("a", new Edit(5, "2", true, List.of()));
+    interim(Map.of("a", 4L, "b", 1L), Set.of("b"), EQUAL);
+    assertThat(kinds()).isEmpty();
+  }
+
+  @Test
+  void findsInterimPairsThatAreRepeatedOlderThanTheBaseOrLost() {
+    interim(Map.of("a", 3L, "b", 1L), Set.of("b"), EQUAL, EQUAL);
+    interim(Map.of("a", 3L, "b", 1L), Set.of("b"), EQUAL, FOUR_OF_FIVE);
+    interim(Map.of("a", 3L, "b", 1L), Set.of("b"));
+    assertThat(kinds()).containsExactly(WRONG_INTERIM, WRONG_INTERIM, WRONG_INTERIM);
+  }
+
+  @Test
+  void findsAnInterimResultThatLacksMoreThanItSays() {
+    write("a", new Edit(5, "3", false, List.of("P", "Q", "R", "S")));
+    interim(Map.of("a", 4L, "b", 1L), Set.of(), EQUAL);
+    interim(Map.of("a", 3L, "b", 1L), Set.of(), EQUAL);
+    assertThat(kinds()).containsExactly(WRONG_INTERIM, WRONG_CUTOFF);
+  }
+
+  @Test
+  void findsAnInterimResultThatIsReadAsTheLatestOrAfterItsRunIsPublished() {
+    write("a", new Edit(5, "3", false, List.of("P", "Q", "R", "S")));
+    complete(3, Map.of("a", 4L, "b", 1L), 3, 2);
+    read(3, EQUAL);
+    interim(Map.of("a", 4L, "b", 1L), Set.of("b"), EQUAL);
+    assertThat(kinds()).containsExactly(WRONG_RESULT, STALE_READ);
+  }
+
+  private void interim(Map<String, Long> cutoffs, Set<String> lacking, Pair... pairs) {
+    history.started(3, history.asking());
+    history.read(
+        "a",
+        history.newestSeen(),
+        new InterimReading(3, 2, cutoffs, lacking, Set.of(), List.of(pairs)));
   }
 
   private void write(String office, Edit edit) {

@@ -96,7 +96,7 @@ public final class Clients implements AutoCloseable {
   }
 
   /** Reads from each voter, again and again, for as long as the work lasts. */
-  private CompletableFuture<Void> readDuring(CompletableFuture<?> work) {
+  CompletableFuture<Void> readDuring(CompletableFuture<?> work) {
     return CompletableFuture.allOf(
         service.voters().stream()
             .map(voter -> start(() -> keepReading(voter, work)))
@@ -192,7 +192,7 @@ public final class Clients implements AutoCloseable {
     return reading.run();
   }
 
-  private <T> T insistOnValue(String aim, Call<Optional<T>> call) throws InterruptedException {
+  public <T> T insistOnValue(String aim, Call<Optional<T>> call) throws InterruptedException {
     long giveUp = System.nanoTime() + pace.patience().toNanos();
     NearjoinException refusal = null;
     while (System.nanoTime() - giveUp < 0) {
@@ -211,7 +211,7 @@ public final class Clients implements AutoCloseable {
         "Could not %s within %s: %s".formatted(aim, pace.patience(), refusal), refusal);
   }
 
-  private <T> CompletableFuture<T> start(Call<T> call) {
+  <T> CompletableFuture<T> start(Call<T> call) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {

@@ -3,6 +3,7 @@ package nearjoin.history;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,8 @@ public final class History {
 
   record Read(String voter, long newestSeenBefore, long run, List<Pair> pairs) {}
 
+  record InterimRead(String voter, long newestSeenBefore, long run) {}
+
   record Audit(String office, long acknowledged, Map<String, String> records) {}
 
   /** Every edit sent to each office. With one writer an office, the nth has sequence number n. */
@@ -33,10 +36,13 @@ public final class History {
   final List<RunFacts> outcomes = new ArrayList<>();
   final List<Read> reads = new ArrayList<>();
   final List<Audit> audits = new ArrayList<>();
+  final List<InterimRead> interimReads = new ArrayList<>();
+  final Set<String> lostWork = new TreeSet<>();
 
   private final Map<String, Long> acknowledged = new HashMap<>();
   private final Set<String> members = new TreeSet<>();
   private final Map<List<Pair>, List<Pair>> sortedResults = new HashMap<>();
+  private final Set<InterimReading> interims = new LinkedHashSet<>();
   private BigDecimal threshold = new BigDecimal("0.8");
   private long newestSeen = NO_RUN;
 
@@ -56,6 +62,16 @@ public final class History {
 
   public synchronized void thresholdSet(String decimal) {
     threshold = new BigDecimal(decimal);
+  }
+
+  /** An office without its working files begins afresh, so its old pairs need not carry over. */
+  public synchronized void lostWork(String office) {
+    lostWork.add(office);
+  }
+
+  /** Each different one that was read. */
+  public synchronized List<InterimReading> interims() {
+    return List.copyOf(interims);
   }
 
   public synchronized List<String> members() {
@@ -100,19 +116,34 @@ public final class History {
     newestSeen = Math.max(newestSeen, reading.run());
   }
 
+  synchronized void read(String voter, long newestSeenBefore, InterimReading interim) {
+    interimReads.add(new InterimRead(voter, newestSeenBefore, interim.run()));
+    interims.add(interim);
+  }
+
+  Map<String, Edit> live(String office, long sequence) {
+    Map<String, Edit> live = new HashMap<>();
+    for (Edit edit : sent.get(office).subList(0, (int) sequence)) {
+      live.compute(edit.id(), (_, _) -> edit.deletes() ? null : edit);
+    }
+    return live;
+  }
+
   synchronized void audited(String office, Map<String, String> records) {
     audits.add(new Audit(office, acknowledged.getOrDefault(office, 0L), records));
   }
 
   @Override
   public synchronized String toString() {
-    return "%,d edits in %,d acknowledged writes; %d complete and %d failed runs; %,d full reads of up to %,d pairs"
+    return "%,d edits in %,d acknowledged writes; %d complete and %d failed runs; %,d full reads of up to %,d pairs; %,d reads of %d interim results"
         .formatted(
             acknowledged.values().stream().mapToLong(Long::longValue).sum(),
             acknowledgements.size(),
             outcomes.stream().filter(RunFacts::complete).count(),
             outcomes.stream().filter(outcome -> !outcome.complete()).count(),
             reads.size(),
-            reads.stream().mapToInt(read -> read.pairs().size()).max().orElse(0));
+            reads.stream().mapToInt(read -> read.pairs().size()).max().orElse(0),
+            interimReads.size(),
+            interims.size());
   }
 }

@@ -14,6 +14,8 @@ public record Violation(Kind kind, String detail) {
     /** A read of a run older than one already seen as published. */
     STALE_READ,
     /** A read of a run that is not complete. */
-    UNPUBLISHED_READ
+    UNPUBLISHED_READ,
+    /** An interim result with a false or repeated pair, or without one that it must have. */
+    WRONG_INTERIM
   }
 }

@@ -4,20 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.history.Clients;
 import nearjoin.history.Edit;
+import nearjoin.history.History;
+import nearjoin.history.InterimReading;
+import nearjoin.history.OverlapClients;
 import nearjoin.history.Pair;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Service;
@@ -26,10 +35,11 @@ import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.Node;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.PinnedInterim;
 
 /** Calls the nodes as their HTTP API does. */
 final class DirectService implements Service {
@@ -93,15 +103,29 @@ final class DirectService implements Service {
 
   @Override
   public Optional<Reading> readLatest(String voter) throws InterruptedException {
-    try {
-      return Optional.of(
-          reading(cluster.ask(voter, node -> node.openResult(OptionalLong.empty()))));
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    return find(voter, node -> node.openResult(OptionalLong.empty()))
+        .map(pinned -> new Reading(pinned.report().run(), pairs(pinned.result())));
+  }
+
+  OverlapClients overlapClients(History history, Clients clients) {
+    return new OverlapClients(
+        this,
+        voter -> find(voter, Node::openInterim).map(DirectService::reading),
+        history,
+        clients,
+        Simulation.PACE.pause());
+  }
+
+  /** The first night is twelve hours off, and no run is forgotten before a client has seen it. */
+  Schedule runNightly(String threshold) throws InterruptedException {
+    MatchSettings match = new MatchSettings(Threshold.parse(threshold), "words", List.of());
+    LocalTime time = LocalTime.now(ZoneOffset.UTC).plusHours(12).truncatedTo(ChronoUnit.MINUTES);
+    Schedule nightly = new Schedule(time.toString(), "UTC");
+    order(
+        control ->
+            control.changeSettings(
+                old -> new Settings(match, nightly, 30, old.deadlineSeconds(), old.protocol())));
+    return nightly;
   }
 
   @Override
@@ -138,6 +162,18 @@ final class DirectService implements Service {
         });
   }
 
+  private <T> Optional<T> find(String voter, SimulatedNode.Request<T> request)
+      throws InterruptedException {
+    try {
+      return Optional.of(cluster.ask(voter, request));
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
   private <T> T askNextVoter(SimulatedNode.Request<T> request) throws InterruptedException {
     return cluster.ask(voters.get(turn.getAndIncrement() % voters.size()), request);
   }
@@ -169,28 +205,35 @@ final class DirectService implements Service {
     if (published == null) {
       return RunFacts.failed(report.run(), report.failure());
     }
-    Map<String, Long> cutoffs = new HashMap<>();
-    report.cutoffs().forEach((office, position) -> cutoffs.put(office, position.sequence()));
     BigDecimal threshold = new BigDecimal(report.settings().threshold().toString());
     return new RunFacts(
-        report.run(), "", threshold, cutoffs, published.records(), published.pairs());
+        report.run(), "", threshold, cutoffs(report), published.records(), published.pairs());
   }
 
-  private static Reading reading(PinnedResult pinned) {
-    ResultRecords table = pinned.result().records();
+  private static Map<String, Long> cutoffs(RunReport report) {
+    Map<String, Long> cutoffs = new HashMap<>();
+    report.cutoffs().forEach((office, position) -> cutoffs.put(office, position.sequence()));
+    return cutoffs;
+  }
+
+  private static InterimReading reading(PinnedInterim interim) {
+    return new InterimReading(
+        interim.facts().run(),
+        interim.report().base(),
+        cutoffs(interim.report()),
+        Set.copyOf(interim.facts().lackingOffices()),
+        Set.copyOf(interim.facts().lackingCells().values()),
+        pairs(interim.result()));
+  }
+
+  private static List<Pair> pairs(Result result) {
+    ResultRecords table = result.records();
     List<Pair> pairs = new ArrayList<>();
-    pinned
-        .result()
-        .forEachPair(
-            (a, b, overlap, union) ->
-                pairs.add(
-                    Pair.of(
-                        table.office(a),
-                        table.id(a),
-                        table.office(b),
-                        table.id(b),
-                        overlap,
-                        union)));
-    return new Reading(pinned.report().run(), pairs);
+    result.forEachPair(
+        (a, b, overlap, union) ->
+            pairs.add(
+                Pair.of(
+                    table.office(a), table.id(a), table.office(b), table.id(b), overlap, union)));
+    return pairs;
   }
 }

@@ -10,6 +10,7 @@ import nearjoin.faults.Folders;
 import nearjoin.history.Checker;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
+import nearjoin.history.OverlapClients;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Violation;
@@ -64,6 +65,10 @@ final class Rig implements AutoCloseable {
     cluster.awaitExit(office);
     whileDown.run();
     cluster.start(office);
+  }
+
+  OverlapClients overlapClients() {
+    return cluster.direct().overlapClients(history, clients);
   }
 
   List<Violation> violations() {

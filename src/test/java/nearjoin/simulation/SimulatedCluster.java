@@ -3,8 +3,10 @@ package nearjoin.simulation;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -43,6 +45,8 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private volatile Tuning tuning = new Tuning(TICK, 5, Layout.FULL_HASH_BITS);
   private volatile int cells = 1;
   private volatile LogSizes logSizes = LogSizes.DEFAULT;
+  private volatile Duration skipped = Duration.ZERO;
+  private volatile Optional<String> leader = Optional.empty();
   private volatile Steps steps = (_, _, _) -> {};
   private volatile UnaryOperator<Transport> tampering = UnaryOperator.identity();
 
@@ -87,6 +91,20 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   /** Call it before any node starts. */
   void sizeLogs(LogSizes sizes) {
     logSizes = sizes;
+  }
+
+  /** Every node's, also of those that start later. */
+  synchronized void advanceClocks(Duration time) {
+    skipped = skipped.plus(time);
+  }
+
+  /** The last voter that was seen to act as one. */
+  Optional<String> leader() {
+    return leader;
+  }
+
+  DirectService direct() {
+    return service;
   }
 
   List<RunReport> reports() {
@@ -136,7 +154,8 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
             transport,
             disk,
             JoinFactory.of(tuning, JoinFactory.USUAL_LINK, cells),
-            logSizes);
+            logSizes,
+            () -> Instant.now().plus(skipped));
     nodes.put(office, node);
     node.boot();
   }
@@ -152,6 +171,9 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   }
 
   private void reached(String step, String actor, String peer) {
+    if (Steps.isFromLeader(step)) {
+      leader = Optional.of(actor);
+    }
     steps.reached(step, actor, peer);
   }
 

@@ -2,7 +2,7 @@ package nearjoin.simulation;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import nearjoin.cluster.log.LogSizes;
@@ -46,7 +46,8 @@ final class SimulatedNode {
       Transport transport,
       FaultyDisk disk,
       JoinFactory joins,
-      LogSizes logSizes) {
+      LogSizes logSizes,
+      InstantSource clock) {
     this.network = network;
     this.disk = disk;
     parts =
@@ -61,7 +62,7 @@ final class SimulatedNode {
             disk,
             TIMING,
             logSizes,
-            () -> Instant.now().plus(clockError),
+            () -> clock.instant().plus(clockError),
             joins);
   }
 

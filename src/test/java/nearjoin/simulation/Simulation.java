@@ -18,7 +18,7 @@ final class Simulation {
 
   private static final Scenario.Timing TIMING =
       new Scenario.Timing(Duration.ofMillis(600), Duration.ofMillis(800), PACE);
-  private static final Faults BAD_LINKS = new Faults(0.005, 0.005, 0.02, 3);
+  static final Faults BAD_LINKS = new Faults(0.005, 0.005, 0.02, 3);
 
   private static final int COLLIDING_HASH_BITS = 12;
 

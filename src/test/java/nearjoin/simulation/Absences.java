@@ -1,0 +1,141 @@
+package nearjoin.simulation;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import nearjoin.faults.Folders;
+import nearjoin.history.History;
+
+/** Takes offices away for whole nights, at a chosen step of the join, and brings them back. */
+final class Absences implements Steps {
+  private static final List<String> JOIN_PHASES =
+      List.of("(statements)", "(signatures)", "(crowds)", "(verify)", "(ids)", "(tokens)");
+
+  private static final String OFFICE_FILES = "work/signatures/office";
+
+  /** How an office is away, and what has happened to it by its return. */
+  enum Kind {
+    CUT_OFF,
+    DOWN,
+    WORK_WIPED,
+    WORK_ROLLED_BACK,
+    /** Its cells alone, so that it is an old owner and a current office. */
+    CELLS_ROLLED_BACK,
+    /** All but its mirror. */
+    DISK_ROLLED_BACK
+  }
+
+  private record Absence(Kind kind, int returnNight) {}
+
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final Path copies;
+  private final Consumer<String> diary;
+  private final Map<String, Absence> absences = new TreeMap<>();
+
+  /** For those that have yet to leave, how many of their steps of the join are left. */
+  private final Map<String, Integer> stepsLeft = new TreeMap<>();
+
+  Absences(SimulatedCluster cluster, History history, Path copies, Consumer<String> diary) {
+    this.cluster = cluster;
+    this.history = history;
+    this.copies = copies;
+    this.diary = diary;
+  }
+
+  /** Keeps what the office would be rolled back to. */
+  void copy(String office) {
+    Folders.replace(copies.resolve(office), cluster.dataFolder(office));
+  }
+
+  synchronized void plan(String office, Kind kind, int afterSteps, int returnNight) {
+    absences.put(office, new Absence(kind, returnNight));
+    stepsLeft.put(office, afterSteps);
+    if (afterSteps == 0) {
+      leave(office, "before the run");
+    }
+  }
+
+  @Override
+  public synchronized void reached(String step, String actor, String peer) {
+    if (JOIN_PHASES.stream().anyMatch(step::contains)) {
+      for (String office : List.of(actor, peer)) {
+        if (stepsLeft.containsKey(office) && stepsLeft.merge(office, -1, Integer::sum) == 0) {
+          leave(office, "at %s from %s to %s".formatted(step, actor, peer));
+        }
+      }
+    }
+  }
+
+  /** Sends off those whose step never came. */
+  synchronized void leaveNow() {
+    List.copyOf(stepsLeft.keySet()).forEach(office -> leave(office, "after the night"));
+  }
+
+  /** Also those that are about to leave. */
+  synchronized Set<String> away() {
+    return Set.copyOf(absences.keySet());
+  }
+
+  synchronized boolean takesWrites(String office) {
+    return !absences.containsKey(office) || absences.get(office).kind() == Kind.CUT_OFF;
+  }
+
+  /** Returns the offices that came back. */
+  List<String> bringBack(int night) {
+    Map<String, Absence> due;
+    synchronized (this) {
+      due = new TreeMap<>(absences);
+      due.values().removeIf(absence -> absence.returnNight() > night);
+      absences.keySet().removeAll(due.keySet());
+    }
+    due.forEach((office, absence) -> bringBack(office, absence.kind()));
+    return List.copyOf(due.keySet());
+  }
+
+  private void leave(String office, String occasion) {
+    stepsLeft.remove(office);
+    diary.accept("%s leaves %s: %s".formatted(office, occasion, absences.get(office)));
+    if (absences.get(office).kind() == Kind.CUT_OFF) {
+      others(office).forEach(other -> cluster.cut(office, other));
+      others(office).forEach(other -> cluster.cut(other, office));
+    } else {
+      cluster.crash(office);
+    }
+  }
+
+  private void bringBack(String office, Kind kind) {
+    diary.accept(office + " is back");
+    if (kind == Kind.CUT_OFF) {
+      others(office).forEach(other -> cluster.mend(office, other));
+      others(office).forEach(other -> cluster.mend(other, office));
+    } else {
+      cluster.awaitExit(office);
+      harm(office, kind, cluster.dataFolder(office), copies.resolve(office));
+      cluster.start(office);
+    }
+  }
+
+  private void harm(String office, Kind kind, Path data, Path old) {
+    switch (kind) {
+      case CUT_OFF, DOWN -> {}
+      case WORK_WIPED -> Folders.wipe(data.resolve("work"));
+      case WORK_ROLLED_BACK -> Folders.replace(data.resolve("work"), old.resolve("work"));
+      case CELLS_ROLLED_BACK -> {
+        Folders.replace(old.resolve(OFFICE_FILES), data.resolve(OFFICE_FILES));
+        Folders.replace(data.resolve("work"), old.resolve("work"));
+      }
+      case DISK_ROLLED_BACK -> Folders.replace(data, old);
+    }
+    if (kind != Kind.DOWN && kind != Kind.CELLS_ROLLED_BACK) {
+      history.lostWork(office);
+    }
+  }
+
+  private List<String> others(String office) {
+    return cluster.offices().stream().filter(other -> !other.equals(office)).toList();
+  }
+}

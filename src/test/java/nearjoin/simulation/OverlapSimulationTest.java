@@ -1,0 +1,72 @@
+package nearjoin.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.faults.Folders;
+import nearjoin.history.History;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Takes {@code -Doverlaps}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/promises.md. */
+class OverlapSimulationTest {
+  private static final int SEEDS = Integer.getInteger("overlaps", 12);
+  private static final long FIRST_SEED = Long.getLong("first.seed", 1);
+  private static final int AT_ONCE =
+      Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
+  private static final Duration HUNG = Duration.ofMinutes(3);
+
+  private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
+  private final AtomicInteger interims = new AtomicInteger();
+
+  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS > 1);
+
+  @Test
+  void everyPromiseHoldsWhileOfficesComeAndGo(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+      for (long i = 0; i < SEEDS; i++) {
+        long seed = FIRST_SEED + i;
+        threads.execute(() -> play(seed, folder.resolve("seed-" + seed)));
+      }
+    }
+    assertThat(failures).as("seeds that failed, as printed above").isEmpty();
+    assertThat(interims.get()).as("interim results checked").isGreaterThanOrEqualTo(SEEDS);
+  }
+
+  private void play(long seed, Path folder) {
+    List<String> diary = new CopyOnWriteArrayList<>();
+    try (SeedLog log = new SeedLog()) {
+      try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
+        History history = assertTimeoutPreemptively(HUNG, scenario::play);
+        interims.addAndGet(history.interims().size());
+        System.out.printf(
+            "Seed %d: %s; %d absences and %d restarts%n",
+            seed, history, count(diary, " leaves "), count(diary, " restarts"));
+      } catch (Throwable e) {
+        failures.put(seed, e.toString().strip().lines().findFirst().orElseThrow());
+        String report =
+            "Seed %d failed, in %s:%n%s%nIts nodes logged:%n%s"
+                .formatted(seed, folder, String.join("\n", diary), log);
+        new AssertionError(report, e).printStackTrace();
+        return;
+      }
+    }
+    Folders.wipe(folder);
+  }
+
+  private static long count(List<String> diary, String event) {
+    return diary.stream().filter(line -> line.contains(event)).count();
+  }
+}
