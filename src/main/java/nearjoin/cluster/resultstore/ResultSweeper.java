@@ -52,7 +52,10 @@ final class ResultSweeper {
     if (interim) {
       newestInterim = digest;
     } else {
-      sparedResults.put(digest, new Unpublished(unfinished(), update));
+      // The leader also asks itself to hold the result, while others still fetch its update.
+      Unpublished earlier = sparedResults.get(digest);
+      List<String> parts = update.isEmpty() && earlier != null ? earlier.update() : update;
+      sparedResults.put(digest, new Unpublished(unfinished(), parts));
     }
   }
 

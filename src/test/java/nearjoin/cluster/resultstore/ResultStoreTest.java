@@ -191,6 +191,22 @@ class ResultStoreTest {
   }
 
   @Test
+  void theLeaderKeepsAnUpdateThatOtherVotersHaveYetToFetch() throws Exception {
+    LoneVoter voter = voter(LoneVoter.founded(List.of()), "voter");
+    voter.publish(Deltas.adding(new Deltas(1).lonePairs(5), List.of()));
+    long run = voter.begin().run();
+    voter.publisher.prepare(
+        voter.log.read(state -> state.runs().report(run)),
+        voter.publisher.base(),
+        Deltas.adding(List.of(), List.of(new Deltas(2).copies(4, 2))));
+    String[] files = folder.resolve("voter/results").toFile().list();
+
+    voter.sweep();
+
+    assertThat(folder.resolve("voter/results").toFile().list()).contains(files);
+  }
+
+  @Test
   void aSegmentThatIsDamagedUnderARunningVoterIsCopiedAgain() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
       VerdictsTest.publishPairs(cluster, 2000);
