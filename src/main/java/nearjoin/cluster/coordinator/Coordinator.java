@@ -52,7 +52,7 @@ public final class Coordinator implements AutoCloseable {
     for (RunReport run : deadlines.overdue(unfinished())) {
       seat.log().append(new Entry.Fail(run.run(), overdue(run), seat.clock().millis()));
     }
-    if (unfinished().isEmpty() || seat.log().read(state -> state.runs().areOverlapping())) {
+    if (seat.log().read(state -> state.runs().hasRoomForNight())) {
       requestNight();
     }
     nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);

@@ -122,6 +122,11 @@ public final class RunStateMachine {
     return plan != null && plan.overlapping();
   }
 
+  /** Whether the schedule may ask for a run now. If not, the night is asked for later. */
+  public boolean hasRoomForNight() {
+    return unfinished().size() < (areOverlapping() ? MAX_UNFINISHED : 1);
+  }
+
   /** Whether the leader has nothing to do until a run is asked for, or an office is back. */
   public boolean areAtRest() {
     List<RunReport> open = unfinished();
