@@ -92,16 +92,20 @@ public final class PeerCalls implements AutoCloseable {
     Optional.ofNullable(calls.remove(peer)).ifPresent(Thread::interrupt);
   }
 
-  /** Those of the needed peers that are away, or else the last few that are slow, with reasons. */
+  /**
+   * Those of the needed peers that are away or silent, with reasons. It names none, or all, or at
+   * least {@link #MOST_NAMED}, since an interim result takes a shorter list for all that it lacks.
+   */
   public Map<String, String> awaited(Predicate<String> needed) {
     Map<String, String> awaited = new TreeMap<>();
     absences.entrySet().stream()
         .filter(it -> needed.test(it.getKey()))
         .limit(MOST_NAMED)
         .forEach(it -> awaited.put(it.getKey(), it.getValue().reason()));
-    if (calls.size() <= absences.size() + FEW) {
+    if (!awaited.isEmpty() || calls.size() <= absences.size() + FEW) {
       calls.keySet().stream()
           .filter(peer -> needed.test(peer) && silent.contains(peer))
+          .limit(MOST_NAMED)
           .forEach(peer -> awaited.putIfAbsent(peer, "It has not answered yet."));
     }
     return awaited;
