@@ -48,7 +48,7 @@ public final class OverlapClients {
   /** Waits for the schedule to ask, once the clocks have been moved to the next night. */
   public void askBySchedule(Runnable moveClocks) throws InterruptedException {
     History.Request request = history.asking();
-    long run = runs.size() + 1;
+    long run = runs.size() + 1L;
     moveClocks.run();
     clients.insist("see the schedule ask for run " + run, () -> service.outcome(run));
     follow(run, request);
