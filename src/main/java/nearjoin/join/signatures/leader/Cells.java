@@ -124,8 +124,11 @@ final class Cells implements AutoCloseable {
     SortedMap<Integer, String> lacking = new TreeMap<>();
     for (int cell = 0; cell < clients.size(); cell++) {
       long undecided = clients.get(cell).firstUndecided();
-      int named = accounts.cells.get(cell).progress.awaited().size();
-      if (undecided == 0 || (undecided <= run && (named == 0 || named >= PeerCalls.MOST_NAMED))) {
+      CellProgress progress = accounts.cells.get(cell).progress;
+      int named = progress.awaited().size();
+      boolean explained =
+          named > 0 && named < PeerCalls.MOST_NAMED && progress.counts().backlog() == 0;
+      if (undecided == 0 || (undecided <= run && !explained)) {
         lacking.put(cell, layout.owner(cell));
       }
     }

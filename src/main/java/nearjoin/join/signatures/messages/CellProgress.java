@@ -7,7 +7,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 
 /**
- * Where an owner's work stands, for people. No answer rests on it.
+ * Where an owner's work stands, for people and for the labels of an interim result.
  *
  * @param percent of the stage
  * @param failure why the owner itself cannot go on, or empty
@@ -16,7 +16,7 @@ import nearjoin.common.codec.ByteWriter;
 public record CellProgress(
     Stage stage, int percent, String failure, Map<String, String> awaited, Counts counts) {
   public static final CellProgress STARTING =
-      new CellProgress(Stage.SIGNATURES, 0, "", Map.of(), new Counts(0, 0, 0));
+      new CellProgress(Stage.SIGNATURES, 0, "", Map.of(), new Counts(0, 0, 0, 0));
 
   /** In the order in which an owner passes through them. */
   public enum Stage {
@@ -26,13 +26,18 @@ public record CellProgress(
     WAITING
   }
 
-  /** The signatures that the cell holds, and the candidates and crowded ones since the base run. */
-  public record Counts(long signatures, long candidates, long crowded) {}
+  /**
+   * The signatures that the cell holds, and the candidates and crowded ones since the base run.
+   *
+   * @param backlog candidates that wait for room in verification, whoever their offices are
+   */
+  public record Counts(long signatures, long candidates, long crowded, long backlog) {}
 
   void write(ByteWriter out) {
     out.number(List.of(Stage.values()).indexOf(stage)).number(percent).text(failure);
     out.list(awaited.entrySet(), it -> out.text(it.getKey()).text(it.getValue()));
     out.number(counts.signatures()).number(counts.candidates()).number(counts.crowded());
+    out.number(counts.backlog());
   }
 
   static CellProgress read(ByteReader in) {
@@ -43,7 +48,7 @@ public record CellProgress(
     for (int left = in.count(); left > 0; left--) {
       awaited.put(in.text(), in.text());
     }
-    Counts counts = new Counts(in.number(), in.number(), in.number());
+    Counts counts = new Counts(in.number(), in.number(), in.number(), in.number());
     return new CellProgress(stage, percent, failure, awaited, counts);
   }
 }

@@ -178,7 +178,8 @@ final class CellState implements AutoCloseable {
   }
 
   CellProgress.Counts counts() {
-    return new CellProgress.Counts(steps.getFirst().table.count(), candidates, crowded);
+    return new CellProgress.Counts(
+        steps.getFirst().table.count(), candidates, crowded, backlog.size());
   }
 
   void commit() {

@@ -54,7 +54,11 @@ class MessageFuzzTest {
             List.of(versions));
     CellProgress progress =
         new CellProgress(
-            CellProgress.Stage.JOIN, 40, "", Map.of("a", "away"), new CellProgress.Counts(1, 2, 3));
+            CellProgress.Stage.JOIN,
+            40,
+            "",
+            Map.of("a", "away"),
+            new CellProgress.Counts(1, 2, 3, 4));
     SortedMap<String, Assignment.Owed> owed =
         new TreeMap<>(
             Map.of(
