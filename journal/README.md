@@ -11,6 +11,10 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | Entry | Decision |
 |---|---|
 | [The signature protocol](signature-protocol.md) | Owners pull chains of batches; names last through rewrites; runs overlap only while they wait |
+| [The order](signature-order.md) | Coarse ranks, stems by shape, and a few more ranks before any verification |
+| [Cuts](signature-cuts.md) | Only the cuts that links and machines call for |
+| [Codes](signature-codes.md) | Sorted batches, with priors from the plan |
+| [The owner's join](owner-join.md) | Groups, and bit-parallel scans |
 
 ## The posting protocol
 

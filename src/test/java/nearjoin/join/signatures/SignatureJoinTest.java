@@ -163,6 +163,17 @@ class SignatureJoinTest {
   }
 
   @Test
+  void anOwnerThatGoesAwayWhileItAwaitsAnOfficeLeavesItsCellLacking() {
+    rig.network.cut("a", "d");
+    long run = rig.begin(true);
+    assertThat(rig.awaitInterim(run, "d").interim().lackingCells()).isEmpty();
+    rig.stop("a");
+    rig.await(
+        "news of a", () -> rig.runs.offered.getLast().interim().lackingOffices().contains("a"));
+    assertThat(rig.runs.offered.getLast().interim().lackingCells().values()).containsExactly("a");
+  }
+
+  @Test
   void theWorkOfAFailedRunIsNotDoneAgain() {
     rig.stop("d");
     rig.awaitInterim(rig.begin(false), "d");

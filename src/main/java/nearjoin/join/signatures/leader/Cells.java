@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
+import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.runtime.Mailbox;
@@ -127,7 +128,10 @@ final class Cells implements AutoCloseable {
       CellProgress progress = accounts.cells.get(cell).progress;
       int named = progress.awaited().size();
       boolean explained =
-          named > 0 && named < PeerCalls.MOST_NAMED && progress.counts().backlog() == 0;
+          clients.get(cell).failure().isEmpty()
+              && named > 0
+              && named < PeerCalls.MOST_NAMED
+              && progress.counts().backlog() == 0;
       if (undecided == 0 || (undecided <= run && !explained)) {
         lacking.put(cell, layout.owner(cell));
       }
