@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Protocol;
 import nearjoin.faults.Folders;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,10 +28,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults too rare or too grave to leave to chance. Each story ends with the checker. */
+@ParameterizedClass
+@EnumSource(Protocol.class)
 class StoriesTest {
   private static final int INTO_THE_FIRST_ENTRY = 12;
 
@@ -41,7 +46,15 @@ class StoriesTest {
   private final Rig rig = new Rig(1);
   private final SimulatedCluster cluster = rig.cluster;
 
-  StoriesTest() throws IOException {}
+  /** The last call that a run makes to an office. */
+  private final String lastStep;
+
+  StoriesTest(Protocol protocol) throws IOException {
+    if (protocol == Protocol.SIGNATURES) {
+      cluster.useSignatures(2);
+    }
+    lastStep = protocol == Protocol.SIGNATURES ? "(ids) request" : "(ledger) request";
+  }
 
   @BeforeEach
   void aFirstGoodNight(TestInfo test) {
@@ -67,7 +80,7 @@ class StoriesTest {
     AtomicBoolean struck = new AtomicBoolean();
     cluster.watch(
         (step, _, peer) -> {
-          if (step.endsWith("(ledger) request") && peer.equals(PLAIN_OFFICE)) {
+          if (step.endsWith(lastStep) && peer.equals(PLAIN_OFFICE)) {
             struck.set(true);
             cluster.crash(PLAIN_OFFICE);
           }
