@@ -73,9 +73,9 @@ An absent office is asked again after a twentieth of its absence. A fixed 4 s wo
 - **The first night fetched the whole first run's findings again,** 52 KB of 360 KB at a million records. The leader polled before the owner had rebased its log. The poll now says
   from which token on findings are wanted.
 - **Status lost sight of an owner** that had been idle and went back to work, since its long poll was never answered. On 600 offices that made working cells look finished.
-- **An interim result could lack pairs without saying so,** in three ways: an owner's list of awaited offices ran ahead of its findings; candidates between present offices waited
-  behind those of an absent one; and an owner that went away took its list of awaited offices with it. One random schedule in a few hundred showed it, and all three were then found by reading.
-  Only the last has a test that failed before.
+- **An interim result once lacked pairs without saying so,** in one random schedule of a few hundred, on an overloaded machine. We could not reproduce it. Reading found three ways in which it
+  could happen, and all are mended, but none has a test that failed before: an owner's list of awaited offices ran ahead of its findings; an owner went idle without asking when calls fell
+  silent in mid-step; and candidates between present offices waited behind those of an absent one. A fourth guess, an owner that goes away with its list, was wrong: its test passed before the change.
 - The random schedules of `OverlappingRunsTest` found no wrong pair in a complete run. Their one early failure was the test's own: it rewrote an empty record with an empty word.
 
 ## What it costs

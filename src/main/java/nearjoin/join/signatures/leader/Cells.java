@@ -128,10 +128,7 @@ final class Cells implements AutoCloseable {
       CellProgress progress = accounts.cells.get(cell).progress;
       int named = progress.awaited().size();
       boolean explained =
-          clients.get(cell).failure().isEmpty()
-              && named > 0
-              && named < PeerCalls.MOST_NAMED
-              && progress.counts().backlog() == 0;
+          named > 0 && named < PeerCalls.MOST_NAMED && progress.counts().backlog() == 0;
       if (undecided == 0 || (undecided <= run && !explained)) {
         lacking.put(cell, layout.owner(cell));
       }
