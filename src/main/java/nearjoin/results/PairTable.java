@@ -12,7 +12,6 @@ import nearjoin.records.tokens.Threshold;
  * 8 bytes each.
  */
 public final class PairTable {
-  public static final PairTable EMPTY = new Builder().build();
   private static final int LOOKUPS_AHEAD = 256;
 
   private final NumberColumn firsts;

@@ -119,10 +119,6 @@ public final class RecordTable implements RecordOffices {
     return officeFrom(officeOfStride[record >>> STRIDE_BITS], record);
   }
 
-  public OfficeRecords part(int officeNumber) {
-    return parts[officeNumber];
-  }
-
   /** Empty if the table does not name the office. */
   public OfficeRecords part(String office) {
     int number = officeNumbers.getOrDefault(office, ABSENT);
@@ -130,10 +126,6 @@ public final class RecordTable implements RecordOffices {
   }
 
   /** The index of an office's first record. */
-  public int start(int officeNumber) {
-    return officeStarts[officeNumber];
-  }
-
   public int start(String office) {
     return officeStarts[officeNumbers.getOrDefault(office, 0)];
   }

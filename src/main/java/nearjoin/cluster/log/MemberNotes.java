@@ -24,10 +24,6 @@ public final class MemberNotes {
     return Optional.ofNullable(releases.get(office));
   }
 
-  public Map<String, Release> releases() {
-    return Map.copyOf(releases);
-  }
-
   /** The members that may not know yet of a revocation, a retirement or a voter's new address. */
   public Set<String> notTold() {
     return new TreeSet<>(notTold);

@@ -28,12 +28,10 @@ public record FolderStamp(Disk disk, Path folder) {
     }
   }
 
-  /** Throws {@code BAD_INPUT} if the folder has another's stamp. Changes nothing. */
-  public void check(Stamp own) {
-    read().ifPresent(found -> own.requireSame(found, folder));
-  }
-
-  /** Checks the stamp, or durably writes one if there is none. Creates the folder if needed. */
+  /**
+   * Throws {@code BAD_INPUT} if the folder has another's stamp, and durably writes one if there is
+   * none. Creates the folder if needed.
+   */
   public void claim(Stamp own) {
     read()
         .ifPresentOrElse(

@@ -106,10 +106,6 @@ public final class SegmentClusters {
     return memberStarts.getInt(cluster + 1) - memberStarts.getInt(cluster);
   }
 
-  public int firstMember(int cluster) {
-    return members.getInt(memberStarts.getInt(cluster));
-  }
-
   /** Ascending. */
   public int[] members(int cluster) {
     int start = memberStarts.getInt(cluster);

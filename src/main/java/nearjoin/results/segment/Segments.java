@@ -81,10 +81,6 @@ public final class Segments {
     return all.get(found >= 0 ? found : -found - 2);
   }
 
-  public LiveSegment ofCluster(int cluster) {
-    return lastFrom(cluster, LiveSegment::firstCluster);
-  }
-
   public LiveSegment ofBlock(int block) {
     return lastFrom(block, LiveSegment::firstBlock);
   }

@@ -25,7 +25,7 @@ class FolderStampTest {
     assertFails(
         ErrorCode.BAD_INPUT,
         "belongs to north",
-        () -> folder.check(new Stamp(new ClusterId(1), "south")));
+        () -> folder.claim(new Stamp(new ClusterId(1), "south")));
     assertThat(folder.read()).contains(NORTH);
   }
 

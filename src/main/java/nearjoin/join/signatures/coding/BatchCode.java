@@ -51,7 +51,7 @@ public final class BatchCode {
   }
 
   /** The signatures are those of step 0, as the plan's signer made them. */
-  public static Encoded encode(Plan plan, int cell, String office, SignatureList list) {
+  public static Encoded encode(Plan plan, SignatureList list) {
     if (list.count() == 0) {
       return new Encoded(new byte[1], new int[0]);
     }
@@ -65,7 +65,7 @@ public final class BatchCode {
     return new Encoded(out.toBytes(), order);
   }
 
-  public static SignatureList decode(Plan plan, int cell, String office, byte[] bytes) {
+  public static SignatureList decode(Plan plan, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     SignatureList list = new SignatureList();
     long mostRanks = Math.min(1 << 29, (long) bytes.length * Limits.RANKS_PER_BYTE);

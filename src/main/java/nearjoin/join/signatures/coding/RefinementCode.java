@@ -36,7 +36,7 @@ public final class RefinementCode {
   }
 
   public static byte[] encode(
-      Plan plan, int cell, int step, String office, SignatureList known, SignatureList finer) {
+      Plan plan, int step, SignatureList known, SignatureList finer) {
     RangeEncoder out = new RangeEncoder();
     RefinementCode code = new RefinementCode(new Coder.Writer(out), plan, step);
     SignatureList coarse = code.isFine() ? coarsen(plan, finer) : finer;
@@ -53,7 +53,7 @@ public final class RefinementCode {
   }
 
   public static SignatureList decode(
-      Plan plan, int cell, int step, String office, SignatureList known, byte[] bytes) {
+      Plan plan, int step, SignatureList known, byte[] bytes) {
     RefinementCode code = new RefinementCode(new Coder.Reader(new RangeDecoder(bytes)), plan, step);
     SignatureList finer = new SignatureList();
     for (int i = 0; i < known.count(); i++) {

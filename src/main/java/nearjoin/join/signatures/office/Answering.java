@@ -19,7 +19,6 @@ import nearjoin.records.tokens.Tokeniser;
 /** Answers one round of an owner's questions. */
 final class Answering {
   private final Plan plan;
-  private final String office;
   private final Questions asked;
   private final long[] places;
   private final long[] names;
@@ -27,12 +26,10 @@ final class Answering {
 
   Answering(
       Plan plan,
-      String office,
       Questions asked,
       Function<long[], long[]> namesAt,
       VersionReader versions) {
     this.plan = plan;
-    this.office = office;
     this.asked = asked;
     places = asked.places();
     names = namesAt.apply(places);
@@ -69,10 +66,10 @@ final class Answering {
     SignatureList known = new SignatureList();
     SignatureList finer = new SignatureList();
     for (long place : wanted) {
-      signer.sign(tokensAt(place), asked.cell(), step - 1, known);
-      signer.sign(tokensAt(place), asked.cell(), step, finer);
+      signer.sign(tokensAt(place), step - 1, known);
+      signer.sign(tokensAt(place), step, finer);
     }
-    return RefinementCode.encode(plan, asked.cell(), step, office, known, finer);
+    return RefinementCode.encode(plan, step, known, finer);
   }
 
   private long nameAt(long place) {

@@ -36,7 +36,6 @@ final class BatchWriter {
   }
 
   private final Plan plan;
-  private final String office;
   private final ManifestFolder files;
   private final Map<Integer, Chain> chains;
   private final Map<Integer, Waiting> waiting = new TreeMap<>();
@@ -47,9 +46,8 @@ final class BatchWriter {
 
   /** The chains are by cell, and are replaced in that map as they grow. */
   BatchWriter(
-      Plan plan, String office, ManifestFolder files, Map<Integer, Chain> chains, long run) {
+      Plan plan, ManifestFolder files, Map<Integer, Chain> chains, long run) {
     this.plan = plan;
-    this.office = office;
     this.files = files;
     this.chains = chains;
     this.run = run;
@@ -87,8 +85,8 @@ final class BatchWriter {
   private Signed sign(long sequence, TokenSet tokens, Signer signer) {
     long homes = tokens.size() == 0 ? 0 : signer.cellsOf(tokens) & cells;
     SignatureList signatures = new SignatureList();
-    for (long left = homes; left != 0; left &= left - 1) {
-      signer.sign(tokens, Long.numberOfTrailingZeros(left), 0, signatures);
+    for (int copies = Long.bitCount(homes); copies > 0; copies--) {
+      signer.sign(tokens, 0, signatures);
     }
     return new Signed(sequence, homes, signatures);
   }
@@ -115,7 +113,7 @@ final class BatchWriter {
   private void flush(int cell) {
     Waiting batch = Objects.requireNonNull(waiting.remove(cell));
     waitingRanks -= batch.ranks();
-    BatchCode.Encoded encoded = BatchCode.encode(plan, cell, office, batch.signatures());
+    BatchCode.Encoded encoded = BatchCode.encode(plan, batch.signatures());
     long[] names = Arrays.stream(encoded.order()).mapToLong(batch.names()::get).toArray();
     chains.computeIfPresent(
         cell, (_, chain) -> chain.with(new Batch(run, new long[0], encoded.bytes()), names, files));

@@ -132,7 +132,6 @@ public final class OfficeService {
               () ->
                   new Answering(
                           now.plan(),
-                          node.transport().self(),
                           asked,
                           at -> places.namesAt(at, files),
                           versions(now))

@@ -134,6 +134,6 @@ final class BatchIntake {
     byte[] born = due.batch().born();
     return born.length == 0
         ? new SignatureList()
-        : BatchCode.decode(plan, cell, due.source().office, born);
+        : BatchCode.decode(plan, born);
   }
 }

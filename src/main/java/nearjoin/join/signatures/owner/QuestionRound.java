@@ -116,6 +116,6 @@ final class QuestionRound {
     return before.count() == 0
         ? before
         : RefinementCode.decode(
-            plan, questions.cell(), step, source.office, before, answers.refined().get(step - 1));
+            plan, step, before, answers.refined().get(step - 1));
   }
 }

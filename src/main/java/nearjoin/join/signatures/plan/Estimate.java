@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param bottleneck a sentence that says what limits a first run, and what would help
  */
-public record Estimate(Duration firstRun, Duration night, long firstRunBytes, String bottleneck) {
+public record Estimate(Duration firstRun, Duration night, String bottleneck) {
   public static Estimate of(Plan plan, long records, List<OwnerCapacity> ownerOfEachCell) {
     CostModel model = CostModel.of(plan.order(), plan.lengths(), records);
     List<CellLoad> loads =
@@ -24,7 +24,6 @@ public record Estimate(Duration firstRun, Duration night, long firstRunBytes, St
     return new Estimate(
         duration(model.firstRunSeconds(slowest)),
         duration(loads.stream().mapToDouble(model::nightSeconds).max().orElseThrow()),
-        (long) loads.stream().mapToDouble(model::bytes).sum(),
         model.diskUse(fullest) > 1 ? diskLimit(model, fullest) : timeLimit(model, slowest));
   }
 

@@ -35,7 +35,7 @@ public final class Signer {
   }
 
   /** Adds the record's signature of a step to {@code out}. All cells have the same order. */
-  public void sign(TokenSet tokens, int cell, int step, SignatureList out) {
+  public void sign(TokenSet tokens, int step, SignatureList out) {
     int size = tokens.size();
     rank(tokens, step);
     if (step == plan.steps() - 1) {

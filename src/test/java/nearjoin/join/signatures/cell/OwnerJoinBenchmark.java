@@ -173,7 +173,7 @@ public final class OwnerJoinBenchmark {
               int from = batch * BATCH;
               for (int i = from; i < Math.min(indexes.length, from + BATCH); i++) {
                 byte[] fields = workload.record(office, indexes[i], day).fieldsJson();
-                signer.sign(tokeniser.tokenise(fields), 0, step, signatures);
+                signer.sign(tokeniser.tokenise(fields), step, signatures);
               }
               return signatures;
             })

@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SignatureCodesTest {
-  private static final String OFFICE = "office-0";
   private static final String PASSAGE = words("passage", 40);
 
   @ParameterizedTest
@@ -57,7 +56,7 @@ class SignatureCodesTest {
     SignatureList list = sign(plan, tokens(plan, Families.texts(8000, 1, new Random(3))), 0);
     Runs runs = new Runs(list);
     int inOneLayer = Layer.encode(plan, list, runs, runs.heads()).length;
-    double saved = inOneLayer - BatchCode.encode(plan, 0, OFFICE, list).bytes().length;
+    double saved = inOneLayer - BatchCode.encode(plan, list).bytes().length;
     assertThat(saved * Byte.SIZE).isGreaterThan(0.85 * PermutationCode.capacityInBits(8000));
   }
 
@@ -81,13 +80,13 @@ class SignatureCodesTest {
     texts.addAll(texts.subList(0, 10));
     List<TokenSet> records = tokens(plan, texts);
     Fuzz fuzz = Fuzz.DEFAULT.withTrials(600);
-    byte[] batch = BatchCode.encode(plan, 0, OFFICE, sign(plan, records, 0)).bytes();
-    fuzz.check(batch, bytes -> BatchCode.decode(plan, 0, OFFICE, bytes));
+    byte[] batch = BatchCode.encode(plan, sign(plan, records, 0)).bytes();
+    fuzz.check(batch, bytes -> BatchCode.decode(plan, bytes));
     for (int step : new int[] {1, plan.steps() - 1}) {
       SignatureList known = sign(plan, records, step - 1);
       fuzz.check(
-          RefinementCode.encode(plan, 0, step, OFFICE, known, sign(plan, records, step)),
-          bytes -> RefinementCode.decode(plan, 0, step, OFFICE, known, bytes));
+          RefinementCode.encode(plan, step, known, sign(plan, records, step)),
+          bytes -> RefinementCode.decode(plan, step, known, bytes));
     }
   }
 
@@ -100,18 +99,18 @@ class SignatureCodesTest {
   /** Returns the bytes of each step. */
   private static int[] roundTrip(Plan plan, List<String> texts) {
     List<TokenSet> input = tokens(plan, texts);
-    BatchCode.Encoded batch = BatchCode.encode(plan, 0, OFFICE, sign(plan, input, 0));
+    BatchCode.Encoded batch = BatchCode.encode(plan, sign(plan, input, 0));
     assertThat(Arrays.stream(batch.order()).sorted().toArray())
         .isEqualTo(IntStream.range(0, input.size()).toArray());
     List<TokenSet> records = Arrays.stream(batch.order()).mapToObj(input::get).toList();
-    SignatureList known = BatchCode.decode(plan, 0, OFFICE, batch.bytes());
+    SignatureList known = BatchCode.decode(plan, batch.bytes());
     assertSame(known, sign(plan, records, 0));
     int[] sizes = new int[plan.steps()];
     sizes[0] = batch.bytes().length;
     for (int step = 1; step < plan.steps(); step++) {
       SignatureList finer = sign(plan, records, step);
-      byte[] bytes = RefinementCode.encode(plan, 0, step, OFFICE, known, finer);
-      known = RefinementCode.decode(plan, 0, step, OFFICE, known, bytes);
+      byte[] bytes = RefinementCode.encode(plan, step, known, finer);
+      known = RefinementCode.decode(plan, step, known, bytes);
       assertSame(known, finer);
       sizes[step] = bytes.length;
     }
@@ -162,7 +161,7 @@ class SignatureCodesTest {
   private static SignatureList sign(Plan plan, List<TokenSet> records, int step) {
     SignatureList list = new SignatureList();
     Signer signer = plan.signer();
-    records.forEach(tokens -> signer.sign(tokens, 0, step, list));
+    records.forEach(tokens -> signer.sign(tokens, step, list));
     return list;
   }
 }

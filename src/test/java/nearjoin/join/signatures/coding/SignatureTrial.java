@@ -99,15 +99,15 @@ final class SignatureTrial implements AutoCloseable {
       for (int index = from; index < Math.min(records.size(), from + BATCH); index++) {
         TokenSet tokens = tokeniser.get().tokenise(records.get(index));
         if (tokens.size() > 0) {
-          signer.sign(tokens, 0, 0, list);
+          signer.sign(tokens, 0, list);
           signed.add(index);
         }
       }
-      BatchCode.Encoded batch = BatchCode.encode(plan, 0, "", list);
+      BatchCode.Encoded batch = BatchCode.encode(plan, list);
       long first = SignatureId.of(office, places.size());
       Arrays.stream(batch.order()).forEach(i -> places.add(new Place(records, signed.get(i))));
       long[] ids = LongStream.range(first, first + list.count()).toArray();
-      parts.add(new Part(ids, BatchCode.decode(plan, 0, "", batch.bytes()), batch.bytes().length));
+      parts.add(new Part(ids, BatchCode.decode(plan, batch.bytes()), batch.bytes().length));
     }
     return parts;
   }
@@ -130,12 +130,12 @@ final class SignatureTrial implements AutoCloseable {
     CountedKeys.Writer question = new CountedKeys.Writer(CountedKeys.ONE_CONTEXT);
     for (long id : ids) {
       TokenSet tokens = tokens(id);
-      signer.sign(tokens, 0, step - 1, known);
-      signer.sign(tokens, 0, step, finer);
+      signer.sign(tokens, step - 1, known);
+      signer.sign(tokens, step, finer);
       question.add((int) SignatureId.place(id), 1);
     }
-    byte[] bytes = RefinementCode.encode(plan, 0, step, "", known, finer);
-    SignatureList decoded = RefinementCode.decode(plan, 0, step, "", known, bytes);
+    byte[] bytes = RefinementCode.encode(plan, step, known, finer);
+    SignatureList decoded = RefinementCode.decode(plan, step, known, bytes);
     return new Part(ids, decoded, question.finish().length + bytes.length);
   }
 

@@ -107,8 +107,8 @@ class NoPairIsLostTest {
         assertThat(shared).isNotZero();
         for (int step = 0; step < plan.steps(); step++) {
           SignatureList pair = new SignatureList();
-          signer.sign(x, Long.numberOfTrailingZeros(shared), step, pair);
-          signer.sign(y, Long.numberOfTrailingZeros(shared), step, pair);
+          signer.sign(x, step, pair);
+          signer.sign(y, step, pair);
           assertThat(filter.inDoubt(pair, 0, pair, 1)).isTrue();
         }
       }

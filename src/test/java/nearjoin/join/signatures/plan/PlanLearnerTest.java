@@ -81,7 +81,7 @@ class PlanLearnerTest {
     SignatureList list = new SignatureList();
     Tokeniser tokeniser = new Tokeniser(SETTINGS);
     for (String parcel : List.of("2001-077-12345", "1999-077-00001", "2001-078-12345")) {
-      plan.signer().sign(tokeniser.tokenise(Registry.fields(parcel)), 0, 0, list);
+      plan.signer().sign(tokeniser.tokenise(Registry.fields(parcel)), 0, list);
     }
     assertThat(list.rank(0, 0))
         .isLessThan(plan.order().localRanks())
@@ -100,7 +100,7 @@ class PlanLearnerTest {
     for (int step = 0; step < inDoubt.length; step++) {
       SignatureList list = new SignatureList();
       for (String text : Families.texts(200, 6, new Random(7))) {
-        plan.signer().sign(tokeniser.tokenise(Registry.fields(text + notice)), 0, step, list);
+        plan.signer().sign(tokeniser.tokenise(Registry.fields(text + notice)), step, list);
       }
       inDoubt[step] =
           IntStream.range(1, 200).filter(i -> filter.inDoubt(list, i - 1, list, i)).count();
@@ -134,7 +134,7 @@ class PlanLearnerTest {
           Plan damaged = Plan.decode(bytes);
           Signer signer = damaged.signer();
           assertThat(signer.cellsOf(record)).isNotZero();
-          signer.sign(record, 0, damaged.steps() - 1, new SignatureList());
+          signer.sign(record, damaged.steps() - 1, new SignatureList());
         });
     ListedTokens listed = plan.order().listed();
     Question records = new Question.Records(20, listed);

@@ -139,8 +139,8 @@ class PairVerifierTest {
 
   private void addPair(Plan plan, PairVerifier verifier, long a, long b, int step) {
     SignatureList two = new SignatureList();
-    plan.signer().sign(records.get(a), 0, step, two);
-    plan.signer().sign(records.get(b), 0, step, two);
+    plan.signer().sign(records.get(a), step, two);
+    plan.signer().sign(records.get(b), step, two);
     Set<String> union = new HashSet<>(records.get(a).tokens());
     union.addAll(records.get(b).tokens());
     int overlap = two.size(0) + two.size(1) - union.size();
