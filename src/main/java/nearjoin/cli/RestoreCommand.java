@@ -81,6 +81,11 @@ final class RestoreCommand extends Subcommand {
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));
     terminal.flush();
+    if (loss.mode() != Restore.Mode.MERGE) {
+      terminal.progress(
+          "Any files that were there before are in the newest set-aside-* folders of %s and %s."
+              .formatted(folders.getFirst(), folders.getLast()));
+    }
     terminal.progress(
         "Start the node. If the voters know of later writes, the office takes part again only"
             + " after 'nearjoin office accept-loss'. Either way, load any later writes again.");

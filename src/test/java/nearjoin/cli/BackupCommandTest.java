@@ -54,6 +54,18 @@ class BackupCommandTest {
         .contains("holds the records of north, not those of south");
   }
 
+  @Test
+  void aRestoreThatGivesUpWritesSaysWhereTheyAre() throws IOException {
+    Path cluster = home.resolve("cluster");
+    LocalCluster.create(cluster, LocalPlan.of(List.of("north")));
+    Cli.Outcome merged = Cli.run("restore", "north", file, "--adopt", "--cluster", cluster);
+    assertThat(merged.succeeded().err()).doesNotContain("set-aside");
+
+    Cli.Outcome replaced =
+        Cli.run("restore", "north", file, "--adopt", "--replace", "--cluster", cluster);
+    assertThat(replaced.succeeded().err()).contains("set-aside", "mirror/north");
+  }
+
   private Cli.Outcome call(Object... arguments) {
     List<Object> words = new ArrayList<>(List.of(arguments));
     words.addAll(office.options());
