@@ -138,6 +138,12 @@ class ReleasedFilesTest {
       String then = read("answers/" + line);
       String[] officeAndPath = question.split(" ", 2);
       String now = get(officeAndPath[0], officeAndPath[1]);
+      if (question.endsWith("/v1/runs") && !then.contains("\"values\"")) {
+        assertThat(Json.MAPPER.readTree(now).findParents("digest"))
+            .as("how its complete runs read values, which audits and comparisons follow")
+            .extracting(run -> run.path("values").asText())
+            .containsOnly("as-written");
+      }
       if (then.lines().count() > 1) {
         assertThat(now.lines()).as(question).containsExactlyInAnyOrderElementsOf(lines(then));
       } else {
@@ -168,6 +174,7 @@ class ReleasedFilesTest {
 
     assertThat(get(AS_IT_WAS, "/v1/pairs?run=6").lines())
         .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(get(AS_IT_WAS, "/v1/runs/6")).contains("\"values\":\"canonical\"");
     String pair = "office_a=office-0000&office_b=office-0001&id_a=pair-%1$d&id_b=pair-%1$d";
     assertThat(get(AS_IT_WAS, "/v1/comparison?" + pair.formatted(1))).contains("Before the snap");
     assertThat(get(AS_IT_WAS, "/v1/comparison?" + pair.formatted(3))).contains("After the snap");

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,10 @@ public record RunReport(
     @JsonProperty("published") @Nullable Published published) {
 
   public RunReport {
-    // Reports that 0.3.0 stored have none.
+    // Reports that 0.3.0 stored have no inputs, and it read all values as written.
+    if (inputs == null && state == State.COMPLETE) {
+      settings = settings.with(Values.AS_WRITTEN);
+    }
     inputs = Objects.requireNonNullElseGet(inputs, TreeMap::new);
   }
 
@@ -124,6 +128,11 @@ public record RunReport(
         inputs,
         null,
         null);
+  }
+
+  /** For a running one that 0.3.0 published: it read all values as written. */
+  RunReport readAsWritten() {
+    return begun(base, settings.with(Values.AS_WRITTEN));
   }
 
   RunReport withCutoffs(Map<String, Position> more, Map<String, InputReport> told) {

@@ -344,7 +344,8 @@ public final class RunStateMachine {
     carryOfSignatures = areOverlapping();
     publishedFiles.putAll(planOf(entry.attempt()).files());
     long nightBefore = nightBefore(entry.rerun()).map(RunReport::run).orElse(0L);
-    put(report(run).completed(nightBefore, entry.facts(), entry.atMillis()));
+    RunReport running = entry.run() == 0 ? report(run).readAsWritten() : report(run);
+    put(running.completed(nightBefore, entry.facts(), entry.atMillis()));
     carry = entry.carry();
     owners = entry.owners();
     scheduled.remove(run);

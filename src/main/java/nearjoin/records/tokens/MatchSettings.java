@@ -41,6 +41,10 @@ public record MatchSettings(
     this(threshold, tokeniser, fields, Values.CANONICAL);
   }
 
+  public MatchSettings with(Values other) {
+    return new MatchSettings(threshold, tokeniser, fields, other);
+  }
+
   static String tokeniserOf(int gramLength) {
     return gramLength == 0 ? "words" : QGRAM + gramLength;
   }

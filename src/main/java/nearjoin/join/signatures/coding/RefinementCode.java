@@ -35,8 +35,7 @@ public final class RefinementCode {
     fineModel = new FineModel(plan);
   }
 
-  public static byte[] encode(
-      Plan plan, int step, SignatureList known, SignatureList finer) {
+  public static byte[] encode(Plan plan, int step, SignatureList known, SignatureList finer) {
     RangeEncoder out = new RangeEncoder();
     RefinementCode code = new RefinementCode(new Coder.Writer(out), plan, step);
     SignatureList coarse = code.isFine() ? coarsen(plan, finer) : finer;
@@ -52,8 +51,7 @@ public final class RefinementCode {
     return out.finish();
   }
 
-  public static SignatureList decode(
-      Plan plan, int step, SignatureList known, byte[] bytes) {
+  public static SignatureList decode(Plan plan, int step, SignatureList known, byte[] bytes) {
     RefinementCode code = new RefinementCode(new Coder.Reader(new RangeDecoder(bytes)), plan, step);
     SignatureList finer = new SignatureList();
     for (int i = 0; i < known.count(); i++) {

@@ -24,11 +24,7 @@ final class Answering {
   private final long[] names;
   private final TokenSet[] tokens;
 
-  Answering(
-      Plan plan,
-      Questions asked,
-      Function<long[], long[]> namesAt,
-      VersionReader versions) {
+  Answering(Plan plan, Questions asked, Function<long[], long[]> namesAt, VersionReader versions) {
     this.plan = plan;
     this.asked = asked;
     places = asked.places();

@@ -45,8 +45,7 @@ final class BatchWriter {
   private long births;
 
   /** The chains are by cell, and are replaced in that map as they grow. */
-  BatchWriter(
-      Plan plan, ManifestFolder files, Map<Integer, Chain> chains, long run) {
+  BatchWriter(Plan plan, ManifestFolder files, Map<Integer, Chain> chains, long run) {
     this.plan = plan;
     this.files = files;
     this.chains = chains;

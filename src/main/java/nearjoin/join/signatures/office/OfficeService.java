@@ -130,11 +130,7 @@ public final class OfficeService {
           Places places = chainWith(asked.head(), asked.cell(), now).places();
           return cores.compute(
               () ->
-                  new Answering(
-                          now.plan(),
-                          asked,
-                          at -> places.namesAt(at, files),
-                          versions(now))
+                  new Answering(now.plan(), asked, at -> places.namesAt(at, files), versions(now))
                       .answers()
                       .encode(asked));
         });

@@ -74,8 +74,7 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
       Position now = entry.cut().position();
       Snapshot records = node.snapshots().at(now);
       Aliases aliases = lineage.aliases(files);
-      BatchWriter batches =
-          new BatchWriter(plan, files, chains, entry.run());
+      BatchWriter batches = new BatchWriter(plan, files, chains, entry.run());
       long live;
       if (i == 0) {
         live = batches.addBirths(records, 0, _ -> true, aliases);

@@ -132,8 +132,6 @@ final class BatchIntake {
 
   private SignatureList decode(Due due) {
     byte[] born = due.batch().born();
-    return born.length == 0
-        ? new SignatureList()
-        : BatchCode.decode(plan, born);
+    return born.length == 0 ? new SignatureList() : BatchCode.decode(plan, born);
   }
 }

@@ -115,7 +115,6 @@ final class QuestionRound {
     SignatureList before = known.get(step - 1);
     return before.count() == 0
         ? before
-        : RefinementCode.decode(
-            plan, step, before, answers.refined().get(step - 1));
+        : RefinementCode.decode(plan, step, before, answers.refined().get(step - 1));
   }
 }
