@@ -43,9 +43,9 @@ record OfficeAudit(Snapshots store) {
         .at(request.scope().position())
         .scanAfter(
             0,
-            _ -> true,
+            // Counted here, where an erased record still shows, as it does in the run's count.
+            _ -> ++scanned[0] > 0,
             record -> {
-              scanned[0]++;
               long[] tokens = hasher.apply(record);
               int[] overlaps = counter.overlapsWith(tokens);
               for (int probe = 0; probe < sizes.length; probe++) {

@@ -41,6 +41,7 @@ public final class Main {
           ExportCommand.class,
           StatusCommand.class,
           AuditCommand.class,
+          EraseCommand.class,
           SettingsCommand.class,
           OfficeCommand.class,
           VoterCommand.class,

@@ -1,5 +1,6 @@
 package nearjoin.join;
 
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import nearjoin.results.ResultDelta;
@@ -12,6 +13,9 @@ public interface Join {
    * logged decisions.
    */
   Outcome run(RunInput input, RunControl control) throws InterruptedException;
+
+  /** Deletes this office's index, after a record was erased. The next run makes another. */
+  default void forgetOwnRecords() throws IOException, InterruptedException {}
 
   /**
    * May use the wait for the absent offices' cutoffs on work that {@link #run} would have to do.

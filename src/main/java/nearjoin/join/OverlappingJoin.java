@@ -1,5 +1,7 @@
 package nearjoin.join;
 
+import java.io.IOException;
+
 /** Finds the pairs of several open runs at once, on the leader. */
 public interface OverlappingJoin {
   /**
@@ -8,6 +10,12 @@ public interface OverlappingJoin {
    * nodes until it is interrupted, and loses no work when it is.
    */
   Completed run(OpenRuns runs) throws InterruptedException;
+
+  /**
+   * Deletes what this node's working files hold of an office's records, after one was erased. The
+   * next run takes that office from nothing.
+   */
+  default void forget(String office) throws IOException, InterruptedException {}
 
   /** The outcome's delta is from the base of the open runs. */
   record Completed(long run, Join.Outcome outcome) {}

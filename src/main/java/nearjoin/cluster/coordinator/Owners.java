@@ -7,11 +7,11 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 
 /** Who may own a shard or a cell. */
-final class Owners {
+public final class Owners {
   private Owners() {}
 
   /** Voters come last, since their links carry the results. With none fit, any office will do. */
-  static List<String> among(Collection<String> offices, Roster roster) {
+  public static List<String> among(Collection<String> offices, Roster roster) {
     List<Member> members =
         roster.members().values().stream()
             .filter(member -> offices.contains(member.office()))

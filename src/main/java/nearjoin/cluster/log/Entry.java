@@ -88,6 +88,29 @@ public sealed interface Entry {
       @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") Position surviving)
       implements Entry {}
 
+  /** Follows the record's deletion. It fails the unfinished runs, whose cutoffs may have it. */
+  @JsonTypeName("BeginErasure")
+  record BeginErasure(
+      @JsonProperty("office") String office,
+      @JsonProperty("id") String id,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
+
+  /**
+   * Gives kept runs results that lack an erased record, and fails the runs that may build on the
+   * old ones. Refused if one of those results has been replaced meanwhile.
+   */
+  @JsonTypeName("ReplaceResults")
+  record ReplaceResults(
+      @JsonProperty("replacements") List<ResultReplacement> replacements,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
+
+  /** Every node has done its part. */
+  @JsonTypeName("EndErasure")
+  record EndErasure(@JsonProperty("office") String office, @JsonProperty("id") String id)
+      implements Entry {}
+
   /**
    * Refused if one of the events' subjects has had another since {@code readAt}.
    *

@@ -48,6 +48,10 @@ public final class LogState {
   @JsonProperty("losses")
   private final List<AcceptedLoss> losses = new ArrayList<>();
 
+  /** Those that have not ended, as {@code office/id}, each with the last run complete before it. */
+  @JsonProperty("openErasures")
+  private final Map<String, Long> openErasures = new TreeMap<>();
+
   /** Kept for retired offices too, so that none can return under its name with other records. */
   @JsonProperty("positions")
   private final Map<String, Position> positions = new TreeMap<>();
@@ -102,6 +106,11 @@ public final class LogState {
     return List.copyOf(losses);
   }
 
+  /** The last run that may have the record, if its erasure has begun and not ended. */
+  public Optional<Long> openErasure(String office, String id) {
+    return Optional.ofNullable(openErasures.get(office + "/" + id));
+  }
+
   /** The furthest point through which the office's history is known to have passed. */
   public Optional<Position> position(String office) {
     return Optional.ofNullable(positions.get(office));
@@ -152,6 +161,12 @@ public final class LogState {
       case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
       case Entry.RevokeCredential(String name) -> credentials.revoke(name);
       case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
+      case Entry.BeginErasure(String office, String id, long at) -> {
+        openErasures.put(office + "/" + id, runs.latestComplete().map(RunReport::run).orElse(0L));
+        runs.failForErasure(at);
+      }
+      case Entry.ReplaceResults replace -> runs.replaceResults(replace);
+      case Entry.EndErasure(String office, String id) -> openErasures.remove(office + "/" + id);
       case Entry.AppendVerdicts append -> {
         verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
         append.imported().forEach(key -> verdicts.put(key, null));

@@ -70,6 +70,13 @@ public record RunReport(
       @JsonProperty("notes") Map<String, String> notes,
       @JsonProperty("losses") List<AcceptedLoss> losses) {
 
+    /** The same run with another result. */
+    public Published withResult(
+        String otherDigest, long allPairs, long gained, long lost, long largest) {
+      return new Published(
+          records, dataBytes, allPairs, gained, lost, largest, otherDigest, traffic, notes, losses);
+    }
+
     Published with(RunTraffic other) {
       return new Published(
           records,
@@ -151,6 +158,10 @@ public record RunReport(
   RunReport completed(long nightBefore, Published facts, long atMillis) {
     return begun(nightBefore, settings)
         .changed(State.COMPLETE, atMillis, cutoffs, inputs, null, facts);
+  }
+
+  RunReport with(Published facts) {
+    return changed(state, finishedAtMillis, cutoffs, inputs, failure, facts);
   }
 
   RunReport failed(String reason, long atMillis) {

@@ -76,6 +76,10 @@ public final class RunStateMachine {
   @JsonProperty("keptValues")
   private final Map<String, byte[]> keptValues = new TreeMap<>();
 
+  /** By run, the digests of the results that erasures have replaced. */
+  @JsonProperty("formerDigests")
+  private final Map<Long, Set<String>> formerDigests = new TreeMap<>();
+
   @JsonProperty("interim")
   private @Nullable Interim interim;
 
@@ -161,6 +165,11 @@ public final class RunStateMachine {
   /** Oldest first. */
   public List<RunReport> kept() {
     return kept.stream().map(this::report).toList();
+  }
+
+  /** The digests that a complete run's result had before erasures. */
+  public Set<String> formerDigests(long run) {
+    return Set.copyOf(formerDigests.getOrDefault(run, Set.of()));
   }
 
   public Optional<RunReport> latestComplete() {
@@ -259,6 +268,7 @@ public final class RunStateMachine {
         .values()
         .removeIf(old -> old.finished() && !kept.contains(old.run()));
     runsByKey.values().retainAll(reports.keySet());
+    formerDigests.keySet().retainAll(reports.keySet());
   }
 
   void begin(Entry.Begin entry, Set<String> members, Settings settings) {
@@ -384,6 +394,32 @@ public final class RunStateMachine {
         .filter(run -> run.cutoffs().containsKey(office))
         .forEach(run -> fail(run.run(), reason, atMillis));
     interim = interim != null && interim.report().cutoffs().containsKey(office) ? null : interim;
+  }
+
+  /** Queued runs too: voters keep unnamed files for as long as any run is unfinished. */
+  void failForErasure(long atMillis) {
+    for (RunReport run : unfinished()) {
+      fail(run.run(), "A record was erased during the run. Start another.", atMillis);
+    }
+    interim = null;
+  }
+
+  void replaceResults(Entry.ReplaceResults entry) {
+    List<ResultReplacement> due =
+        entry.replacements().stream()
+            .filter(it -> kept.contains(it.run()) && !report(it.run()).facts().equals(it.facts()))
+            .toList();
+    if (due.stream().anyMatch(it -> !report(it.run()).facts().digest().equals(it.from()))) {
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED, "Another erasure has changed the results meanwhile.");
+    }
+    failForErasure(entry.atMillis());
+    for (ResultReplacement replacement : due) {
+      formerDigests
+          .computeIfAbsent(replacement.run(), _ -> new TreeSet<>())
+          .add(replacement.from());
+      put(report(replacement.run()).with(replacement.facts()));
+    }
   }
 
   void skipNumbers(long upTo) {

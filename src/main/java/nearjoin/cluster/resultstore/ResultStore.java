@@ -11,8 +11,11 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
+import nearjoin.results.update.RecordRemoval;
 import nearjoin.results.update.Renaming;
 import nearjoin.results.update.ResultUpdate;
 import nearjoin.results.update.UpdateOptions;
@@ -118,10 +121,37 @@ public final class ResultStore {
   }
 
   void sweep() throws InterruptedException {
-    changing.take(
+    var _ = changing.take(sweeper::sweep);
+  }
+
+  /** Deletes the files of replaced results, or throws {@code NOT_READY}. */
+  public void sweepAfterErasure() throws InterruptedException {
+    secureAll();
+    if (!changing.take(sweeper::sweepAfterErasure)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "It keeps older result files while a run is open, or a kept result is missing.");
+    }
+  }
+
+  /** Builds a kept result without a record. It stays for as long as the log names the old one. */
+  Result without(String digest, String office, String id) throws InterruptedException {
+    return changing.take(
         () -> {
-          sweeper.sweep();
-          return NOTHING;
+          Result old =
+              results
+                  .open(digest)
+                  .orElseThrow(
+                      () ->
+                          new NearjoinException(
+                              ErrorCode.SUPERSEDED, "The result " + digest + " is gone."));
+          int record = old.records().withId(office, id).orElseThrow();
+          Result result =
+              results.add(
+                  Parallel.onPlatformThread(
+                      () -> RecordRemoval.of(old, record, files.pages()::add)));
+          sweeper.spareReplacement(result.digest(), digest);
+          return result;
         });
   }
 

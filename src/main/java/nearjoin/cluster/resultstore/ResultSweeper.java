@@ -26,6 +26,10 @@ final class ResultSweeper {
 
   private final Map<String, Unpublished> sparedResults = new HashMap<>();
   private final Set<String> restoring = new HashSet<>();
+
+  /** The results that erasures have built, each with the one that it is to replace. */
+  private final Map<String, String> replacements = new HashMap<>();
+
   private @Nullable String newestInterim;
   private boolean sweptBefore;
 
@@ -59,7 +63,18 @@ final class ResultSweeper {
     }
   }
 
-  void sweep() {
+  void spareReplacement(String digest, String replaced) {
+    replacements.put(digest, replaced);
+  }
+
+  /** Returns whether no file is left that may be of a result which an erasure has replaced. */
+  boolean sweepAfterErasure() {
+    newestInterim = null;
+    return sweep() && sparedFiles.isEmpty();
+  }
+
+  /** Returns whether it could tell which files are wanted. */
+  boolean sweep() {
     Optional<Sweeper.Mark> mark = files.sweeper().mark();
     View view = log.read(state -> view(state.runs(), mark));
     Holdings named = view.named();
@@ -71,18 +86,20 @@ final class ResultSweeper {
     sparedFiles.values().removeIf(runs -> Collections.disjoint(runs, named.unfinished()));
     sparedResults.values().removeIf(it -> Collections.disjoint(it.runs(), named.unfinished()));
     sparedResults.keySet().removeAll(named.results());
+    replacements.values().retainAll(named.results());
     newestInterim = named.unfinished().isEmpty() ? null : newestInterim;
 
     Set<String> wanted = new HashSet<>(named.results());
     wanted.addAll(named.interim());
     wanted.addAll(sparedResults.keySet());
+    wanted.addAll(replacements.keySet());
     Optional.ofNullable(newestInterim).ifPresent(wanted::add);
     Set<String> paged = new HashSet<>();
     for (String result : wanted) {
       Optional<Set<String>> parts = results.filesOf(result);
       if (parts.isEmpty() && named.results().contains(result)) {
         // Any file may be one of its own, and a copy of its manifest may still turn up.
-        return;
+        return false;
       }
       parts.ifPresent(paged::addAll);
     }
@@ -97,6 +114,7 @@ final class ResultSweeper {
     wanted.addAll(sparedFiles.keySet());
     paged.forEach(digest -> wanted.add(PagedStore.fileName(digest)));
     files.sweeper().sweep(wanted, view.mark(), view.passedMark());
+    return true;
   }
 
   private Set<Long> unfinished() {
@@ -108,7 +126,12 @@ final class ResultSweeper {
     Set<Sweeper.Mark> passed = new HashSet<>(Set.of(none));
     runs.newest(Integer.MAX_VALUE).stream()
         .filter(run -> run.published() != null)
-        .forEach(run -> passed.add(markOf(run)));
+        .forEach(
+            run -> {
+              passed.add(markOf(run));
+              runs.formerDigests(run.run())
+                  .forEach(it -> passed.add(new Sweeper.Mark(run.run(), it)));
+            });
     return new View(
         Holdings.of(runs),
         runs.latestComplete().map(ResultSweeper::markOf).orElse(none),

@@ -1,10 +1,13 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.common.codec.Hashes;
 import nearjoin.records.store.Position;
 import nearjoin.results.RecordTable;
@@ -18,6 +21,18 @@ import nearjoin.results.segment.RecordFinder;
 public record RunSubjects(RunReport report, Result result) {
   /** A cluster's verdict names this many of its records, for when the run is no longer kept. */
   private static final int NAMED_RECORDS = 16;
+
+  /** Oldest first, less those that no voter has any more. */
+  public static List<RunSubjects> ofKept(RunLog log, ResultStore results)
+      throws InterruptedException {
+    List<RunSubjects> runs = new ArrayList<>();
+    for (RunReport run : log.read(state -> state.runs().kept())) {
+      results
+          .result(run.facts().digest())
+          .ifPresent(result -> runs.add(new RunSubjects(run, result)));
+    }
+    return runs;
+  }
 
   /** The incarnation counts because sequence numbers can repeat after an accepted loss. */
   public Subject of(int... records) {

@@ -85,8 +85,9 @@ final class VerdictFiles {
         .spread(HOLD, new Holding(filesVersion, digests));
   }
 
-  void sweep() throws InterruptedException {
-    changing.take(
+  /** Returns whether only the files that the log names are left. */
+  boolean sweep() throws InterruptedException {
+    return changing.take(
         () -> {
           VerdictLog.Head head = context.log().read(state -> state.verdictLog().head());
           Sweeper.Mark now =
@@ -104,7 +105,7 @@ final class VerdictFiles {
           head.files().forEach(digest -> wanted.add(PagedStore.fileName(digest)));
           pages.closeAllBut(Set.copyOf(head.files()));
           sweeper.sweep(wanted, now, passed);
-          return NOTHING;
+          return wanted.size() == Set.copyOf(head.files()).size();
         });
   }
 

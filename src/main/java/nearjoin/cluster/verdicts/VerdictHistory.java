@@ -71,6 +71,12 @@ public final class VerdictHistory {
     return events.getFirst().event().names();
   }
 
+  boolean hasNotes() {
+    return events.stream()
+        .map(it -> it.event().verdict())
+        .anyMatch(it -> it != null && !it.note().isEmpty());
+  }
+
   public int size() {
     return events.getFirst().event().size();
   }

@@ -2,7 +2,6 @@ package nearjoin.cluster.verdicts;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -148,13 +147,7 @@ public final class VerdictKeeper implements AutoCloseable {
 
   /** Newest first. */
   private List<RunSubjects> keptRuns() throws InterruptedException {
-    List<RunSubjects> runs = new ArrayList<>();
-    for (RunReport run : log.read(state -> state.runs().kept()).reversed()) {
-      results
-          .result(run.facts().digest())
-          .ifPresent(result -> runs.add(new RunSubjects(run, result)));
-    }
-    return runs;
+    return RunSubjects.ofKept(log, results).reversed();
   }
 
   private VerdictLog.Head head() {

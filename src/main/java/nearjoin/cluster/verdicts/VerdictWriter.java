@@ -82,9 +82,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     while (true) {
       VerdictView view = store.view();
       VerdictHistory history = view.history(key);
-      if (history.events().stream()
-          .map(it -> it.event().verdict())
-          .allMatch(it -> it == null || it.note().isEmpty())) {
+      if (!history.hasNotes()) {
         return;
       }
       long now = run.report().run();

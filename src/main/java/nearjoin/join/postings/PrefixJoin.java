@@ -93,6 +93,11 @@ public final class PrefixJoin implements Join, AutoCloseable {
   }
 
   @Override
+  public void forgetOwnRecords() throws IOException, InterruptedException {
+    office.forget();
+  }
+
+  @Override
   public void close() {
     tasks.close();
     node.cores().close();

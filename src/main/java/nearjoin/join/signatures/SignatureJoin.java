@@ -1,5 +1,6 @@
 package nearjoin.join.signatures;
 
+import java.io.IOException;
 import java.util.function.Consumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
@@ -14,6 +15,8 @@ import nearjoin.join.signatures.runtime.SignatureContext;
 /** A node's whole part in the protocol: always as an office, and on request as owner or leader. */
 public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final ComputePool cores = new ComputePool();
+  private final String self;
+  private final OfficeService office;
   private final OwnerService owner;
   private final Leader leader;
 
@@ -31,12 +34,23 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
           owner.follow(request);
           onPrepare.run();
         };
-    new OfficeService(node, plans, cores, follow).serve();
+    self = node.transport().self();
+    office = new OfficeService(node, plans, cores, follow);
+    office.serve();
   }
 
   @Override
   public Completed run(OpenRuns runs) throws InterruptedException {
     return leader.run(runs);
+  }
+
+  @Override
+  public void forget(String erasedAt) throws IOException, InterruptedException {
+    if (erasedAt.equals(self)) {
+      office.forget();
+    }
+    owner.forget(erasedAt);
+    leader.forgetAccounts();
   }
 
   @Override

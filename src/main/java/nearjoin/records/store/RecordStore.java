@@ -154,15 +154,22 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return retention.compactIfWorthwhile(oldestNeeded, now);
   }
 
+  /** How many replaced or deleted versions of a record the log still holds. */
+  public long deadVersionsOf(String id) {
+    try (LogReader reader = writer.openReader()) {
+      return new Erasure(id, Long.MAX_VALUE).countIn(reader);
+    }
+  }
+
   /**
-   * Deletes a record, and rewrites the log without the id and fields of any of its versions, while
-   * writes go on. Once it returns, no copy and no later backup holds them. After a failure or a
-   * crash, call it again.
+   * Rewrites the log without the id and fields of a deleted record's versions, while writes go on.
+   * Once it returns, no copy and no later backup holds them. After a failure or a crash, call it
+   * again.
    *
+   * @param deletedBy the sequence number in the receipt of its deletion
    * @return how many versions it erased
    */
-  public long erase(String id) {
-    long deletedBy = write(List.of(Change.delete(id))).getFirst().sequence();
+  public long erase(String id, long deletedBy) {
     return retention.erase(new Erasure(id, deletedBy));
   }
 

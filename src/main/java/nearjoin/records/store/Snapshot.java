@@ -9,7 +9,10 @@ import java.util.function.LongPredicate;
  * is missing from every snapshot, however old. Thread-safe.
  */
 public interface Snapshot {
-  /** Streams, in order, the live versions written after {@code sequence} that are wanted. */
+  /**
+   * Streams, in order, the live versions written after {@code sequence} that are wanted. It asks
+   * once about each, erased or not.
+   */
   void scanAfter(long sequence, LongPredicate wanted, Consumer<Version> consumer);
 
   /** Streams, in order, those of the ascending {@code sequences} that are live. */

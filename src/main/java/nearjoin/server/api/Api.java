@@ -51,6 +51,7 @@ public final class Api {
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
     new MemberEndpoints(node.office(), node.control()).addTo(router);
+    new ErasureEndpoint(node.control()).addTo(router);
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));
     new AuditEndpoint(node::openResult, node.audits()).addTo(router);

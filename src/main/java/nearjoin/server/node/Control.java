@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
@@ -77,6 +78,9 @@ public interface Control {
 
   /** Voters only. */
   VerdictStore verdicts();
+
+  /** Voters only. */
+  Eraser eraser();
 
   /** Voters only: all that they hold, confirmed with a quorum after this call began. */
   VoterBackup backUpVoters() throws InterruptedException;

@@ -83,6 +83,8 @@ public final class Node implements AutoCloseable {
     control = new NodeControl(parts, roster, voters, voterRole);
     new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
+    new ErasureRpcHandlers(parts, store, gate, joins)
+        .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
     vitals = new VitalsProbe(parts);
     audits =
         own(

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -131,6 +132,11 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   @Override
   public VerdictStore verdicts() {
     return voterRole.require().verdicts();
+  }
+
+  @Override
+  public Eraser eraser() {
+    return voterRole.require().eraser();
   }
 
   @Override

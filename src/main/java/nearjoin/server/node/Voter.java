@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.cluster.backup.VoterBackup;
@@ -8,6 +9,7 @@ import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -33,6 +35,7 @@ final class Voter implements AutoCloseable {
   private final ClusterId cluster;
   private final VoterRestore restore;
   private final Coordinator coordinator;
+  private final Eraser eraser;
   private final RosterDelivery delivery;
   private final Membership membership;
 
@@ -41,11 +44,21 @@ final class Voter implements AutoCloseable {
     StoreContext stores = new StoreContext(context.transport(), context.log(), context.timing());
     results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     repairer = new ResultRepairer(stores, results);
-    verdicts = new VerdictStore(stores, parts.disk(), parts.data().resolve("verdicts"));
+    Path verdictsFolder = parts.data().resolve("verdicts");
+    verdicts = new VerdictStore(stores, parts.disk(), verdictsFolder);
     verdictKeeper = new VerdictKeeper(verdicts, results);
     cluster = parts.cluster();
     restore = new VoterRestore(cluster, stores, results, verdicts);
     coordinator = new Coordinator(context, results, joins);
+    eraser =
+        new Eraser(
+            stores,
+            results,
+            verdicts,
+            coordinator,
+            parts.clock(),
+            parts.resultsFolder(),
+            verdictsFolder);
     delivery = new RosterDelivery(context, edits);
     membership = new Membership(context, delivery);
     NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
@@ -65,6 +78,10 @@ final class Voter implements AutoCloseable {
 
   VoterRestore restore() {
     return restore;
+  }
+
+  Eraser eraser() {
+    return eraser;
   }
 
   Membership membership() {

@@ -288,6 +288,42 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Saved"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/erasures:
+    post:
+      summary: Remove a record's text from every node's disk. It fails unfinished runs. Voters only
+      x-access: ADMIN
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [office, id]
+              properties:
+                office: {type: string}
+                id: {type: string}
+      responses:
+        "200":
+          description: The receipt of a complete erasure.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  office: {type: string}
+                  id: {type: string}
+                  complete: {type: boolean}
+                  versions: {type: integer}
+                  rewritten_runs: {type: array, items: {type: integer}}
+                  failed_runs: {type: array, items: {type: integer}}
+                  notes_erased: {type: integer}
+                  not_reached: {type: object, additionalProperties: {type: string}}
+        "202":
+          description: Still under way. Ask again with the same key, which this call requires.
+        "207":
+          description: The same receipt, but `not_reached` names nodes. Ask again later, with a new key.
+        default: {$ref: "#/components/responses/Error"}
   /v1/audits:
     post:
       summary: Check a complete run on a random sample. Voters only

@@ -48,8 +48,8 @@ class ErasureTest {
     assertThat(textIn(fixture.store())).contains(SECRET);
     Path backup = root.resolve("backup");
     try (RecordStore store = fixture.open()) {
-      assertThat(store.erase(PERSON)).isEqualTo(2);
-      assertThat(store.erase(PERSON)).isZero();
+      assertThat(erase(store, PERSON)).isEqualTo(2);
+      assertThat(erase(store, PERSON)).isZero();
       backUp(store, backup);
     }
     StoreFixture restored = StoreFixture.in(root.resolve("restored"));
@@ -61,14 +61,14 @@ class ErasureTest {
   @Test
   void aLaterCompactionKeepsItErasedAndTheIdCanBeUsedAgain() throws IOException {
     try (RecordStore store = fixture.open()) {
-      store.erase(PERSON);
+      erase(store, PERSON);
       assertThat(store.retainFrom(cutoffs.removeLast())).isTrue();
     }
     cutoffs.clear();
     assertErased(fixture);
     try (RecordStore store = fixture.open()) {
       store.write(List.of(put(PERSON, "another")));
-      assertThat(store.erase(PERSON)).isOne();
+      assertThat(erase(store, PERSON)).isOne();
       assertThat(store.position().records()).isEqualTo(1500);
     }
     assertErased(fixture);
@@ -80,7 +80,7 @@ class ErasureTest {
     try (RecordStore store = fixture.open()) {
       store.write(List.of(Change.delete(PERSON)));
       backUp(store, backup);
-      store.erase(PERSON);
+      erase(store, PERSON);
     }
     fixture.restore().from(backup, Restore.Mode.MERGE);
     assertErased(fixture);
@@ -97,7 +97,7 @@ class ErasureTest {
       boolean confirmed = false;
       try (RecordStore store = trial.open(disk)) {
         disk.crashAfter(operations);
-        store.erase(PERSON);
+        erase(store, PERSON);
         confirmed = true;
         crashed = false;
         disk.crash();
@@ -106,7 +106,7 @@ class ErasureTest {
       }
       try (RecordStore store = trial.open(disk.restarted())) {
         if (!confirmed) {
-          store.erase(PERSON);
+          erase(store, PERSON);
         }
       }
       assertErased(trial);
@@ -158,5 +158,9 @@ class ErasureTest {
       }
     }
     return text.toString();
+  }
+
+  private static long erase(RecordStore store, String id) {
+    return store.erase(id, store.write(List.of(Change.delete(id))).getFirst().sequence());
   }
 }

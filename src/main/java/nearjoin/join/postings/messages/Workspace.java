@@ -29,6 +29,10 @@ public final class Workspace {
     }
   }
 
+  public synchronized void clear() throws IOException {
+    Folders.sweep(root, name -> name.startsWith(PREFIX));
+  }
+
   public Path path(long generation, String name) {
     return root.resolve(PREFIX + generation).resolve(name);
   }

@@ -39,6 +39,17 @@ public final class OfficeService implements AutoCloseable {
     serve(JoinRoutes.STATEMENT, (run, _, _, answer) -> run.statement().write(answer));
   }
 
+  /** Deletes the working files of every generation, as if the disk had lost them. */
+  public void forget() throws IOException, InterruptedException {
+    preparing.lockInterruptibly();
+    try {
+      become(null);
+      node.workspace().clear();
+    } finally {
+      preparing.unlock();
+    }
+  }
+
   @Override
   public void close() {
     become(null);

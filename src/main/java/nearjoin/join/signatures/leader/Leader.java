@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.leader;
 
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
@@ -18,6 +19,7 @@ public final class Leader {
   /** An attempt that was told to stop may still be on its way out. */
   private final ReentrantLock attempt = new ReentrantLock();
 
+  private final AtomicBoolean accountsOutdated = new AtomicBoolean();
   private @Nullable Accounts accounts;
 
   public Leader(SignatureContext node, PlanCache plans, ComputePool cores) {
@@ -44,6 +46,11 @@ public final class Leader {
     }
   }
 
+  /** The next session asks offices and owners for everything again, as a new leader does. */
+  public void forgetAccounts() {
+    accountsOutdated.set(true);
+  }
+
   private Optional<OverlappingJoin.Completed> runSession(OpenRuns runs, Timeline timeline)
       throws InterruptedException {
     Layout layout = Layout.logged(runs).filter(it -> Planner.fits(it, runs.window())).orElse(null);
@@ -54,7 +61,7 @@ public final class Leader {
     plans.offer(layout.plan());
     OpenRuns.Window window = runs.window();
     Baseline base = Baseline.of(runs, window.settings());
-    Accounts known = accounts;
+    Accounts known = accountsOutdated.getAndSet(false) ? null : accounts;
     if (known == null || !known.carryOver(layout, window, base.run())) {
       known = new Accounts(layout, window, base.run());
       accounts = known;

@@ -79,6 +79,18 @@ final class GuardedState {
         ErrorCode.STATE_LOST, damage.getMessage() + " Its signatures are made again.", damage);
   }
 
+  void clear() throws InterruptedException {
+    lock.writeLock().lockInterruptibly();
+    try {
+      state = null;
+      plan = null;
+      aliases = Aliases.NONE;
+      files.clear();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
   static NearjoinException notPrepared() {
     return new NearjoinException(ErrorCode.STATE_LOST, "It must make its signatures again.");
   }

@@ -83,6 +83,13 @@ public final class OfficeService {
     peers.serve(SignatureRoutes.MEMBERS, (_, message) -> name(new Differences(), message).encode());
   }
 
+  /** Ends the lineage, so that the next run has all of this office's signatures made again. */
+  public void forget() throws IOException, InterruptedException {
+    state.clear();
+    node.disk().createFolder(files.path());
+    node.disk().syncFolder(files.path());
+  }
+
   private CapacityReport capacity() throws IOException {
     node.disk().createFolder(node.folder());
     Runtime jvm = Runtime.getRuntime();

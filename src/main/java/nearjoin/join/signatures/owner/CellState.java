@@ -107,6 +107,15 @@ final class CellState implements AutoCloseable {
     findings.restart(it -> it.run() > baseRun && !gone.test(it.idA()) && !gone.test(it.idB()));
   }
 
+  /** Drops all that an office has sent, and leaves none of it in the files. */
+  void erase(String office) {
+    List<Source> removed = sources.of(office).stream().toList();
+    removed.forEach(sources::remove);
+    purge(removed);
+    steps.forEach(step -> step.table.compact());
+    commit();
+  }
+
   boolean hasNew() {
     return steps.stream().anyMatch(Step::hasNew);
   }

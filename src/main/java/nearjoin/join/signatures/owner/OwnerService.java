@@ -1,6 +1,8 @@
 package nearjoin.join.signatures.owner;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +27,7 @@ import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.runtime.LeaderFence;
+import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
 
@@ -66,6 +69,23 @@ public final class OwnerService implements AutoCloseable {
     }
   }
 
+  /** Takes an office out of every cell's files. To a leader, it looks like a restart. */
+  public void forget(String office) throws IOException, InterruptedException {
+    changing.lockInterruptibly();
+    try {
+      workers.values().forEach(CellWorker::close);
+      workers.clear();
+      node.disk().createFolder(node.folder());
+      try (DirectoryStream<Path> cells = Files.newDirectoryStream(node.folder(), PREFIX + "*")) {
+        for (Path folder : cells) {
+          forget(office, new ManifestFolder(node, folder));
+        }
+      }
+    } finally {
+      changing.unlock();
+    }
+  }
+
   @Override
   public void close() {
     changing.lock();
@@ -75,6 +95,22 @@ public final class OwnerService implements AutoCloseable {
       workers.clear();
     } finally {
       changing.unlock();
+    }
+  }
+
+  private void forget(String office, ManifestFolder files) {
+    String name = files.path().getFileName().toString();
+    long digest = HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('-') + 1));
+    Plan plan = plans.held(digest).orElse(null);
+    if (plan == null || files.read().isEmpty()) {
+      files.clear();
+      return;
+    }
+    try (CellState state = new CellState(plan, files, Long.MAX_VALUE)) {
+      state.erase(office);
+    } catch (NearjoinException e) {
+      // A full disk or damage must not keep the record there, and all of it can be recomputed.
+      files.clear();
     }
   }
 

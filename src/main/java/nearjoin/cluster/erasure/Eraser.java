@@ -1,0 +1,74 @@
+package nearjoin.cluster.erasure;
+
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Optional;
+import nearjoin.cluster.coordinator.Coordinator;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.resultstore.ResultEraser;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.cluster.resultstore.Turns;
+import nearjoin.cluster.verdicts.NoteEraser;
+import nearjoin.cluster.verdicts.Subject;
+import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+
+/** A voter's part in erasures: it drives those that it is asked for, and sweeps for any. */
+public final class Eraser {
+  private final StoreContext context;
+  private final ResultStore results;
+  private final NoteEraser notes;
+  private final InstantSource clock;
+  private final Turns turns = new Turns();
+
+  /**
+   * Registers the voter's routes.
+   *
+   * @param folders those of its results and verdicts
+   */
+  public Eraser(
+      StoreContext context,
+      ResultStore results,
+      VerdictStore verdicts,
+      Coordinator coordinator,
+      InstantSource clock,
+      Path... folders) {
+    this.context = context;
+    this.results = results;
+    this.clock = clock;
+    notes = new NoteEraser(verdicts);
+    new ResultEraser(results).serve();
+    ErasureCalls.SWEEP.serve(
+        context.transport(),
+        (_, logIndex) -> {
+          context.log().awaitApplied(logIndex);
+          return Retry.within(context.timing(), () -> sweep(coordinator, folders));
+        });
+  }
+
+  /**
+   * Does all that it can now. Another call does the rest.
+   *
+   * @param by who asks, for the verdicts' histories
+   */
+  public ErasureReceipt erase(String office, String id, String by) throws InterruptedException {
+    Subject.Name name = new Subject.Name(office, ValidRecord.checkId(id));
+    return turns.take(() -> new ErasureAttempt(context, results, notes, clock, name).run(by));
+  }
+
+  private ErasureCalls.SetAside sweep(Coordinator coordinator, Path[] folders)
+      throws InterruptedException {
+    Optional<Progress> driven = coordinator.progress();
+    if (driven.isPresent()
+        && context.log().read(state -> state.runs().report(driven.get().run()).finished())) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "A failed run may still be writing files.");
+    }
+    results.sweepAfterErasure();
+    notes.sweep();
+    return ErasureCalls.SetAside.in(folders);
+  }
+}

@@ -1,0 +1,61 @@
+package nearjoin.cluster.erasure;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.common.disk.DiskErrors;
+
+/** What the voter that drives an erasure asks of other nodes. Each call is safe to repeat. */
+public final class ErasureCalls {
+  private static final String PHASE = "erasures";
+
+  /** Has the record's office delete the id. */
+  public static final Call<String, Deletion> DELETE =
+      new Call<>(16, PHASE, String.class, Deletion.class);
+
+  /** Has the record's office rewrite its store and mirror, and drop its working files. */
+  public static final Call<Deletion, SetAside> ERASE =
+      new Call<>(17, PHASE, Deletion.class, SetAside.class);
+
+  /** Has an owner or voter drop what the join holds of the named office. */
+  public static final Call<String, Nothing> FORGET =
+      new Call<>(18, PHASE, String.class, Nothing.class);
+
+  /** Has a voter delete the files that the run log, from this index on, no longer names. */
+  static final Call<Long, SetAside> SWEEP = new Call<>(19, PHASE, Long.class, SetAside.class);
+
+  private ErasureCalls() {}
+
+  /**
+   * A record that is deleted.
+   *
+   * @param sequence that of the deletion. A later write under the id is a new record
+   * @param versions how many of its versions the store still holds
+   */
+  public record Deletion(
+      @JsonProperty("id") String id,
+      @JsonProperty("sequence") long sequence,
+      @JsonProperty("versions") long versions) {}
+
+  /** Folders of old files that only an operator may delete, and that may hold the record. */
+  public record SetAside(@JsonProperty("folders") List<String> folders) {
+    public static SetAside in(Path... parents) {
+      List<String> found = new ArrayList<>();
+      for (Path parent : Stream.of(parents).filter(Files::isDirectory).toList()) {
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, "set-aside*")) {
+          folders.forEach(folder -> found.add(folder.toString()));
+        } catch (IOException e) {
+          throw DiskErrors.cannotRead(parent, e);
+        }
+      }
+      return new SetAside(found);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package nearjoin.server.node;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.io.IOException;
+import java.util.List;
+import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.erasure.ErasureCalls;
+import nearjoin.cluster.erasure.ErasureCalls.Deletion;
+import nearjoin.cluster.erasure.ErasureCalls.SetAside;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.DiskErrors;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
+
+/** What a node does for an erasure as the record's office, and as an owner. */
+record ErasureRpcHandlers(NodeContext parts, RecordStore store, WriteGate gate, Joins joins) {
+  void serve(Transport voters) {
+    ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id));
+    ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));
+    ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
+  }
+
+  private Deletion delete(String id) throws InterruptedException {
+    gate.requireOpen();
+    long sequence = store.write(List.of(Change.delete(id))).getFirst().sequence();
+    return new Deletion(id, sequence, store.deadVersionsOf(id));
+  }
+
+  private SetAside erase(Deletion deletion) throws InterruptedException {
+    gate.requireOpen();
+    // A platform thread, since rewriting the log computes for long.
+    var _ = Parallel.onPlatformThread(() -> store.erase(deletion.id(), deletion.sequence()));
+    var _ = forget(parts.office());
+    return SetAside.in(parts.storeFolder(), parts.mirror());
+  }
+
+  private Nothing forget(String office) throws InterruptedException {
+    return Parallel.onPlatformThread(
+        () -> {
+          try {
+            joins.signatures().forget(office);
+            if (office.equals(parts.office())) {
+              joins.postings().forgetOwnRecords();
+            }
+          } catch (IOException e) {
+            throw DiskErrors.cannotWrite(parts.workFolder(), e);
+          }
+          return NOTHING;
+        });
+  }
+}

@@ -1,0 +1,280 @@
+package nearjoin.cluster.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.verdicts.Subject.Name;
+import nearjoin.config.Protocol;
+import nearjoin.config.Timing;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.Blocks;
+import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.query.Result;
+import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.Review;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The voters are a, b and c. Each erased record has a word that no other has. */
+@SideBySide
+class EraserTest {
+  private static final List<String> OFFICES = List.of("a", "b", "c", "d");
+  private static final String PAIRED = "quillfeather";
+  private static final String IN_BLOCK = "marshwhistle";
+  private static final String ALONE = "thornbucket";
+
+  /** Slack for a busy machine, since a node that seems away makes a receipt incomplete. */
+  private static final Timing TIMING = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(3));
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private final Map<Name, Set<String>> records = new HashMap<>();
+  private final Map<Long, Map<Name, Set<String>>> recordsByRun = new HashMap<>();
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noDiskKeepsTheWordsAndKeptAndLaterRunsAreExact(Protocol protocol) throws Exception {
+    start(protocol);
+    Review.at(cluster, "a").judge("other", "unrelated");
+    write("a", "late", "other", "x");
+    completeRun();
+    assertThat(filesWith(PAIRED)).anyMatch(it -> it.startsWith("d/mirror"));
+    assertThat(filesWith(ALONE)).anyMatch(it -> it.startsWith("d/data/store"));
+    assertThat(filesWith(IN_BLOCK)).anyMatch(it -> it.startsWith("c/data/results"));
+    Result before = Review.at(cluster, "a").pinned().result();
+    assertThat(before.blockOf(before.records().withId("d", "pair").orElseThrow()))
+        .isEqualTo(Blocks.NONE);
+
+    assertThat(eraseAll("b", "d", "pair").rewrittenRuns()).containsExactly(1L, 2L);
+    assertThat(filesWith(PAIRED)).isEmpty();
+    assertThat(eraseAll("a", "b", "member").rewrittenRuns()).containsExactly(1L, 2L);
+    assertThat(filesWith(IN_BLOCK)).isEmpty();
+    assertThat(eraseAll("c", "d", "alone").rewrittenRuns()).isEmpty();
+    assertThat(filesWith(ALONE)).isEmpty();
+    assertKeptRunsAreExact();
+    assertThat(Review.at(cluster, "c").count(ClusterFilter.fresh())).isOne();
+    assertThat(Review.at(cluster, "c", OptionalLong.of(1)).noteOn("other")).contains("unrelated");
+
+    write("c", "newcomer", "form", "y");
+    completeRun();
+    assertThat(Review.at(cluster, "c").count(ClusterFilter.fresh())).isOne();
+    for (String word : List.of(PAIRED, IN_BLOCK, ALONE)) {
+      assertThat(filesWith(word)).isEmpty();
+    }
+    write("d", "pair", "deed", PAIRED);
+    write("b", "member", "form", IN_BLOCK);
+    completeRun();
+    assertKeptRunsAreExact();
+  }
+
+  @Test
+  void whatIsAwayIsNamedAndARepeatFinishesTheJob() throws Exception {
+    start(Protocol.SIGNATURES);
+    Review.at(cluster, "a").judge("pair", "Mrs " + PAIRED + " again");
+    Review.at(cluster, "a").judge("other", "unrelated");
+    cluster.stop("d");
+    assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("d");
+    assertKeptRunsAreExact();
+
+    cluster.up();
+    String follower = cluster.leader().equals("c") ? "a" : "c";
+    cluster.stop(follower);
+    long waiting = cluster.startRun("b", Duration.ofHours(1));
+    ErasureReceipt partial = erase("b", "b", "member");
+    assertThat(partial.complete()).isFalse();
+    assertThat(partial.notReached()).containsKey(follower);
+    assertThat(partial.failedRuns()).containsExactly(waiting);
+    assertThat(erase("b", "d", "pair").notesErased()).isOne();
+    assertThat(filesWith(IN_BLOCK)).anyMatch(it -> it.startsWith(follower + "/"));
+
+    cluster.up();
+    eraseAll("a", "b", "member");
+    eraseAll("c", "d", "pair");
+    assertThat(filesWith(IN_BLOCK)).isEmpty();
+    assertThat(filesWith(PAIRED)).as("the note").allMatch(it -> it.contains("/run-log/"));
+    assertThat(Review.at(cluster, follower).noteOn("other")).contains("unrelated");
+    completeRun();
+    assertKeptRunsAreExact();
+  }
+
+  @Test
+  void anUnknownIdCostsNoRunAndAFolderThatWasSetAsideIsNamed() throws Exception {
+    start(Protocol.SIGNATURES);
+    cluster.stop("d");
+    cluster.startRun("a", Duration.ofHours(1));
+    ErasureReceipt unknown = erase("a", "a", "mistyped");
+    assertThat(unknown.complete()).isTrue();
+    assertThat(unknown.failedRuns()).isEmpty();
+
+    cluster.up();
+    Path aside = Files.createDirectory(cluster.parts("d").storeFolder().resolve("set-aside-1"));
+    assertThat(erase("a", "d", "alone").notReached().get("d")).contains(aside.toString());
+    Files.delete(aside);
+    eraseAll("a", "d", "alone");
+  }
+
+  @Test
+  void anOwnerDropsTheTokensThatItHeldForAnAbsentPartner() throws Exception {
+    start(Protocol.SIGNATURES);
+    write("c", "lease", "lease", "x");
+    completeRun();
+    cluster.network.intercept(
+        (_, callee, route) ->
+            callee.equals("c") && route.equals(SignatureRoutes.QUESTIONS)
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+    write("b", "lease", "lease", "wicketgate");
+    TestCluster.persistently(() -> cluster.control("a").startRun("held up", Duration.ofHours(1)));
+    TestCluster.await(
+        "an owner has the tokens",
+        () -> filesWith("wicketgate").stream().anyMatch(it -> it.contains("/cell-")));
+
+    eraseAll("a", "b", "lease");
+    assertThat(filesWith("wicketgate")).isEmpty();
+    cluster.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
+    write("d", "lease", "lease", "y");
+    completeRun();
+    assertKeptRunsAreExact();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void runsThatAnErasureInterruptsLeaveLaterOnesExact(Protocol protocol) throws Exception {
+    start(protocol);
+    Random random = new Random(1);
+    for (int round = 0; round < 3; round++) {
+      String office = OFFICES.get(round % OFFICES.size());
+      for (String other : OFFICES) {
+        write(other, "new" + round, random.nextBoolean() ? "form" : "fresh" + round + "x", other);
+      }
+      long run = cluster.startRun("a", Duration.ofMinutes(1));
+      Thread.sleep(random.nextInt(300));
+      eraseAll(
+          OFFICES.get(random.nextInt(3)), office, (random.nextBoolean() ? "copy" : "new") + round);
+      cluster.awaitEnd("a", run);
+      recordsByRun.clear();
+      long next = cluster.completeRun("a").run();
+      recordsByRun.put(next, records);
+      assertThat(pairsOf(Review.at(cluster, "a").pinned().result()).equals(bruteForce(next)))
+          .isTrue();
+    }
+  }
+
+  private void start(Protocol protocol) throws Exception {
+    cluster = new TestCluster(folder, OFFICES.size(), 3).under(protocol).withTiming(TIMING).up();
+    for (int member = 0; member < 200; member++) {
+      write(OFFICES.get(member % OFFICES.size()), "copy" + member, "form", "own" + member);
+    }
+    write("b", "member", "form", IN_BLOCK);
+    write("a", "pair", "deed", "x");
+    write("d", "pair", "draft", PAIRED);
+    write("d", "pair", "deed", PAIRED);
+    write("b", "other", "other", "x");
+    write("d", "other", "other", "x");
+    write("d", "alone", "will", ALONE);
+    completeRun();
+  }
+
+  private void write(String office, String id, String stem, String word) throws Exception {
+    List<String> words =
+        Stream.concat(IntStream.range(0, 20).mapToObj(at -> stem + at), Stream.of(word)).toList();
+    String json = "{\"id\":\"%s\",\"text\":\"%s\"}".formatted(id, String.join(" ", words));
+    cluster.node(office).requireWritable();
+    cluster
+        .node(office)
+        .store()
+        .write(List.of(Change.put(ValidRecord.parse(json.getBytes(UTF_8)))));
+    records.put(new Name(office, id), Set.copyOf(words));
+  }
+
+  private void completeRun() throws Exception {
+    recordsByRun.put(cluster.completeRun("a").run(), new HashMap<>(records));
+  }
+
+  private ErasureReceipt erase(String via, String office, String id) throws Exception {
+    return TestCluster.persistently(() -> cluster.control(via).eraser().erase(office, id, "boss"));
+  }
+
+  private ErasureReceipt eraseAll(String via, String office, String id) throws Exception {
+    ErasureReceipt receipt = erase(via, office, id);
+    assertThat(receipt.notReached()).isEmpty();
+    assertThat(receipt.complete()).isTrue();
+    records.remove(new Name(office, id));
+    recordsByRun.values().forEach(then -> then.remove(new Name(office, id)));
+    return receipt;
+  }
+
+  private List<String> filesWith(String word) throws IOException {
+    return TextSearch.filesWith(word, folder);
+  }
+
+  private void assertKeptRunsAreExact() throws Exception {
+    for (long run : recordsByRun.keySet()) {
+      Set<Set<Name>> expected = bruteForce(run);
+      for (String voter : OFFICES.subList(0, 3)) {
+        PinnedResult pinned =
+            TestCluster.persistently(() -> cluster.node(voter).openResult(OptionalLong.of(run)));
+        Set<Set<Name>> found = pairsOf(pinned.result());
+        assertThat(found.equals(expected)).as("run %d at %s", run, voter).isTrue();
+        RunReport.Published facts = pinned.report().facts();
+        Set<Set<Name>> base = bruteForce(pinned.report().base());
+        assertThat(facts.pairs()).isEqualTo(found.size()).isEqualTo(expected.size());
+        assertThat(facts.newPairs())
+            .isEqualTo(found.stream().filter(it -> !base.contains(it)).count());
+        assertThat(facts.gonePairs())
+            .isEqualTo(base.stream().filter(it -> !expected.contains(it)).count());
+      }
+    }
+  }
+
+  /** All records have 21 words, so two reach 0.8 if they share 19. */
+  private Set<Set<Name>> bruteForce(long run) {
+    Map<Name, Set<String>> all = recordsByRun.getOrDefault(run, Map.of());
+    return all.keySet().stream()
+        .flatMap(
+            a ->
+                all.keySet().stream()
+                    .filter(b -> a.office().compareTo(b.office()) < 0)
+                    .filter(b -> all.get(a).stream().filter(all.get(b)::contains).count() >= 19)
+                    .map(b -> Set.of(a, b)))
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Set<Name>> pairsOf(Result result) {
+    Set<Set<Name>> pairs = new HashSet<>();
+    result.forEachPair((a, b, _, _) -> pairs.add(Set.of(name(result, a), name(result, b))));
+    return pairs;
+  }
+
+  private static Name name(Result result, int record) {
+    return new Name(result.records().office(record), result.records().id(record));
+  }
+}

@@ -1,0 +1,79 @@
+package nearjoin.cluster.erasure;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Looks for a word, in any case, in every file under a folder and every zstd frame within those. It
+ * cannot read a record log of over 128 KB, which has dictionaries.
+ */
+public final class TextSearch {
+  private static final String ZSTD_MAGIC =
+      new String(new byte[] {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD}, ISO_8859_1);
+
+  private TextSearch() {}
+
+  /** Their paths below the folder. Running nodes may delete files meanwhile. */
+  public static List<String> filesWith(String word, Path folder) throws IOException {
+    List<String> found = new ArrayList<>();
+    Files.walkFileTree(
+        folder,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            try {
+              if (attributes.isRegularFile() && holds(Files.readAllBytes(file), word)) {
+                found.add(folder.relativize(file).toString());
+              }
+              return FileVisitResult.CONTINUE;
+            } catch (IOException e) {
+              return visitFileFailed(file, e);
+            }
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            return e instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, e);
+          }
+        });
+    return found;
+  }
+
+  private static boolean holds(byte[] bytes, String word) {
+    String raw = new String(bytes, ISO_8859_1);
+    Pattern wanted = Pattern.compile(word, Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
+    boolean holds = wanted.matcher(raw).find();
+    for (int at = raw.indexOf(ZSTD_MAGIC); at >= 0; at = raw.indexOf(ZSTD_MAGIC, at + 1)) {
+      holds |= wanted.matcher(frameAt(bytes, at)).find();
+    }
+    return holds;
+  }
+
+  private static String frameAt(byte[] bytes, int at) {
+    try (InputStream plain =
+        new ZstdInputStreamNoFinalizer(
+            new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at)))) {
+      return new String(plain.readAllBytes(), ISO_8859_1);
+    } catch (IOException | ZstdException notAFrame) {
+      return "";
+    }
+  }
+}
