@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
@@ -22,6 +24,8 @@ class ProcessFaultsTest {
           Integer.getInteger("nights", 2),
           Integer.getInteger("records", 2_000),
           Integer.getInteger("cluster.members", 100));
+  private static final Protocol PROTOCOL =
+      Protocol.valueOf(System.getProperty("protocol", "signatures").toUpperCase(Locale.ROOT));
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
 
@@ -37,6 +41,7 @@ class ProcessFaultsTest {
       throws Exception {
     LocalPlan plan =
         LocalPlan.of(SIZE.officeNames())
+            .protocol(PROTOCOL)
             .timeouts(TIMEOUTS)
             .javaOptions(List.of("-XX:TieredStopAtLevel=1"));
     try (ProcessCluster cluster = new ProcessCluster(folder.resolve("cluster"), plan)) {
