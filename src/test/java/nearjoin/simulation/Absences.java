@@ -1,6 +1,7 @@
 package nearjoin.simulation;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,8 @@ final class Absences implements Steps {
   private final Path copies;
   private final Consumer<String> diary;
   private final Map<String, Absence> absences = new TreeMap<>();
+
+  private final Set<String> cutOff = new HashSet<>();
 
   /** For those that have yet to leave, how many of their steps of the join are left. */
   private final Map<String, Integer> stepsLeft = new TreeMap<>();
@@ -100,8 +103,11 @@ final class Absences implements Steps {
     stepsLeft.remove(office);
     diary.accept("%s leaves %s: %s".formatted(office, occasion, absences.get(office)));
     if (absences.get(office).kind() == Kind.CUT_OFF) {
-      others(office).forEach(other -> cluster.cut(office, other));
-      others(office).forEach(other -> cluster.cut(other, office));
+      cutOff.add(office);
+      for (String other : others(office)) {
+        cluster.cut(office, other);
+        cluster.cut(other, office);
+      }
     } else {
       cluster.crash(office);
     }
@@ -110,12 +116,22 @@ final class Absences implements Steps {
   private void bringBack(String office, Kind kind) {
     diary.accept(office + " is back");
     if (kind == Kind.CUT_OFF) {
-      others(office).forEach(other -> cluster.mend(office, other));
-      others(office).forEach(other -> cluster.mend(other, office));
+      reconnect(office);
     } else {
       cluster.awaitExit(office);
       harm(office, kind, cluster.dataFolder(office), copies.resolve(office));
       cluster.start(office);
+    }
+  }
+
+  /** Not to an office that is cut off itself. */
+  private synchronized void reconnect(String office) {
+    cutOff.remove(office);
+    for (String other : others(office)) {
+      if (!cutOff.contains(other)) {
+        cluster.mend(office, other);
+        cluster.mend(other, office);
+      }
     }
   }
 
