@@ -327,7 +327,12 @@ public final class RunStateMachine {
           .map(run -> run.cutoffs().get(office))
           .ifPresent(cutoff -> cutoffs.put(office, cutoff));
     }
-    if (report(facts.run()).state() == State.RUNNING) {
+    // A run that has failed meanwhile has lost its cutoffs. The leader then offers another result.
+    boolean outdated =
+        facts.behind().values().stream()
+            .map(reports::get)
+            .anyMatch(run -> run != null && run.state() == State.FAILED);
+    if (report(facts.run()).state() == State.RUNNING && !outdated) {
       interim = new Interim(facts, report(facts.run()).asOf(cutoffs));
     }
   }

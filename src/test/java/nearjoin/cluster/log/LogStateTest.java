@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +88,26 @@ class LogStateTest {
   }
 
   /** Through the stored forms of both entry and state, so every test covers snapshots too. */
+  @Test
+  void anInterimResultThatRestsOnTheCutoffOfAFailedRunIsPassedOver() {
+    apply(new Entry.Fail(1, "It makes way.", 0));
+    Attempt third = new Attempt(3, "a", 3);
+    for (Attempt attempt : List.of(new Attempt(2, "a", 2), third)) {
+      apply(new Entry.RequestRun("run " + attempt.run(), 0, 10));
+      apply(new Entry.Begin(attempt, true));
+      apply(new Entry.LogCutoffs(attempt, Map.of(attempt.run() == 2 ? "b" : "a", at(6))));
+    }
+    InterimResult facts =
+        new InterimResult(
+            3, "digest", 0, 0, new TreeMap<>(Map.of("b", 2L)), List.of("b"), new TreeMap<>());
+    apply(new Entry.OfferInterim(third, facts));
+
+    apply(new Entry.Fail(2, "The deadline passed.", 0));
+    apply(new Entry.OfferInterim(third, facts));
+
+    assertThat(state.runs().interim().orElseThrow().report().cutoffs()).containsKeys("a", "b");
+  }
+
   private void apply(Entry entry) {
     state.apply(ControlCodec.decode(ControlCodec.encode(entry), Entry.class));
     state = ControlCodec.decode(ControlCodec.encode(state), LogState.class);
