@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -149,6 +150,24 @@ class SignatureJoinTest {
     assertThat(interim)
         .contains("c x, d y: 60/60", "c x, e z: 59/60", "d y, e z: 60/60")
         .doesNotContain("c x, e z: 60/60");
+  }
+
+  @Test
+  void aRecordThatIsCorrectedIntoItsPartnersBlockIsPairedWithItOnce() {
+    for (int i = 0; i < 200; i++) {
+      records.put(OFFICES.get(i % 4), "copy" + i, DEED);
+    }
+    List<String> drift = new ArrayList<>(DEED);
+    drift.addAll(Registry.words("other", 12));
+    records.put("d", "y", drift.subList(6, 66));
+    records.put("c", "x", drift.subList(12, 72));
+    assertThat(Registry.pairsOf(rig.runExactly().result())).contains("c x, d y: 54/66");
+    rig.stop("d");
+    records.put("c", "x", DEED);
+
+    List<String> interim = Registry.pairsOf(rig.awaitInterim(rig.begin(true), "d").result());
+
+    assertThat(interim).filteredOn(pair -> pair.startsWith("c x, d y:")).hasSize(1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +70,8 @@ final class DeltaBuilder {
         }
       }
     }
-    return new ResultDelta(base.run() == 0, dropped, dead, listed(), blocks());
+    List<ResultDelta.BlockChange> blocks = blocks();
+    return new ResultDelta(base.run() == 0, dropped, dead, listed(blocks), blocks);
   }
 
   private void addFound(FindingsPage.Pairs pairs) {
@@ -112,8 +114,8 @@ final class DeltaBuilder {
     }
   }
 
-  /** Leaves out a pair whose id an absent office has yet to give. */
-  private ListedPairs listed() {
+  /** Leaves out a pair whose id an absent office has yet to give, or that a block has anew. */
+  private ListedPairs listed(List<ResultDelta.BlockChange> blocks) {
     LongPredicate known =
         version ->
             fromBase.containsKey(version)
@@ -123,18 +125,8 @@ final class DeltaBuilder {
             .parallel()
             .filter(i -> known.test(ends.get(2 * i)) && known.test(ends.get(2 * i + 1)))
             .toArray();
-    long[] versions =
-        Arrays.stream(pairs)
-            .mapToObj(i -> LongStream.of(ends.get(2 * i), ends.get(2 * i + 1)))
-            .flatMapToLong(it -> it)
-            .toArray();
-    Arrays.parallelSort(versions);
-    RecordTable records =
-        RecordTable.of(
-            IntStream.range(0, cuts.size())
-                .parallel()
-                .mapToObj(office -> recordsOf(office, versions))
-                .toList());
+    pairs = withoutRepeats(pairs, blocks);
+    RecordTable records = recordsIn(pairs);
     ListedPairs.Builder listed = new ListedPairs.Builder(records);
     for (int i : pairs) {
       listed.add(
@@ -144,6 +136,45 @@ final class DeltaBuilder {
           scores.get(2 * i + 1));
     }
     return listed.build();
+  }
+
+  private int[] withoutRepeats(int[] pairs, List<ResultDelta.BlockChange> blocks) {
+    int[] outdated =
+        Arrays.stream(pairs)
+            .filter(i -> !isCurrent(ends.get(2 * i)) || !isCurrent(ends.get(2 * i + 1)))
+            .toArray();
+    if (outdated.length == 0) {
+      return pairs;
+    }
+    RecordTable records = recordsIn(outdated);
+    BlockArrivals arrivals = new BlockArrivals(blocks, base.result().blocks());
+    BitSet repeats = new BitSet();
+    for (int i : outdated) {
+      RecordRef a = records.ref(find(records, ends.get(2 * i)));
+      RecordRef b = records.ref(find(records, ends.get(2 * i + 1)));
+      repeats.set(i, isCurrent(ends.get(2 * i)) ? arrivals.joins(b, a) : arrivals.joins(a, b));
+    }
+    return Arrays.stream(pairs).filter(i -> !repeats.get(i)).toArray();
+  }
+
+  /** Whether a listed version is still alive at its own office's last cut. */
+  private boolean isCurrent(long version) {
+    List<Cut> own = cuts.get(VersionId.office(version));
+    return own.isEmpty() || isAlive(version, own.size());
+  }
+
+  private RecordTable recordsIn(int[] pairs) {
+    long[] versions =
+        Arrays.stream(pairs)
+            .mapToObj(i -> LongStream.of(ends.get(2 * i), ends.get(2 * i + 1)))
+            .flatMapToLong(it -> it)
+            .toArray();
+    Arrays.parallelSort(versions);
+    return RecordTable.of(
+        IntStream.range(0, cuts.size())
+            .parallel()
+            .mapToObj(office -> recordsOf(office, versions))
+            .toList());
   }
 
   /** No version has the name 0, so each search ends between two versions. */
