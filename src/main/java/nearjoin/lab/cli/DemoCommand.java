@@ -112,7 +112,7 @@ final class DemoCommand extends ExtensionCommand {
     if (records < OFFICES * PROMISED_FROM_RECORDS_AN_OFFICE) {
       terminal.line("");
       terminal.line(
-          "Fixed costs, such as handshakes and the token order, weigh more on so small a data set.");
+          "Fixed costs, such as handshakes and the sample, weigh more on so small a data set.");
       terminal.line(
           "The promise of under 10% applies from 50,000 records an office: try --records 500000.");
     }
