@@ -69,3 +69,8 @@ in batches instead: 10 million took 212 s without Raft.
 - Each reader waited up to ten seconds for verdicts to be carried over. During a pass of minutes, that made every request take ten seconds. Readers now share one wait.
 - Counting open and confirmed records by office scanned all records for each request: 14 s. Each segment now corrects its last count, and sparse sets of clusters are not scanned: 1.1 s.
 - Streaming lost its batched reads in the move to mapped files, and scanned each UUID for commas: 1.0 µs of CPU a pair. Mending both gave 0.6 µs. The second record's id still misses the cache; ids in the order of their clusters would cure that.
+
+## A mark trails its log
+
+A voter that stopped between a publication and its sweep kept the mark of the run before. A rolled-back log had passed that mark, so the newer result, which only the
+lost log had named, was deleted and not set aside. `DivergedLogTest` met that once on a busy machine. A mark now also names the log's epoch, and no log has passed a mark of another epoch.

@@ -128,6 +128,11 @@ public final class LogState {
     return Collections.unmodifiableSortedMap(epochEnds);
   }
 
+  /** Changes whenever the voters go on from a log that may have lost entries. */
+  public long lastEndedEpoch() {
+    return epochEnds.isEmpty() ? 0 : epochEnds.lastKey();
+  }
+
   /**
    * Entries after this one may have been lost, and offices may know a roster from those.
    *

@@ -76,7 +76,7 @@ final class ResultSweeper {
   /** Returns whether it could tell which files are wanted. */
   boolean sweep() {
     Optional<Sweeper.Mark> mark = files.sweeper().mark();
-    View view = log.read(state -> view(state.runs(), mark));
+    View view = log.read(state -> view(state.runs(), state.lastEndedEpoch(), mark));
     Holdings named = view.named();
     if (!sweptBefore && (view.passedMark() || mark.isEmpty())) {
       // Before it restarted, this voter may have promised any of them to a run that is still open.
@@ -121,24 +121,24 @@ final class ResultSweeper {
     return log.read(state -> Holdings.of(state.runs())).unfinished();
   }
 
-  private static View view(RunStateMachine runs, Optional<Sweeper.Mark> before) {
-    Sweeper.Mark none = new Sweeper.Mark(0, "");
+  private static View view(RunStateMachine runs, long epoch, Optional<Sweeper.Mark> before) {
+    Sweeper.Mark none = new Sweeper.Mark(epoch, 0, "");
     Set<Sweeper.Mark> passed = new HashSet<>(Set.of(none));
     runs.newest(Integer.MAX_VALUE).stream()
         .filter(run -> run.published() != null)
         .forEach(
             run -> {
-              passed.add(markOf(run));
+              passed.add(markOf(epoch, run));
               runs.formerDigests(run.run())
-                  .forEach(it -> passed.add(new Sweeper.Mark(run.run(), it)));
+                  .forEach(it -> passed.add(new Sweeper.Mark(epoch, run.run(), it)));
             });
     return new View(
         Holdings.of(runs),
-        runs.latestComplete().map(ResultSweeper::markOf).orElse(none),
+        runs.latestComplete().map(run -> markOf(epoch, run)).orElse(none),
         before.filter(passed::contains).isPresent());
   }
 
-  private static Sweeper.Mark markOf(RunReport run) {
-    return new Sweeper.Mark(run.run(), run.facts().digest());
+  private static Sweeper.Mark markOf(long epoch, RunReport run) {
+    return new Sweeper.Mark(epoch, run.run(), run.facts().digest());
   }
 }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.LogState;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
@@ -32,8 +33,13 @@ public final class Sweeper {
   private final Disk disk;
   private final Path folder;
 
-  /** A point in a log's history: a number that only grows, and what the log named there. */
-  public record Mark(long number, String digest) {}
+  /**
+   * A point in a log's history: a number that only grows, and what the log named there.
+   *
+   * @param epoch see {@link LogState#lastEndedEpoch}. A mark trails the log, so once entries may
+   *     have been lost, having passed it does not show that the log knows every file
+   */
+  public record Mark(long epoch, long number, String digest) {}
 
   public Sweeper(Disk disk, Path folder) {
     this.disk = disk;
@@ -59,7 +65,7 @@ public final class Sweeper {
   public Optional<Mark> mark() {
     try {
       ByteReader in = new ByteReader(markFile().read());
-      return Optional.of(new Mark(in.number(), in.text()));
+      return Optional.of(new Mark(in.number(), in.number(), in.text()));
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.DAMAGED) {
         return Optional.empty();
@@ -86,7 +92,13 @@ public final class Sweeper {
       throw DiskErrors.cannotWrite(folder, e);
     }
     if (!mark().equals(Optional.of(now))) {
-      markFile().write(new ByteWriter().number(now.number()).text(now.digest()).toBytes());
+      markFile()
+          .write(
+              new ByteWriter()
+                  .number(now.epoch())
+                  .number(now.number())
+                  .text(now.digest())
+                  .toBytes());
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.BlobFetcher;
 import nearjoin.cluster.resultstore.PagedStore;
@@ -92,9 +93,15 @@ final class VerdictFiles {
           VerdictLog.Head head = context.log().read(state -> state.verdictLog().head());
           Sweeper.Mark now =
               new Sweeper.Mark(
-                  head.filesVersion(), Hashes.sha256Hex(head.files().toString().getBytes(UTF_8)));
+                  context.log().read(LogState::lastEndedEpoch),
+                  head.filesVersion(),
+                  Hashes.sha256Hex(head.files().toString().getBytes(UTF_8)));
           boolean passed =
-              sweeper.mark().filter(it -> it.number() < now.number() || it.equals(now)).isPresent();
+              sweeper
+                  .mark()
+                  .filter(it -> it.epoch() == now.epoch())
+                  .filter(it -> it.number() < now.number() || it.equals(now))
+                  .isPresent();
           if (!sweptBefore && passed) {
             // Before it restarted, this voter may have promised any of them to the leader.
             sweeper.list().forEach(name -> spared.putIfAbsent(name, head.filesVersion()));

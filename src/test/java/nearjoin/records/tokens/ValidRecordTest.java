@@ -112,6 +112,9 @@ class ValidRecordTest {
   @Test
   void mangledRecordsAreRefusedOrTokenisedWithinBounds() {
     Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
+    // ICU's tables load once, on the first such letter. The cap is on what each input takes.
+    assertThat(tokeniser.tokenise("{\"a\":\"łø 地籍 ที่ดิน é\"}".getBytes(UTF_8)).size())
+        .isPositive();
     Fuzz.DEFAULT.checkJson(
         SAMPLE.getBytes(UTF_8),
         json -> {

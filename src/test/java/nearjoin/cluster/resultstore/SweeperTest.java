@@ -1,0 +1,55 @@
+package nearjoin.cluster.resultstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Disk;
+import nearjoin.results.ListedPairs;
+import nearjoin.results.RecordRef;
+import nearjoin.results.RecordTable;
+import nearjoin.results.ResultDelta;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SweeperTest {
+  private static final ResultDelta NOTHING =
+      new ResultDelta(false, Set.of(), Map.of(), ListedPairs.NONE, List.of());
+
+  /** The voter stopped between the publication and its sweep, so its mark is of the run before. */
+  @Test
+  void aResultThatOnlyALostLogNamedIsSetAside(@TempDir Path folder) throws InterruptedException {
+    MemoryLog log = LoneVoter.founded(List.of("north", "south"));
+    LoneVoter voter = new LoneVoter(log, Disk.REAL, folder);
+    voter.publish(NOTHING);
+    MemoryLog older = log.copy();
+    Attempt attempt = voter.begin();
+    RunReport run = log.read(state -> state.runs().report(attempt.run()));
+    String digest =
+        voter.publisher.prepare(run, voter.publisher.base(), onePair()).result().digest();
+    voter.logPublication(attempt, digest);
+
+    older.read(
+        state -> {
+          state.endEpoch(1, 9, 0);
+          return state;
+        });
+    new LoneVoter(older, Disk.REAL, folder).sweep();
+
+    assertThat(folder.resolve("results").resolve(Sweeper.SET_ASIDE).resolve(digest)).exists();
+  }
+
+  private static ResultDelta onePair() {
+    ListedPairs.Builder pairs =
+        new ListedPairs.Builder(
+            RecordTable.naming(
+                Stream.of(new RecordRef("north", 1, "x", ""), new RecordRef("south", 1, "y", ""))));
+    pairs.add(0, 1, 9, 10);
+    return new ResultDelta(false, Set.of(), Map.of(), pairs.build(), List.of());
+  }
+}
