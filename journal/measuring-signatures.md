@@ -1,7 +1,8 @@
 # Measuring the signature protocol
 
 The current figures and their commands are in [the benchmarks](../docs/benchmarks.md). This entry compares them with earlier versions.
-All bytes are the outside count, and every run equalled the oracle.
+All bytes are the outside count, and every run equalled the oracle. The signature runs are from `beef024`, but for the clusters, Taiwan, the faults and `regional` at 1 million, which are from `028362a`.
+One fault run was lost while it loaded, when another job used up the machine's threads, and was made again.
 
 ## Bytes against 0.3.0
 
@@ -25,10 +26,36 @@ The profiles that 0.3.0 never saw were run on its nodes with `bench --launcher`,
 | `mixed` | 15.95% | 0.615% | 0.528% | 2.48%, at 5 million |
 | `clusters`, 140,000 | 24.6% | 7.2 KB for each new member | | 7.37%, and 988 bytes a member |
 
+## Time against 0.3.0
+
+`4b7591a` and `beef024` ran alternately on an idle machine of 32 cores, both driven by the newer `bench`, with the command of [the stand-in](../docs/benchmarks.md#the-stand-in).
+The size was cut to 20 million records on 400 offices, since six full runs take well over an hour. 0.3.0 has no `--head-link`, and got `--up=--office-link=office-0003=100mbit/40ms`.
+It chooses such an office last as an owner, so the faster link gained it nothing.
+
+| | 0.3.0, with 8 shards | Signatures, with 1 cell |
+|---|---|---|
+| First run | 8.15% | 2.30%, 2.57%, 2.57% |
+| Seconds | 182, 185, 177 | 149, 111, 118 |
+| CPU seconds, all nodes | 3,074, 3,121, 2,865 | 3,238, 2,279, 2,728 |
+| The busiest link, both ways | 127 MB | 256 to 289 MB |
+| That node's CPU seconds | 158, 156, 144 | 1,638, 926, 1,136 |
+| The largest node's memory | 2.2 GB | 6.8 GB |
+| Disk for a record | 593 bytes | 380 bytes |
+| A cold night | 0.279% | 0.049%, 0.052%, 0.052% |
+| Seconds | 25.6, 23.8, 22.5 | 21.7, 16.8, 17.1 |
+| CPU seconds of the busiest node; of all | 24 to 29; 362 to 417 | 206 to 304; 313 to 433 |
+
+The median first run takes 65% of the time, and moves a third of the bytes. The work is about the same, but one machine with all 32 cores now does two fifths of it.
+0.3.0 found three more pairs of 2.4 billion. It reads values as written, and each version equalled the oracle under its own settings.
+
+The first of the three signature runs sent 235 MB of signatures, and the others 267 MB. Its owner took 45% to 75% more CPU. That fits a plan on either side of
+the step from resolution 24 to 32, which lies at exactly this size, but the plans were not kept. If so, the step costs 12% in bytes and saves a fifth of the time.
+
 ## What got worse
 
-- **A night's CPU.** On an idle machine, 0.3.0 took 2.8 to 4.4 s for a night of 10 million `regional` records on 20 offices, and moved 0.071% with its connections still open.
+- **A night's time, probably, where links are fast.** On an idle machine, 0.3.0 took 2.8 to 4.4 s for a night of 10 million `regional` records on 20 offices, and moved 0.071% with its connections still open.
   Signatures took 21 and 33 s for `national` records at a load of about 110, and moved 0.034% cold. The times are not comparable, but 139 CPU seconds do not fit into 3 s of 32 cores.
+  On 20 million records and an idle machine, a night's CPU in all was the same for both versions, but most of it now falls on one node.
 - **The busiest link.** One cell takes nearly all bytes: 12.0 MB at 1 million `national` records, against 7.5 MB for the busiest of eight shards.
 
 ## Older figures
