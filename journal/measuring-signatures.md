@@ -48,7 +48,7 @@ It chooses such an office last as an owner, so the faster link gained it nothing
 The median first run takes 65% of the time, and moves a third of the bytes. The work is about the same, but one machine with all 32 cores now does two fifths of it.
 0.3.0 found three more pairs of 2.4 billion. It reads values as written, and each version equalled the oracle under its own settings.
 
-The first of the three signature runs sent 235 MB of signatures, and the others 267 MB. Its owner took 45% to 75% more CPU. That fits a plan on either side of
+The first of the three signature runs sent 235 MB of signatures, and the others 267 MB. Its owner took 44% to 77% more CPU. That fits a plan on either side of
 the step from resolution 24 to 32, which lies at exactly this size, but the plans were not kept. If so, the step costs 12% in bytes and saves a fifth of the time.
 
 ## What got worse
