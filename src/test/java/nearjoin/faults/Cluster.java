@@ -10,6 +10,11 @@ import nearjoin.history.Service;
 public interface Cluster {
   Service service();
 
+  /** Until then a run log of the same authority and voters cannot be told from its own. */
+  default boolean isFounded() {
+    return true;
+  }
+
   /** The node sends and saves nothing more once this returns. */
   void crash(String office);
 

@@ -109,7 +109,8 @@ public final class Nemesis {
   private boolean fits(Fault fault, String victim) {
     return switch (fault) {
       case WRONG_CLOCK -> runMayFail;
-      case FOREIGN_LOG -> !copyHarmedTonight && cluster.service().voters().contains(victim);
+      case FOREIGN_LOG ->
+          !copyHarmedTonight && cluster.isFounded() && cluster.service().voters().contains(victim);
       default -> true;
     };
   }

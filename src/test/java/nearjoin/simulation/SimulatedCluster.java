@@ -246,6 +246,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   }
 
   @Override
+  public boolean isFounded() {
+    return service.hasSaved();
+  }
+
+  @Override
   public Path dataFolder(String office) {
     return root.resolve(office).resolve("data");
   }

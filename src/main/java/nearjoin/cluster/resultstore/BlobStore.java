@@ -2,6 +2,7 @@ package nearjoin.cluster.resultstore;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
@@ -17,7 +18,8 @@ import nearjoin.common.error.NearjoinException;
 
 /**
  * A folder of immutable files, each named by a digest. One that is damaged, or that the disk cannot
- * read, counts as absent.
+ * read, counts as absent. One that cannot be opened, as for lack of descriptors, does not: it would
+ * be given up for lost, and the files that only it names would be swept.
  */
 record BlobStore(Disk disk, Path folder) {
   private static final System.Logger LOG = System.getLogger(BlobStore.class.getName());
@@ -51,7 +53,9 @@ record BlobStore(Disk disk, Path folder) {
     try {
       return Optional.of(reader.apply(file));
     } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.DAMAGED || e.code() == ErrorCode.DISK_FAILED) {
+      if (e.code() == ErrorCode.DAMAGED
+          || (e.code() == ErrorCode.DISK_FAILED
+              && !(e.getCause() instanceof FileSystemException))) {
         LOG.log(Level.WARNING, e.getMessage());
       } else if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;

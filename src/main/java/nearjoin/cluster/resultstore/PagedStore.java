@@ -5,6 +5,7 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -74,6 +75,9 @@ public final class PagedStore {
       return Optional.of(known.file());
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    } catch (FileSystemException e) {
+      // It could not be opened, which says nothing of its content.
+      throw DiskErrors.cannotRead(path, e);
     } catch (IOException e) {
       LOG.log(Level.WARNING, DiskErrors.cannotRead(path, e).getMessage());
       return Optional.empty();

@@ -1,6 +1,7 @@
 package nearjoin.cluster.resultstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FaultyDisk;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
@@ -42,6 +44,21 @@ class SweeperTest {
     new LoneVoter(older, Disk.REAL, folder).sweep();
 
     assertThat(folder.resolve("results").resolve(Sweeper.SET_ASIDE).resolve(digest)).exists();
+  }
+
+  @Test
+  void aFileThatCannotBeOpenedIsNotTakenForAbsent(@TempDir Path folder)
+      throws InterruptedException {
+    FaultyDisk disk = new FaultyDisk(1);
+    LoneVoter voter = new LoneVoter(LoneVoter.founded(List.of("north", "south")), disk, folder);
+    String digest = voter.publish(onePair()).digest();
+    BlobStore blobs = new BlobStore(disk, folder.resolve("results"));
+
+    disk.setOutOfDescriptors(true);
+    assertThatThrownBy(() -> blobs.get(digest)).hasMessageContaining("Too many open files");
+    disk.setOutOfDescriptors(false);
+
+    assertThat(blobs.get(digest)).isPresent();
   }
 
   private static ResultDelta onePair() {
