@@ -83,6 +83,8 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Outside count](outside-count.md) | The kernel counts the bytes |
 | [Fault checking](fault-checking.md) | The verdict comes from what clients saw |
 | [Checking overlapping runs](checking-overlapping-runs.md) | An interim result is held to its own label |
+| [Measuring signatures](measuring-signatures.md) | Bytes and time against 0.3.0 |
+| [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
 | [Fuzzing and the suite](fuzzing-and-the-suite.md) | Fuzz live nodes too; overlap only the tests that wait |
 | [A thousand JVMs](a-thousand-jvms.md) | Lean nodes give their heap back |
