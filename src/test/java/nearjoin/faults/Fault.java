@@ -22,7 +22,7 @@ public enum Fault {
   NO_DESCRIPTORS,
   /** Its clock is a year off, either way. That may fail a run, by its deadline. */
   WRONG_CLOCK,
-  /** A voter is given the run log of another cluster with the same offices and authority. */
+  /** A voter is given the run log of another cluster with the same voters and authority. */
   FOREIGN_LOG,
   /** This and the next three crash it, and harm a part of it while it is down. */
   WIPE,

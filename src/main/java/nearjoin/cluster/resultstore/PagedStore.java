@@ -28,6 +28,7 @@ import nearjoin.results.format.PagedFile;
 /**
  * A folder of {@link PagedFile}s. A file is checked against its digest when it is opened, and again
  * if it has changed on disk. One that is damaged, or that the disk cannot read, counts as absent.
+ * One that cannot be opened is an error until it is replaced.
  */
 public final class PagedStore {
   private static final System.Logger LOG = System.getLogger(PagedStore.class.getName());
@@ -60,7 +61,8 @@ public final class PagedStore {
   /** Returns once the file is durable. One caller at a time. */
   public PagedFile add(byte[] content) {
     String digest = Hashes.sha256Hex(content);
-    return get(digest).orElseGet(() -> write(digest, content));
+    return Repair.readOrReplace(() -> get(digest), () -> Optional.of(write(digest, content)))
+        .orElseThrow();
   }
 
   /** The same object for as long as the file stays intact. */
@@ -87,15 +89,14 @@ public final class PagedStore {
   /** Empty if no voter has it. Throws {@code NOT_READY} if only an absent one may. */
   public Optional<PagedFile> getOrFetch(String digest, Sweeper sweeper, BlobFetcher fetcher)
       throws InterruptedException {
-    Optional<PagedFile> file = get(digest);
-    if (file.isEmpty() && sweeper.bringBack(fileName(digest))) {
-      file = get(digest);
-    }
-    return file.isPresent()
-        ? file
-        : fetcher
-            .fromAnyVoter(digest, copy -> Hashes.sha256Hex(copy).equals(digest))
-            .map(copy -> write(digest, copy));
+    return Repair.readOrReplace(
+        () ->
+            get(digest)
+                .or(() -> sweeper.bringBack(fileName(digest)) ? get(digest) : Optional.empty()),
+        () ->
+            fetcher
+                .fromAnyVoter(digest, copy -> Hashes.sha256Hex(copy).equals(digest))
+                .map(copy -> write(digest, copy)));
   }
 
   /** Fewer bytes than {@code length} only at the file's end. */

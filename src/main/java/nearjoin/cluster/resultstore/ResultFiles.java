@@ -43,15 +43,14 @@ final class ResultFiles {
 
   /** Empty if no voter has it. Throws {@code NOT_READY} if only an absent one may. */
   Optional<byte[]> blob(String digest) throws InterruptedException {
-    Optional<byte[]> content = localBlob(digest);
-    if (content.isEmpty() && sweeper.bringBack(digest)) {
-      content = localBlob(digest);
-    }
-    if (content.isEmpty()) {
-      content = blobFetcher.fromAnyVoter(digest, copy -> Digests.matches(digest, copy));
-      content.ifPresent(copy -> blobs.put(digest, copy));
-    }
-    return content;
+    return Repair.readOrReplace(
+        () ->
+            localBlob(digest)
+                .or(() -> sweeper.bringBack(digest) ? localBlob(digest) : Optional.empty()),
+        () ->
+            blobFetcher
+                .fromAnyVoter(digest, copy -> Digests.matches(digest, copy))
+                .map(copy -> putBlob(digest, copy)));
   }
 
   /** A later release may digest its results in another way, so a mismatch does not prove damage. */
@@ -79,8 +78,11 @@ final class ResultFiles {
   }
 
   void addBlob(String digest, byte[] content) {
-    if (localBlob(digest).isEmpty()) {
-      blobs.put(digest, content);
-    }
+    Repair.readOrReplace(() -> localBlob(digest), () -> Optional.of(putBlob(digest, content)));
+  }
+
+  private byte[] putBlob(String digest, byte[] content) {
+    blobs.put(digest, content);
+    return content;
   }
 }

@@ -3,6 +3,8 @@ package nearjoin.cluster.resultstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +12,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FaultyDisk;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
@@ -59,6 +63,28 @@ class SweeperTest {
     disk.setOutOfDescriptors(false);
 
     assertThat(blobs.get(digest)).isPresent();
+  }
+
+  @Test
+  void aFileThatCannotBeOpenedIsReplacedByAGoodCopy(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    LoneVoter voter =
+        new LoneVoter(LoneVoter.founded(List.of("north", "south")), new FaultyDisk(1), folder);
+    voter.publish(onePair());
+    Path file;
+    try (Stream<Path> files = Files.walk(folder)) {
+      file = files.filter(it -> it.toString().endsWith(".pages")).findFirst().orElseThrow();
+    }
+    byte[] content = Files.readAllBytes(file);
+    String digest = Hashes.sha256Hex(content);
+    PagedStore pages = new PagedStore(new FaultyDisk(1), file.getParent());
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
+
+    assertThatThrownBy(() -> pages.get(digest)).isInstanceOf(NearjoinException.class);
+    pages.add(content);
+
+    assertThat(pages.get(digest)).isPresent();
   }
 
   private static ResultDelta onePair() {
