@@ -41,7 +41,7 @@ final class CatchUp {
     this.history = history;
   }
 
-  /** Whether the voters have been asked, and none that answered holds another cluster's log. */
+  /** Whether most voters hold this log's history. Silent ones may hold another cluster's. */
   boolean isUndisputed() {
     return undisputed;
   }
@@ -75,7 +75,8 @@ final class CatchUp {
       throw history.diverge("This run log has nothing in common with the leader's.");
     }
     history.requireOneHistory(logs, roster.get().voters().size());
-    undisputed = true;
+    long holders = logs.values().stream().filter(log -> !log.holdsNothing()).count();
+    undisputed = 2 * holders > roster.get().voters().size();
     Optional<String> doubt = recovery.heard(logs);
     if (doubt.isEmpty() && recovery.floor().isEmpty()) {
       // At once, for the leader may need this voter to commit anything.

@@ -118,7 +118,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public boolean isUndisputed() {
-    return catchUp.isUndisputed() && history.whyDiverged().isEmpty();
+    return (caughtUp || catchUp.isUndisputed()) && history.whyDiverged().isEmpty();
   }
 
   @Override
