@@ -67,6 +67,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
+| [Erasing a record](erasure.md) | It fails every unfinished run, and names the nodes that it missed |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |
 | [Starting a command](command-start-up.md) | A class cache from a rehearsal, and no optimising compiler |

@@ -28,3 +28,6 @@ The price is by arithmetic: a term takes nine bytes instead of one, so about 30 
 - **With full disks among the random faults, 15 of 96 scenarios failed,** all alike: a run waited for any office's disk, but failed on the leader's own.
 - **A new epoch cost an election.** Ratis has no call that raises a term without restarting its timer, which would add 10 to 20 seconds to a founding at the default timeout. It is done by reflection.
 - **A gate at the leader alone let an entry through** in a trial with two builds: the leader ran the older one, which did not know that the entry had to wait. The sender checks too.
+- **Silence passed for agreement.** A voter learnt the members from its log once no voter that answered disputed it. One that started alone with a foreign log so spread the foreign members, and runs failed.
+  Four of 100 fresh seeds had that symptom. We guessed that the foreign log had won the founding, and made the fault wait for the first write. Then 2 of 400 scenarios failed alike, one of them well after founding.
+  A voter now waits until most voters hold its history, or it has caught up. Waiting for the catch-up alone was not tried, since a voter may need its log's addresses to reach the others. 140 seeds then passed once.
