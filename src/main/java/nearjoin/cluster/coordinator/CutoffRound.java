@@ -21,6 +21,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.config.Protocol;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -41,7 +42,7 @@ final class CutoffRound {
 
   void run() throws InterruptedException {
     Set<String> offices = missing();
-    boolean overlapping = seat.log().read(state -> state.runs().areOverlapping());
+    boolean overlapping = seat.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES));
     CountDownLatch unanswered = new CountDownLatch(offices.size());
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {

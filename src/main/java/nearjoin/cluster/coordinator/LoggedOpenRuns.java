@@ -34,7 +34,8 @@ record LoggedOpenRuns(
 
   @Override
   public Optional<Base> base() {
-    Optional<byte[]> carry = voter.log().read(state -> state.runs().carry(Protocol.SIGNATURES));
+    Optional<byte[]> carry =
+        voter.log().read(state -> state.runs().joinState().checkpoint(Protocol.SIGNATURES));
     return published.flatMap(
         base -> carry.map(it -> new Base(base.report().run(), base.result(), it)));
   }
@@ -47,7 +48,7 @@ record LoggedOpenRuns(
 
   @Override
   public Optional<byte[]> kept(String key) {
-    return voter.log().read(state -> state.runs().keptValue(key));
+    return voter.log().read(state -> state.runs().joinState().keptValue(key));
   }
 
   @Override

@@ -76,7 +76,7 @@ final class RunDriver implements Runnable {
     Protocol protocol = seat.log().read(state -> state.settings().protocol());
     seat.log().append(new Entry.Begin(attempt, protocol == Protocol.SIGNATURES));
     TrafficCount count = new TrafficCount(seat, attempt);
-    if (seat.log().read(state -> state.runs().areOverlapping())) {
+    if (seat.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))) {
       while (seat.log().read(state -> state.runs().underWay())) {
         driveOverlapping(count);
       }
@@ -145,7 +145,8 @@ final class RunDriver implements Runnable {
   }
 
   private RunInput input(RunReport run, Optional<Base> base) {
-    Optional<byte[]> carry = seat.log().read(state -> state.runs().carry(Protocol.POSTINGS));
+    Optional<byte[]> carry =
+        seat.log().read(state -> state.runs().joinState().checkpoint(Protocol.POSTINGS));
     RunInput.Base built =
         base.flatMap(
                 it ->

@@ -125,7 +125,7 @@ final class ErasureAttempt {
   private static Set<String> joinNodes(LogState state) {
     Set<String> members = state.roster().members().keySet();
     Set<String> nodes = new TreeSet<>(Owners.among(members, state.roster()));
-    nodes.addAll(state.runs().owners());
+    nodes.addAll(state.runs().joinState().owners());
     nodes.addAll(state.roster().voters());
     nodes.retainAll(members);
     return nodes;

@@ -3,6 +3,9 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import nearjoin.config.Protocol;
 
 /**
  * What a new leader needs to resume the runs under way, besides their cutoffs.
@@ -11,8 +14,8 @@ import java.util.Set;
  *     open
  * @param identity the token of the run's first attempt
  * @param offices the members when the run began, less any retired since
- * @param overlapping whether the runs use the signature protocol
  * @param files the digests of the files that the join saved, by name
+ * @param signatures whether the runs use the signature protocol
  */
 record RunPlan(
     @JsonProperty("attempt") Attempt attempt,
@@ -21,10 +24,25 @@ record RunPlan(
     @JsonProperty("offices") Set<String> offices,
     @JsonProperty("decisions") Map<String, byte[]> decisions,
     @JsonProperty("files") Map<String, String> files,
-    @JsonProperty("overlapping") boolean overlapping) {
+    @JsonProperty("overlapping") boolean signatures) {
+
+  static RunPlan begunBy(Entry.Begin entry, Set<String> members) {
+    return new RunPlan(
+        entry.attempt(),
+        entry.attempt().token(),
+        new TreeSet<>(),
+        new TreeSet<>(members),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        entry.overlapping());
+  }
+
+  Protocol protocol() {
+    return signatures ? Protocol.SIGNATURES : Protocol.POSTINGS;
+  }
 
   RunPlan resumedBy(Attempt next) {
     earlierLeaders.add(attempt.leader());
-    return new RunPlan(next, identity, earlierLeaders, offices, decisions, files, overlapping);
+    return new RunPlan(next, identity, earlierLeaders, offices, decisions, files, signatures);
   }
 }

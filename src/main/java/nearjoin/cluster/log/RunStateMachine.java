@@ -1,15 +1,12 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.time.Instant;
-import java.util.ArrayList;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,100 +32,57 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunStateMachine {
   public static final int MAX_UNFINISHED = 32;
-  private static final int REMEMBERED_RUNS = 1000;
 
-  @JsonProperty("reports")
-  private final NavigableMap<Long, RunReport> reports = new TreeMap<>();
+  // The parts are unwrapped because released snapshots hold their fields side by side.
+  @JsonUnwrapped private final RunTable table = new RunTable();
+  @JsonUnwrapped private final KeptResults results = new KeptResults();
+  @JsonUnwrapped private final JoinState joinState = new JoinState();
 
-  @JsonProperty("runsByKey")
-  private final Map<String, Long> runsByKey = new TreeMap<>();
-
-  /** The complete runs whose results are kept, oldest first. The last is the published pointer. */
-  @JsonProperty("kept")
-  private final List<Long> kept = new ArrayList<>();
-
-  @JsonProperty("retention")
-  private final Retention retention = new Retention();
-
-  @JsonProperty("publishedFiles")
-  private final Map<String, String> publishedFiles = new TreeMap<>();
-
-  @JsonProperty("lastNumber")
-  private long lastNumber;
-
-  @JsonProperty("carry")
-  private byte[] carry = new byte[0];
-
-  @JsonProperty("owners")
-  private List<String> owners = List.of();
-
+  /** Null unless a run is under way. */
   @JsonProperty("plan")
   private @Nullable RunPlan plan;
-
-  @JsonProperty("carryOfSignatures")
-  private boolean carryOfSignatures;
 
   /** The unfinished runs that the schedule asked for. */
   @JsonProperty("scheduled")
   private final Set<Long> scheduled = new TreeSet<>();
 
-  /** What the join keeps from run to run. */
-  @JsonProperty("keptValues")
-  private final Map<String, byte[]> keptValues = new TreeMap<>();
-
-  /** By run, the digests of the results that erasures have replaced. */
-  @JsonProperty("formerDigests")
-  private final Map<Long, Set<String>> formerDigests = new TreeMap<>();
-
   @JsonProperty("interim")
-  private @Nullable Interim interim;
-
-  /**
-   * The interim result, and a report that stands for it.
-   *
-   * @param report of its run, with the cutoff as of which it has each office
-   */
-  public record Interim(
-      @JsonProperty("facts") InterimResult facts, @JsonProperty("report") RunReport report) {}
+  private @Nullable InterimReport interim;
 
   public RunReport report(long run) {
-    RunReport report = reports.get(run);
-    if (report == null) {
-      throw new NearjoinException(ErrorCode.NOT_FOUND, "There is no run " + run + ".");
-    }
-    return report;
+    return table.report(run);
   }
 
   public Optional<RunReport> requestedAs(String key) {
-    return Optional.ofNullable(runsByKey.get(key)).map(this::report);
+    return table.requestedAs(key);
   }
 
   public List<RunReport> newest(int limit) {
-    return reports.descendingMap().values().stream().limit(limit).toList();
+    return table.newest(limit);
   }
 
   /** Oldest first: the first is under way, or next. */
   public List<RunReport> unfinished() {
-    return reports.values().stream().filter(report -> !report.finished()).toList();
+    return table.matching(report -> !report.finished());
   }
 
   /** Oldest first. */
   public List<RunReport> running() {
-    return reports.values().stream().filter(report -> report.state() == State.RUNNING).toList();
+    return table.matching(report -> report.state() == State.RUNNING);
   }
 
   public boolean isScheduled(long run) {
     return scheduled.contains(run);
   }
 
-  /** Whether the runs under way let a later one begin before they end. */
-  public boolean areOverlapping() {
-    return plan != null && plan.overlapping();
+  /** Whether runs are under way, and under this protocol. */
+  public boolean areUnder(Protocol protocol) {
+    return plan != null && plan.protocol() == protocol;
   }
 
   /** Whether the schedule may ask for a run now. If not, the night is asked for later. */
   public boolean hasRoomForNight() {
-    return unfinished().size() < (areOverlapping() ? MAX_UNFINISHED : 1);
+    return unfinished().size() < (areUnder(Protocol.SIGNATURES) ? MAX_UNFINISHED : 1);
   }
 
   /** Whether the leader has nothing to do until a run is asked for, or an office is back. */
@@ -146,64 +100,45 @@ public final class RunStateMachine {
   public OptionalLong beginnable(Set<String> members, Settings settings) {
     boolean may =
         plan == null
-            || canJoin(members, settings.match(), settings.protocol() == Protocol.SIGNATURES)
-            || (plan.overlapping() && running().stream().allMatch(run -> isScheduled(run.run())));
+            || canJoin(members, settings.match(), settings.protocol())
+            || (areUnder(Protocol.SIGNATURES)
+                && running().stream().allMatch(run -> isScheduled(run.run())));
     return unfinished().stream()
         .filter(run -> may && run.state() == State.QUEUED)
         .mapToLong(RunReport::run)
         .findFirst();
   }
 
-  public Optional<Interim> interim() {
+  public Optional<InterimReport> interim() {
     return Optional.ofNullable(interim);
   }
 
-  public Optional<byte[]> keptValue(String key) {
-    return Optional.ofNullable(keptValues.get(key));
+  public JoinState joinState() {
+    return joinState;
   }
 
   /** Oldest first. */
   public List<RunReport> kept() {
-    return kept.stream().map(this::report).toList();
+    return results.runs().stream().map(this::report).toList();
   }
 
   /** The digests that a complete run's result had before erasures. */
   public Set<String> formerDigests(long run) {
-    return Set.copyOf(formerDigests.getOrDefault(run, Set.of()));
+    return results.formerDigests(run);
   }
 
   public Optional<RunReport> latestComplete() {
-    return kept.isEmpty() ? Optional.empty() : Optional.of(report(kept.getLast()));
+    return results.latest().map(this::report);
   }
 
   /** Whether a complete run has begun the night in which this one was asked for. */
   public boolean isRerun(RunReport run, @Nullable Schedule nightly) {
-    if (nightly == null || kept.isEmpty()) {
-      return false;
-    }
-    long begun = report(retention.nights(kept).getLast()).requestedAtMillis();
-    return nightly
-        .latestStart(Instant.ofEpochMilli(run.requestedAtMillis()))
-        .equals(nightly.latestStart(Instant.ofEpochMilli(begun)));
+    return nightly != null && results.isRerun(run, nightly, table);
   }
 
   /** The run against which the next one to complete counts its pairs as new or gone. */
   public Optional<RunReport> nightBefore(boolean rerun) {
-    return retention.nights(kept).reversed().stream()
-        .skip(rerun ? 1 : 0)
-        .findFirst()
-        .map(this::report);
-  }
-
-  /** What the latest complete run's join left for the next, if it was of this protocol. */
-  public Optional<byte[]> carry(Protocol protocol) {
-    return Optional.of(carry.clone())
-        .filter(_ -> carryOfSignatures == (protocol == Protocol.SIGNATURES));
-  }
-
-  /** The nodes that held a shard in the latest complete run. */
-  public List<String> owners() {
-    return List.copyOf(owners);
+    return results.nightBefore(rerun).map(this::report);
   }
 
   public boolean underWay() {
@@ -238,13 +173,12 @@ public final class RunStateMachine {
 
   /** The digest of the file that this run, or else the last published one, saved as the name. */
   public Optional<String> file(Attempt attempt, String name) {
-    return Optional.ofNullable(planOf(attempt).files().get(name))
-        .or(() -> Optional.ofNullable(publishedFiles.get(name)));
+    return Optional.ofNullable(planOf(attempt).files().get(name)).or(() -> joinState.file(name));
   }
 
   /** The digests of the kept results, and of the saved files that a run may still ask for. */
   public Set<String> files() {
-    Set<String> digests = new TreeSet<>(publishedFiles.values());
+    Set<String> digests = new TreeSet<>(joinState.fileDigests());
     kept().forEach(run -> digests.add(run.facts().digest()));
     if (plan != null) {
       digests.addAll(plan.files().values());
@@ -253,22 +187,17 @@ public final class RunStateMachine {
   }
 
   void request(Entry.RequestRun request, MatchSettings settings) {
-    if (runsByKey.containsKey(request.key())) {
+    if (requestedAs(request.key()).isPresent()) {
       return;
     }
     if (unfinished().size() >= MAX_UNFINISHED) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT, MAX_UNFINISHED + " runs are waiting already. Watch one of them.");
     }
-    long run = ++lastNumber;
-    put(RunReport.queued(run, settings, request.atMillis(), request.deadlineAtMillis()));
-    runsByKey.put(request.key(), run);
-    reports
-        .headMap(run - REMEMBERED_RUNS, true)
-        .values()
-        .removeIf(old -> old.finished() && !kept.contains(old.run()));
-    runsByKey.values().retainAll(reports.keySet());
-    formerDigests.keySet().retainAll(reports.keySet());
+    long run = table.number(request.key());
+    table.put(RunReport.queued(run, settings, request.atMillis(), request.deadlineAtMillis()));
+    table.forgetOldExcept(results.runs());
+    results.forgetFormerDigestsExcept(table.numbers());
   }
 
   void begin(Entry.Begin entry, Set<String> members, Settings settings) {
@@ -281,21 +210,14 @@ public final class RunStateMachine {
       throw superseded(attempt);
     }
     RunReport run = report(attempt.run());
-    if (!canJoin(members, settings.match(), entry.overlapping())) {
+    RunPlan next = RunPlan.begunBy(entry, members);
+    if (!canJoin(members, settings.match(), next.protocol())) {
       failRunning(
           "Run %d, with other settings or offices, has taken its place.".formatted(run.run()),
           run.requestedAtMillis());
     }
-    put(run.begun(kept.isEmpty() ? 0 : kept.getLast(), settings.match()));
-    plan =
-        new RunPlan(
-            attempt,
-            attempt.token(),
-            new TreeSet<>(),
-            new TreeSet<>(members),
-            new TreeMap<>(),
-            new TreeMap<>(),
-            entry.overlapping());
+    table.put(run.begun(results.latest().orElse(0L), settings.match()));
+    plan = next;
   }
 
   /** Returns the cutoffs that were new. One that is logged holds for every retry. */
@@ -305,7 +227,7 @@ public final class RunStateMachine {
     for (RunReport run : running()) {
       Map<String, Position> lacking = new TreeMap<>(fresh);
       lacking.keySet().removeAll(run.cutoffs().keySet());
-      put(run.withCutoffs(lacking, entry.inputs()));
+      table.put(run.withCutoffs(lacking, entry.inputs()));
     }
     return fresh;
   }
@@ -316,25 +238,11 @@ public final class RunStateMachine {
 
   void keep(Entry.Keep entry) {
     planOf(entry.attempt());
-    keptValues.put(entry.key(), entry.value());
+    joinState.keep(entry.key(), entry.value());
   }
 
   void offerInterim(Entry.OfferInterim entry) {
-    InterimResult facts = entry.result();
-    SortedMap<String, Position> cutoffs = new TreeMap<>();
-    for (String office : offices(entry.attempt())) {
-      Optional.ofNullable(reports.get(facts.behind().getOrDefault(office, facts.run())))
-          .map(run -> run.cutoffs().get(office))
-          .ifPresent(cutoff -> cutoffs.put(office, cutoff));
-    }
-    // A run that has failed meanwhile has lost its cutoffs. The leader then offers another result.
-    boolean outdated =
-        facts.behind().values().stream()
-            .map(reports::get)
-            .anyMatch(run -> run != null && run.state() == State.FAILED);
-    if (report(facts.run()).state() == State.RUNNING && !outdated) {
-      interim = new Interim(facts, report(facts.run()).asOf(cutoffs));
-    }
+    interim = InterimReport.of(entry.result(), offices(entry.attempt()), table).orElse(interim);
   }
 
   void markScheduled(String key) {
@@ -356,13 +264,10 @@ public final class RunStateMachine {
       throw new NearjoinException(
           ErrorCode.INTERNAL, "A run cannot be published without the cutoffs of " + skipped + ".");
     }
-    carryOfSignatures = areOverlapping();
-    publishedFiles.putAll(planOf(entry.attempt()).files());
+    joinState.publish(entry, planOf(entry.attempt()));
     long nightBefore = nightBefore(entry.rerun()).map(RunReport::run).orElse(0L);
     RunReport running = entry.run() == 0 ? report(run).readAsWritten() : report(run);
-    put(running.completed(nightBefore, entry.facts(), entry.atMillis()));
-    carry = entry.carry();
-    owners = entry.owners();
+    table.put(running.completed(nightBefore, entry.facts(), entry.atMillis()));
     scheduled.remove(run);
     for (RunReport other : running()) {
       if (other.run() < run) {
@@ -371,19 +276,19 @@ public final class RunStateMachine {
             "Run %d was complete first, and covers this one.".formatted(run),
             entry.atMillis());
       } else {
-        put(other.begun(run, other.settings()));
+        table.put(other.begun(run, other.settings()));
       }
     }
     plan = running().isEmpty() ? null : plan;
     interim = interim == null || interim.facts().run() <= run ? null : interim;
-    retention.add(kept, run, entry.rerun(), keepRuns).forEach(old -> put(report(old).brief()));
+    results.add(run, entry.rerun(), keepRuns).forEach(old -> table.put(report(old).brief()));
   }
 
   /** Does nothing to a finished run. */
   void fail(long run, String reason, long atMillis) {
     RunReport report = report(run);
     if (!report.finished()) {
-      put(report.failed(reason, atMillis).brief());
+      table.put(report.failed(reason, atMillis).brief());
       scheduled.remove(run);
       plan = running().isEmpty() ? null : plan;
     }
@@ -410,25 +315,13 @@ public final class RunStateMachine {
   }
 
   void replaceResults(Entry.ReplaceResults entry) {
-    List<ResultReplacement> due =
-        entry.replacements().stream()
-            .filter(it -> kept.contains(it.run()) && !report(it.run()).facts().equals(it.facts()))
-            .toList();
-    if (due.stream().anyMatch(it -> !report(it.run()).facts().digest().equals(it.from()))) {
-      throw new NearjoinException(
-          ErrorCode.SUPERSEDED, "Another erasure has changed the results meanwhile.");
-    }
+    List<ResultReplacement> due = results.due(entry.replacements(), table);
     failForErasure(entry.atMillis());
-    for (ResultReplacement replacement : due) {
-      formerDigests
-          .computeIfAbsent(replacement.run(), _ -> new TreeSet<>())
-          .add(replacement.from());
-      put(report(replacement.run()).with(replacement.facts()));
-    }
+    due.forEach(replacement -> results.replace(replacement, table));
   }
 
   void skipNumbers(long upTo) {
-    lastNumber = Math.max(lastNumber, upTo);
+    table.skipNumbers(upTo);
   }
 
   void leaveOut(String office) {
@@ -437,10 +330,10 @@ public final class RunStateMachine {
     }
   }
 
-  private boolean canJoin(Set<String> members, MatchSettings settings, boolean overlapping) {
+  private boolean canJoin(Set<String> members, MatchSettings settings, Protocol protocol) {
     return plan != null
-        && plan.overlapping()
-        && overlapping
+        && plan.protocol() == Protocol.SIGNATURES
+        && protocol == Protocol.SIGNATURES
         && plan.offices().equals(members)
         && running().getFirst().settings().equals(settings);
   }
@@ -450,10 +343,6 @@ public final class RunStateMachine {
       throw superseded(attempt);
     }
     return plan;
-  }
-
-  private void put(RunReport report) {
-    reports.put(report.run(), report);
   }
 
   private static NearjoinException superseded(Attempt attempt) {

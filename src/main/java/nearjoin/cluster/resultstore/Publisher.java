@@ -6,6 +6,7 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
+import nearjoin.config.Protocol;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
@@ -78,7 +79,7 @@ public record Publisher(ResultStore store, Waits waits) {
    */
   private Renaming.Judge judge(RunReport base, RunReport run, ResultDelta delta) {
     boolean namesLast =
-        log().read(state -> state.runs().areOverlapping())
+        log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))
             && !delta.fromNothing()
             && run.run() == base.run() + 1;
     return new RenamingJudge(

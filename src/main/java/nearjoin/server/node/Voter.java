@@ -10,6 +10,7 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.erasure.Eraser;
+import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -106,7 +107,7 @@ final class Voter implements AutoCloseable {
                     state.runs().newest(1).stream().map(RunReport::brief).findFirst().orElse(null),
                     progress,
                     progress == null || progress.owners().isEmpty()
-                        ? state.runs().owners()
+                        ? state.runs().joinState().owners()
                         : progress.owners(),
                     state.members().notTold()));
   }
@@ -126,7 +127,7 @@ final class Voter implements AutoCloseable {
   }
 
   PinnedInterim openInterim() throws InterruptedException {
-    RunStateMachine.Interim interim =
+    InterimReport interim =
         log()
             .readConfirmed(state -> state.runs().interim())
             .orElseThrow(

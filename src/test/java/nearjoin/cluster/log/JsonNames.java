@@ -2,6 +2,7 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -65,6 +66,10 @@ final class JsonNames {
   }
 
   private void addField(String path, Field field) {
+    if (field.isAnnotationPresent(JsonUnwrapped.class)) {
+      add(path, field.getGenericType());
+      return;
+    }
     JsonProperty name = field.getAnnotation(JsonProperty.class);
     if (name == null || name.value().isEmpty()) {
       unpinned.add(field.getDeclaringClass().getName() + "#" + field.getName());

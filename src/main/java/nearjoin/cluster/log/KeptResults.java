@@ -1,0 +1,83 @@
+package nearjoin.cluster.log;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/** Which complete runs still have a result, and which results erasures have replaced. */
+final class KeptResults {
+  /** Oldest first. The last is the published one. */
+  @JsonProperty("kept")
+  private final List<Long> kept = new ArrayList<>();
+
+  @JsonProperty("retention")
+  private final Retention retention = new Retention();
+
+  @JsonProperty("formerDigests")
+  private final Map<Long, Set<String>> formerDigests = new TreeMap<>();
+
+  /** Oldest first. */
+  List<Long> runs() {
+    return List.copyOf(kept);
+  }
+
+  Optional<Long> latest() {
+    return kept.isEmpty() ? Optional.empty() : Optional.of(kept.getLast());
+  }
+
+  Set<String> formerDigests(long run) {
+    return Set.copyOf(formerDigests.getOrDefault(run, Set.of()));
+  }
+
+  boolean isRerun(RunReport run, Schedule nightly, RunTable table) {
+    if (kept.isEmpty()) {
+      return false;
+    }
+    long begun = table.report(retention.nights(kept).getLast()).requestedAtMillis();
+    return nightly
+        .latestStart(Instant.ofEpochMilli(run.requestedAtMillis()))
+        .equals(nightly.latestStart(Instant.ofEpochMilli(begun)));
+  }
+
+  Optional<Long> nightBefore(boolean rerun) {
+    return retention.nights(kept).reversed().stream().skip(rerun ? 1 : 0).findFirst();
+  }
+
+  /** Returns the runs whose results make way for this one's. */
+  List<Long> add(long run, boolean rerun, int keepNights) {
+    return retention.add(kept, run, rerun, keepNights);
+  }
+
+  /**
+   * Those of the replacements that are still to be made. Throws if any is of an outdated result.
+   */
+  List<ResultReplacement> due(List<ResultReplacement> replacements, RunTable table) {
+    List<ResultReplacement> due =
+        replacements.stream()
+            .filter(it -> kept.contains(it.run()))
+            .filter(it -> !table.report(it.run()).facts().equals(it.facts()))
+            .toList();
+    if (due.stream().anyMatch(it -> !table.report(it.run()).facts().digest().equals(it.from()))) {
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED, "Another erasure has changed the results meanwhile.");
+    }
+    return due;
+  }
+
+  void replace(ResultReplacement replacement, RunTable table) {
+    formerDigests.computeIfAbsent(replacement.run(), _ -> new TreeSet<>()).add(replacement.from());
+    table.put(table.report(replacement.run()).with(replacement.facts()));
+  }
+
+  void forgetFormerDigestsExcept(Set<Long> runs) {
+    formerDigests.keySet().retainAll(runs);
+  }
+}
