@@ -1,22 +1,34 @@
 package nearjoin.records.tokens;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What makes two records a pair.
+ * What makes two records a pair: a cluster's settings, or those of one of its rules. Records are
+ * compared under each of {@link #byRule}.
  *
  * @param tokeniser {@code words} or {@code qgram:N}
  * @param fields the top-level fields that count, in any letter case; empty means all
+ * @param rule the name of the rule that these settings are of, or {@link Rule#NONE}
+ * @param coverage that rule's, or null for all records. Any other record has no tokens
+ * @param rules a cluster's. If there are any, the other settings only fill in what they leave out
  */
 public record MatchSettings(
     @JsonProperty("threshold") Threshold threshold,
     @JsonProperty("tokeniser") String tokeniser,
     @JsonProperty("fields") List<String> fields,
-    @JsonProperty("values") Values values) {
+    @JsonProperty("values") Values values,
+    @JsonProperty("rule") @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule,
+    @JsonProperty("coverage") @Nullable Coverage coverage,
+    @JsonProperty("rules") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rule> rules) {
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
   private static final String QGRAM = "qgram:";
@@ -35,6 +47,18 @@ public record MatchSettings(
     fields = List.copyOf(fields);
     // Settings that 0.3.0 stored have none.
     values = Objects.requireNonNullElse(values, Values.CANONICAL);
+    rule = Objects.requireNonNullElse(rule, Rule.NONE);
+    rules = List.copyOf(Objects.requireNonNullElse(rules, List.of()));
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Rule each : rules) {
+      if (!names.add(each.name())) {
+        throw refusal("Two rules are named '" + each.name() + "'.");
+      }
+    }
+  }
+
+  public MatchSettings(Threshold threshold, String tokeniser, List<String> fields, Values values) {
+    this(threshold, tokeniser, fields, values, Rule.NONE, null, List.of());
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
@@ -42,7 +66,34 @@ public record MatchSettings(
   }
 
   public MatchSettings with(Values other) {
-    return new MatchSettings(threshold, tokeniser, fields, other);
+    return new MatchSettings(threshold, tokeniser, fields, other, rule, coverage, rules);
+  }
+
+  public MatchSettings withRules(List<Rule> others) {
+    return new MatchSettings(threshold, tokeniser, fields, values, rule, coverage, others);
+  }
+
+  /** Each rule's own settings, in the rules' order. Without rules, these settings alone. */
+  public List<MatchSettings> byRule() {
+    return rules.isEmpty() ? List.of(this) : rules.stream().map(it -> it.settingsIn(this)).toList();
+  }
+
+  /** The one of {@link #byRule} that has this name. */
+  public Optional<MatchSettings> ofRule(String name) {
+    return byRule().stream().filter(it -> it.rule.equals(name)).findAny();
+  }
+
+  /** Takes the fields of a {@link ValidRecord}. */
+  public boolean covers(byte[] record) {
+    return coverage == null || coverage.covers(record);
+  }
+
+  /** For code that would otherwise pass a cluster's rules over unseen. */
+  MatchSettings requireOneRule() {
+    if (!rules.isEmpty()) {
+      throw new IllegalArgumentException("Records are compared under one rule at a time.");
+    }
+    return this;
   }
 
   static String tokeniserOf(int gramLength) {
@@ -54,7 +105,7 @@ public record MatchSettings(
     return tokeniser.startsWith(QGRAM) ? Integer.parseInt(tokeniser.substring(QGRAM.length())) : 0;
   }
 
-  private static NearjoinException refusal(String message) {
+  static NearjoinException refusal(String message) {
     return new NearjoinException(ErrorCode.BAD_INPUT, message);
   }
 }

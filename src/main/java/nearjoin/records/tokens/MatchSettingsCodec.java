@@ -1,5 +1,6 @@
 package nearjoin.records.tokens;
 
+import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
@@ -14,14 +15,16 @@ import nearjoin.common.error.NearjoinException;
  * mark       4 bytes
  * threshold  p, then q, as numbers
  * gram       a number: the N of qgram:N, or 0 for words
- * values     1 for as-written, 0 for canonical
+ * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings
  * fields     a count, then each as text
+ * rule       only for a rule: its name, and its {@link Coverage}
  * </pre>
  *
  * The default settings are the mark and {@code 04 05 00 00 00}.
  */
 public final class MatchSettingsCodec {
   private static final int MARK_BYTES = 4;
+  private static final int OF_RULE = 2;
 
   private final String rules;
   private final long mark;
@@ -36,8 +39,14 @@ public final class MatchSettingsCodec {
 
   public ByteWriter write(ByteWriter out, MatchSettings settings) {
     out.fixed(mark, MARK_BYTES).number(settings.threshold().p()).number(settings.threshold().q());
-    out.number(settings.gramLength()).flag(settings.values() == Values.AS_WRITTEN);
-    return out.list(settings.fields(), out::text);
+    Coverage coverage = settings.requireOneRule().coverage();
+    out.number(settings.gramLength());
+    out.number((settings.values() == Values.AS_WRITTEN ? 1 : 0) + (coverage == null ? 0 : OF_RULE));
+    out.list(settings.fields(), out::text);
+    if (coverage != null) {
+      coverage.write(out.text(settings.rule()));
+    }
+    return out;
   }
 
   public MatchSettings read(ByteReader in) {
@@ -50,7 +59,12 @@ public final class MatchSettingsCodec {
     }
     Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
     String tokeniser = MatchSettings.tokeniserOf(in.smallNumber());
-    Values values = in.flag() ? Values.AS_WRITTEN : Values.CANONICAL;
-    return new MatchSettings(threshold, tokeniser, in.list(in::text), values);
+    int flags = in.below(2 * OF_RULE);
+    Values values = flags % 2 == 1 ? Values.AS_WRITTEN : Values.CANONICAL;
+    List<String> fields = in.list(in::text);
+    return flags < OF_RULE
+        ? new MatchSettings(threshold, tokeniser, fields, values)
+        : new MatchSettings(
+            threshold, tokeniser, fields, values, in.text(), Coverage.read(in), List.of());
   }
 }

@@ -18,7 +18,7 @@ public final class Tokeniser {
   private static final Pattern REPEAT = Pattern.compile(" \\([0-9]+\\)$");
 
   private final Set<String> countedFields = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-  private final Values values;
+  private final MatchSettings settings;
   private final WordScanner words;
   private final ValueScanner scanner;
   private final TokenCollector collector;
@@ -29,8 +29,8 @@ public final class Tokeniser {
 
   Tokeniser(MatchSettings settings, Hasher64 hasher) {
     countedFields.addAll(settings.fields());
-    values = settings.values();
-    words = new WordScanner(values);
+    this.settings = settings.requireOneRule();
+    words = new WordScanner(settings.values());
     scanner = new ValueScanner(words, settings);
     collector = new TokenCollector(hasher, settings.gramLength());
   }
@@ -79,8 +79,11 @@ public final class Tokeniser {
 
   private void scanRecord(byte[] fields, int enoughWords) {
     words.keep(0);
+    if (!settings.covers(fields)) {
+      return;
+    }
     try (JsonParser parser = Fields.parser(fields)) {
-      CountedValues counted = CountedValues.ofRecord(parser, this::counts, values);
+      CountedValues counted = CountedValues.ofRecord(parser, this::counts, settings.values());
       while (words.count() < enoughWords && counted.next()) {
         char[] text = parser.getTextCharacters();
         int from = parser.getTextOffset();

@@ -1,0 +1,63 @@
+package nearjoin.records.tokens;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One meaning of "duplicate", as its author wrote it. Two records are compared under each rule that
+ * covers both. What is null here comes from the cluster's settings.
+ *
+ * @param where see {@link Coverage}, as for {@code except}
+ */
+public record Rule(
+    @JsonProperty("name") String name,
+    @JsonProperty("where") Map<String, List<String>> where,
+    @JsonProperty("except") Map<String, List<String>> except,
+    @JsonProperty("fields") @Nullable List<String> fields,
+    @JsonProperty("tokeniser") @Nullable String tokeniser,
+    @JsonProperty("threshold") @Nullable Threshold threshold,
+    @JsonProperty("values") @Nullable Values values) {
+  /** The name under which a cluster without rules compares all its records. */
+  public static final String NONE = "";
+
+  public static final int MOST = 16;
+
+  private static final Pattern NAME =
+      Pattern.compile("[\\p{L}\\p{N}]([\\p{L}\\p{M}\\p{N}_. -]{0,38}[\\p{L}\\p{M}\\p{N}_.])?");
+
+  public Rule {
+    if (!NAME.matcher(name).matches()) {
+      throw MatchSettings.refusal(
+          "A name has 1 to 40 letters, digits, spaces or signs of '-_.', and starts with a letter or digit.");
+    }
+    Stream.of(where, except).forEach(it -> it.forEach(Rule::requireUsable));
+  }
+
+  /**
+   * What makes two records a pair under this rule. Its tokeniser finds no tokens in a record that
+   * it does not cover.
+   */
+  public MatchSettings settingsIn(MatchSettings cluster) {
+    return new MatchSettings(
+        Objects.requireNonNullElse(threshold, cluster.threshold()),
+        Objects.requireNonNullElse(tokeniser, cluster.tokeniser()),
+        Objects.requireNonNullElse(fields, cluster.fields()),
+        Objects.requireNonNullElse(values, cluster.values()),
+        name,
+        new Coverage(where, except),
+        List.of());
+  }
+
+  private static void requireUsable(String field, List<String> values) {
+    if (field.isBlank() || field.equals(ValidRecord.ID)) {
+      throw MatchSettings.refusal("Records are chosen by named fields, and never by 'id'.");
+    } else if (values.isEmpty()) {
+      throw MatchSettings.refusal("The field '" + field + "' needs at least one value.");
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package nearjoin.records.tokens;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+
+/**
+ * Rules as people write them: a list such as {@code [{"name": "owners", "where": {"kind":
+ * ["owner"]}, "fields": ["name"], "tokeniser": "qgram:3", "threshold": "0.5"}]}.
+ */
+public final class RulesJson {
+  /** Every office is sent the rules in each run. */
+  public static final int MAX_BYTES = 16 << 10;
+
+  private static final List<String> KEYS =
+      List.of("name", "where", "except", "fields", "tokeniser", "threshold", "values");
+
+  private RulesJson() {}
+
+  /** Refuses anything but valid rules, naming the one at fault. */
+  public static List<Rule> parse(JsonNode list) {
+    if (!list.isArray()) {
+      throw MatchSettings.refusal(
+          "Rules are a JSON list, such as [{\"name\": \"all\"}], or [] for none.");
+    }
+    int size = Json.bytes(list).length;
+    if (list.size() > Rule.MOST || size > MAX_BYTES) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "There can be %d rules, of %d bytes in all; found %d, of %d bytes."
+              .formatted(Rule.MOST, MAX_BYTES, list.size(), size));
+    }
+    List<Rule> rules = new ArrayList<>();
+    for (JsonNode json : list) {
+      try {
+        Rule rule = parseOne(json);
+        var _ = rule.settingsIn(MatchSettings.DEFAULT);
+        rules.add(rule);
+      } catch (NearjoinException e) {
+        String name = json.path("name").isTextual() ? " (" + json.get("name") + ")" : "";
+        throw MatchSettings.refusal(
+            "Rule %d%s: %s".formatted(rules.size() + 1, name, e.getMessage()));
+      }
+    }
+    return MatchSettings.DEFAULT.withRules(rules).rules();
+  }
+
+  /** What {@link #parse} reads, with only the keys that each rule sets. */
+  public static ArrayNode of(List<Rule> rules) {
+    ArrayNode list = Json.MAPPER.createArrayNode();
+    for (Rule rule : rules) {
+      ObjectNode json = Json.MAPPER.valueToTree(rule);
+      json.put("threshold", Objects.toString(rule.threshold(), null));
+      list.add(json.removeIf(value -> value.isNull() || (value.isObject() && value.isEmpty())));
+    }
+    return list;
+  }
+
+  private static Rule parseOne(JsonNode json) {
+    if (!json.hasNonNull("name")) {
+      throw MatchSettings.refusal("A rule is a JSON object with a 'name'.");
+    }
+    json.forEachEntry(
+        (key, _) -> {
+          if (!KEYS.contains(key)) {
+            throw MatchSettings.refusal("Unknown key '" + key + "'; expected one of " + KEYS + ".");
+          }
+        });
+    return new Rule(
+        text("name", json.get("name")),
+        valuesByField("where", json.path("where")),
+        valuesByField("except", json.path("except")),
+        json.hasNonNull("fields") ? texts("fields", json.get("fields")) : null,
+        optional(json, "tokeniser").orElse(null),
+        optional(json, "threshold").map(Threshold::parse).orElse(null),
+        optional(json, "values").map(Values::parse).orElse(null));
+  }
+
+  private static Map<String, List<String>> valuesByField(String key, JsonNode json) {
+    if (!json.isObject() && !json.isMissingNode() && !json.isNull()) {
+      throw MatchSettings.refusal(
+          "'" + key + "' gives fields' values, such as {\"kind\": [\"owner\"]}.");
+    }
+    Map<String, List<String>> values = new LinkedHashMap<>();
+    json.forEachEntry((field, some) -> values.put(field, texts(field, some)));
+    return values;
+  }
+
+  private static List<String> texts(String key, JsonNode json) {
+    if (!json.isArray()) {
+      throw MatchSettings.refusal("'" + key + "' takes a list, in square brackets.");
+    }
+    // Records' values are compared as written, and a parser does not keep a fraction's spelling.
+    if (json.valueStream().anyMatch(JsonNode::isFloatingPointNumber)) {
+      throw MatchSettings.refusal(
+          "Put the fractions under '" + key + "' in quotes, as records spell them.");
+    }
+    return json.valueStream().map(value -> text(key, value)).toList();
+  }
+
+  private static Optional<String> optional(JsonNode json, String key) {
+    return json.hasNonNull(key) ? Optional.of(text(key, json.get(key))) : Optional.empty();
+  }
+
+  private static String text(String key, JsonNode json) {
+    if (!json.isValueNode() || json.isNull() || !UTF_8.newEncoder().canEncode(json.asText())) {
+      throw MatchSettings.refusal("'" + key + "' takes text; found " + json + ".");
+    }
+    return json.asText();
+  }
+}
