@@ -11,10 +11,10 @@ import nearjoin.common.codec.ByteWriter;
  *
  * @param byId without those that the office did not hold
  */
-record DrawAnswer(List<HashedRecord> byPlace, List<HashedRecord> byId) {
-  record HashedRecord(String id, long[] tokens) {}
+public record DrawAnswer(List<HashedRecord> byPlace, List<HashedRecord> byId) {
+  public record HashedRecord(String id, long[] tokens) {}
 
-  byte[] encode() {
+  public byte[] encode() {
     var out = new ByteWriter();
     for (List<HashedRecord> records : List.of(byPlace, byId)) {
       out.list(records, record -> write(record, out));
@@ -22,7 +22,7 @@ record DrawAnswer(List<HashedRecord> byPlace, List<HashedRecord> byId) {
     return out.toBytes();
   }
 
-  static DrawAnswer decode(byte[] bytes) {
+  public static DrawAnswer decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new DrawAnswer(in.list(() -> read(in)), in.list(() -> read(in)));
   }

@@ -13,14 +13,19 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 
-/** The auditing voter's calls to the offices. An audit needs every one of them. */
-record OfficeCalls(Transport transport, Timing timing, ComputePool pool) {
+/**
+ * A voter's calls to the offices, for work that needs every answer.
+ *
+ * @param need starts the message of a failure, with {@code %s} for the office
+ */
+public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, String need) {
   /** Outlasts an office's restart. */
   private static final int PATIENCES_TO_WAIT = 6;
 
-  SortedMap<String, byte[]> askEach(
+  public SortedMap<String, byte[]> askEach(
       Collection<String> offices, Route route, Function<String, byte[]> request)
       throws InterruptedException {
     List<String> names = List.copyOf(offices);
@@ -35,7 +40,15 @@ record OfficeCalls(Transport transport, Timing timing, ComputePool pool) {
     return byOffice;
   }
 
-  <T> T compute(Callable<T> work) throws InterruptedException {
+  /** All that has been sent in a phase, of whose calls the voter is always one end. */
+  public static long bytesMoved(Traffic traffic, String phase) {
+    return traffic.byPhase().entrySet().stream()
+        .filter(it -> it.getKey().equals(phase) || it.getKey().equals(Traffic.HANDSHAKE))
+        .mapToLong(it -> it.getValue().sent() + it.getValue().received())
+        .sum();
+  }
+
+  public <T> T compute(Callable<T> work) throws InterruptedException {
     return pool.compute(work);
   }
 
@@ -48,7 +61,7 @@ record OfficeCalls(Transport transport, Timing timing, ComputePool pool) {
     } catch (NearjoinException e) {
       throw new NearjoinException(
           e.code() == ErrorCode.STATE_LOST ? ErrorCode.NOT_FOUND : e.code(),
-          "The audit needs " + office + "'s records as of the run. " + e.getMessage(),
+          need.formatted(office) + " " + e.getMessage(),
           e);
     }
   }

@@ -8,12 +8,12 @@ import nearjoin.common.codec.Hashes;
 
 /**
  * One record's partners in one office. A member of a huge cluster has thousands, so they are
- * compared by their count and a checksum, and named only while they are few.
+ * compared by their count and a checksum, and only the first few are named.
  */
-final class Partners {
+public final class Partners {
   private static final int MOST_NAMED = 4;
 
-  record Partner(String id, int overlap, int union) {
+  public record Partner(String id, int overlap, int union) {
     void write(ByteWriter out) {
       out.text(id).number(overlap).number(union);
     }
@@ -29,12 +29,10 @@ final class Partners {
     checksum += Hashes.digest(bytes.toBytes());
     if (++count <= MOST_NAMED) {
       named.add(partner);
-    } else {
-      named.clear();
     }
   }
 
-  long count() {
+  public long count() {
     return count;
   }
 
@@ -42,7 +40,7 @@ final class Partners {
     return count == named.size();
   }
 
-  List<Partner> named() {
+  public List<Partner> named() {
     return named;
   }
 

@@ -14,8 +14,8 @@ import nearjoin.common.codec.ByteWriter;
  * @param tokens the distinct hashes, the most used first, so that a record's gaps are small
  * @param records each as ascending places in {@code tokens}
  */
-record Probes(long[] tokens, List<long[]> records) {
-  static Probes of(List<long[]> hashedRecords) {
+public record Probes(long[] tokens, List<long[]> records) {
+  public static Probes of(List<long[]> hashedRecords) {
     var uses = new LongIntHashMap();
     hashedRecords.stream().flatMapToLong(Arrays::stream).forEach(hash -> uses.addTo(hash, 1));
     long[] tokens =

@@ -1,18 +1,16 @@
 package nearjoin.audit;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.audit.DrawAnswer.HashedRecord;
-import nearjoin.records.store.Position;
 
 /** What an audit looks at: records drawn evenly from all offices, and some published pairs. */
 final class Sample {
@@ -26,22 +24,19 @@ final class Sample {
 
   Sample(PublishedRun run, int size, long seed, OfficeCalls offices) throws InterruptedException {
     var random = new SplittableRandom(seed);
-    long total = run.cutoffs().values().stream().mapToLong(Position::records).sum();
-    long[] places =
-        (total <= size ? LongStream.range(0, total) : random.longs(0, total).distinct().limit(size))
-            .sorted()
-            .toArray();
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    run.cutoffs().forEach((office, cutoff) -> sizes.put(office, cutoff.records()));
+    Map<String, long[]> places = EvenDraw.places(sizes, size, random);
     pairs = offices.compute(() -> run.pairs().draw(size, random));
     Map<String, byte[]> requests = new TreeMap<>();
-    long first = 0;
+
     for (var cutoff : run.cutoffs().entrySet()) {
-      long[] own = within(places, first, cutoff.getValue().records());
+      long[] own = Objects.requireNonNull(places.get(cutoff.getKey()));
       List<String> ids = idsIn(cutoff.getKey());
       if (own.length > 0 || !ids.isEmpty()) {
         var scope = new Scope(cutoff.getValue(), run.settings(), seed);
         requests.put(cutoff.getKey(), new DrawRequest(scope, own, ids).encode());
       }
-      first += cutoff.getValue().records();
     }
     offices
         .askEach(requests.keySet(), DrawRequest.ROUTE, o -> Objects.requireNonNull(requests.get(o)))
@@ -74,12 +69,5 @@ final class Sample {
                 .map(AuditedPair::otherId))
         .distinct()
         .toList();
-  }
-
-  private static long[] within(long[] places, long first, long count) {
-    return Arrays.stream(places)
-        .map(at -> at - first)
-        .filter(at -> at >= 0 && at < count)
-        .toArray();
   }
 }

@@ -10,14 +10,14 @@ import nearjoin.common.codec.ByteWriter;
  *
  * @param partnersByProbe only of the probes that have any
  */
-record ScanAnswer(long recordsScanned, Map<Integer, Partners> partnersByProbe) {
-  byte[] encode() {
+public record ScanAnswer(long recordsScanned, Map<Integer, Partners> partnersByProbe) {
+  public byte[] encode() {
     ByteWriter out = new ByteWriter().number(recordsScanned).number(partnersByProbe.size());
     partnersByProbe.forEach((probe, partners) -> partners.write(out.number(probe)));
     return out.toBytes();
   }
 
-  static ScanAnswer decode(byte[] bytes) {
+  public static ScanAnswer decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     var answer = new ScanAnswer(in.number(), new TreeMap<>());
     for (int left = in.count(); left > 0; left--) {

@@ -9,14 +9,14 @@ import nearjoin.net.transport.Route;
  *
  * @param ownProbes ascending: the probes that came from this office, and so have no partner in it
  */
-record ScanRequest(Scope scope, long[] ownProbes, Probes probes) {
+public record ScanRequest(Scope scope, long[] ownProbes, Probes probes) {
   static final Route ROUTE = new Route(121, Audits.PHASE);
 
-  byte[] encode() {
+  public byte[] encode() {
     return probes.write(scope.write(new ByteWriter()).ascending(ownProbes)).toBytes();
   }
 
-  static ScanRequest decode(byte[] bytes) {
+  public static ScanRequest decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new ScanRequest(Scope.read(in), in.ascending(), Probes.read(in));
   }

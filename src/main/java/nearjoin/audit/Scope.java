@@ -2,15 +2,12 @@ package nearjoin.audit;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.function.Function;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.MatchSettingsCodec;
 import nearjoin.records.tokens.TokenSet;
-import nearjoin.records.tokens.Tokeniser;
 
 /**
  * What every request of an audit starts with: which of an office's records to read, and how. Its
@@ -18,32 +15,27 @@ import nearjoin.records.tokens.Tokeniser;
  *
  * @param seed of the tokens' hashes, so that a collision does not repeat in the next audit
  */
-record Scope(Position position, MatchSettings settings, long seed) {
+public record Scope(Position position, MatchSettings settings, long seed) {
   /** Two tokens that a pair does not share are taken for one in about 1 of 10^10 pairs. */
   static final int HASH_BYTES = 5;
 
   private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("audit-1");
 
-  ByteWriter write(ByteWriter out) {
+  public ByteWriter write(ByteWriter out) {
     return position.write(SETTINGS.write(out, settings)).fixed(seed, Long.BYTES);
   }
 
-  static Scope read(ByteReader in) {
+  public static Scope read(ByteReader in) {
     MatchSettings settings = SETTINGS.read(in);
     return new Scope(Position.read(in), settings, in.fixed(Long.BYTES));
   }
 
-  /** Gives a hash for each of a record's distinct tokens. For one thread. */
-  Function<Version, long[]> tokenHasher() {
-    var tokeniser = new Tokeniser(settings);
+  public long[] hashes(TokenSet tokens) {
     Hasher64 hasher = Hashing.komihash5_0(seed);
-    return record -> {
-      TokenSet tokens = tokeniser.tokenise(record.fields());
-      long[] hashes = new long[tokens.size()];
-      for (int at = 0; at < hashes.length; at++) {
-        hashes[at] = hasher.hashBytesToLong(tokens.utf8(at)) >>> (Long.SIZE - 8 * HASH_BYTES);
-      }
-      return hashes;
-    };
+    long[] hashes = new long[tokens.size()];
+    for (int at = 0; at < hashes.length; at++) {
+      hashes[at] = hasher.hashBytesToLong(tokens.utf8(at)) >>> (Long.SIZE - 8 * HASH_BYTES);
+    }
+    return hashes;
   }
 }
