@@ -33,6 +33,10 @@ final class Coverage {
     return Set.copyOf(runsByMode.keySet());
   }
 
+  synchronized Set<Fault> faults() {
+    return Set.copyOf(strikesByFault.keySet());
+  }
+
   synchronized boolean sawRoute(int route) {
     return nightsByStep.keySet().stream().anyMatch(step -> step.startsWith("route " + route + " "));
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import nearjoin.config.Protocol;
+import nearjoin.faults.Fault;
 import nearjoin.faults.Folders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -66,6 +67,7 @@ class SimulationTest {
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
     assertThat(coverage.spared(OFTEN_NIGHTS)).as("steps that no fault struck").isEmpty();
     if (SEEDS >= ENOUGH_SEEDS) {
+      assertThat(coverage.faults()).containsExactlyInAnyOrder(Fault.values());
       assertThat(coverage.modes()).contains("changes only", "failed");
       assertThat(coverage.sawRoute(Steps.SNAPSHOT_ROUTE)).as("a snapshot was sent").isTrue();
     }

@@ -158,6 +158,30 @@ class DivergedLogTest extends VoterCluster {
     }
   }
 
+  /** Nobody contradicts it while the other voters are down, and its roster has the higher version. */
+  @Test
+  void aVoterThatStartsAloneWithAForeignLogTakesNoMembersFromIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder.resolve("own"), 5, 3).up()) {
+      addPairAndRun(cluster, 1);
+      VOTERS.forEach(cluster::stop);
+      try (TestCluster other = new TestCluster(folder.resolve("other"), 3, 3).up()) {
+        other.control("a").putMember(new Member("f", "localhost:1", "", false, false));
+        setDeadline(other, "c", 77);
+        setDeadline(other, "c", 78);
+        other.close();
+        Folders.replace(log(cluster, "c"), log(other, "c"));
+      }
+      cluster.start("c");
+      awaitProblem(cluster, "c", "trust this voter");
+      // Time for the voter's own steps, in which it would adopt the roster.
+      Thread.sleep(TestCluster.TIMING.patience());
+      cluster.up();
+
+      assertThat(addPairAndRun(cluster, 2).cutoffs()).containsOnlyKeys("a", "b", "c", "d", "e");
+      assertThat(setAside(cluster, "c")).containsExactly("run-log.diverged-0");
+    }
+  }
+
   @Test
   void theLogOfAClusterUnderAnotherAuthorityIsRefusedUnchanged() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {

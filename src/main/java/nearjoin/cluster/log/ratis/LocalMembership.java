@@ -88,6 +88,16 @@ final class LocalMembership {
     }
   }
 
+  /** Ratis's close overlooks a candidate that wins meanwhile, which then leads a closed log. */
+  void standNoMore() {
+    try {
+      log.await(log.server().leaderElectionManagementAsync(holdBack(true)));
+      log.withdrawCandidacy();
+    } catch (IOException _) {
+      // Ratis has shut itself down.
+    }
+  }
+
   private LeaderElectionManagementRequest holdBack(boolean pause) {
     RaftGroupId group = log.division().getMemberId().getGroupId();
     long call = CallId.getAndIncrement();

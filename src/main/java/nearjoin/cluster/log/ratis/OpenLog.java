@@ -54,6 +54,23 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
    * the election timer, and so delay a new cluster by up to two election timeouts.
    */
   void raiseTerm(long term) throws IOException {
+    synchronized (division) {
+      if (division.getInfo().getCurrentTerm() < term) {
+        follow(term, "a new epoch");
+      }
+    }
+  }
+
+  /** Also waits for a candidate that has won and is taking the lead, under the same lock. */
+  void withdrawCandidacy() throws IOException {
+    synchronized (division) {
+      if (division.getInfo().isCandidate()) {
+        follow(division.getInfo().getCurrentTerm(), "closing");
+      }
+    }
+  }
+
+  private void follow(long term, String reason) throws IOException {
     try {
       Method follow =
           division
@@ -61,11 +78,7 @@ record OpenLog(RaftServer server, RaftServer.Division division, LogStateMachine 
               .getDeclaredMethod(
                   "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
       follow.setAccessible(true);
-      synchronized (division) {
-        if (division.getInfo().getCurrentTerm() < term) {
-          follow.invoke(division, term, false, "a new epoch");
-        }
-      }
+      follow.invoke(division, term, false, reason);
     } catch (ReflectiveOperationException e) {
       throw new IOException("Cannot store a new term: " + e.getCause(), e);
     }

@@ -208,6 +208,7 @@ final class RatisServer implements AutoCloseable {
 
   @Override
   public void close() {
+    membership.standNoMore();
     try {
       server.close();
     } catch (IOException e) {
