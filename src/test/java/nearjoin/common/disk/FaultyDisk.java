@@ -178,10 +178,24 @@ public final class FaultyDisk implements Disk {
     Files.deleteIfExists(path);
   }
 
+  /** The syncs wait until the lock is free, since their watcher may take locks of its own. */
   @Override
-  public synchronized void createFolder(Path folder) throws IOException {
-    requirePower();
-    Disk.super.createFolder(folder);
+  public void createFolder(Path folder) throws IOException {
+    List<Path> toSync = new ArrayList<>();
+    Disk withoutSyncs =
+        new Disk() {
+          @Override
+          public void syncFolder(Path parent) {
+            toSync.add(parent);
+          }
+        };
+    synchronized (this) {
+      requirePower();
+      withoutSyncs.createFolder(folder);
+    }
+    for (Path parent : toSync) {
+      syncFolder(parent);
+    }
   }
 
   @Override

@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,18 @@ class FaultyDiskTest {
             });
     assertThat(outcomes).allMatch(content -> content.startsWith("synced"));
     assertThat(outcomes).contains("synced", "synced" + tail).anyMatch(text -> text.contains("\0"));
+  }
+
+  /** The watcher of a simulation takes a lock under which other threads cut the power. */
+  @Test
+  void aWatcherHearsOfANewFoldersSyncsOutsideTheDisksLock() throws IOException {
+    FaultyDisk disk = new FaultyDisk(1);
+    Map<Path, Boolean> underLock = new HashMap<>();
+    disk.watchSyncs(path -> underLock.put(path, Thread.holdsLock(disk)));
+
+    disk.createFolder(root.resolve("a/b"));
+
+    assertThat(underLock).containsKeys(root, root.resolve("a")).doesNotContainValue(true);
   }
 
   @Test

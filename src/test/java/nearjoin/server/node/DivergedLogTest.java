@@ -158,7 +158,9 @@ class DivergedLogTest extends VoterCluster {
     }
   }
 
-  /** Nobody contradicts it while the other voters are down, and its roster has the higher version. */
+  /**
+   * Nobody contradicts it while the other voters are down, and its roster has the higher version.
+   */
   @Test
   void aVoterThatStartsAloneWithAForeignLogTakesNoMembersFromIt() throws Exception {
     try (TestCluster cluster = new TestCluster(folder.resolve("own"), 5, 3).up()) {

@@ -1,13 +1,13 @@
 package nearjoin.cluster.log.ratis;
 
 import static nearjoin.server.node.TestCluster.await;
-
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
+
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Ratis's close does not wait for a candidate that has won, which then leads a closed log. */
