@@ -6,6 +6,9 @@ import picocli.CommandLine.Option;
 
 /** The filters of the commands that read results. */
 final class SelectionOptions {
+  @Option(names = "--rule", paramLabel = "NAME", description = "Only under this rule.")
+  @Nullable String rule;
+
   @Option(names = "--office", paramLabel = "OFFICE", description = "Only with a record there.")
   @Nullable String office;
 
@@ -47,6 +50,7 @@ final class SelectionOptions {
 
   Target addTo(Target target) {
     return target
+        .with("rule", rule)
         .with("office", office)
         .with("kind", kind)
         .with("min_percent", leastPercent)

@@ -3,6 +3,7 @@ package nearjoin.join;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.ResultDelta;
 
 /** Finds a run's pairs, on the leader. */
@@ -28,8 +29,14 @@ public interface Join {
   /**
    * What a join found.
    *
+   * @param deltas by rule
    * @param carry what the next run needs to build on this one; a few kilobytes at most
    * @param notes facts for the run's report, such as the number of shards
    */
-  record Outcome(ResultDelta delta, byte[] carry, Map<String, String> notes) {}
+  record Outcome(Map<String, ResultDelta> deltas, byte[] carry, Map<String, String> notes) {
+    /** Of a run without rules. */
+    public Outcome(ResultDelta delta, byte[] carry, Map<String, String> notes) {
+      this(Map.of(Rule.NONE, delta), carry, notes);
+    }
+  }
 }

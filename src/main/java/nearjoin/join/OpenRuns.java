@@ -61,6 +61,7 @@ public interface OpenRuns {
    * An incomplete result.
    *
    * @param run the newest open run
+   * @param deltas by rule
    * @param behind the offices that it does not have as of the newest run, each with the run as of
    *     which it does: an open one, the base, or 0 for none
    * @param lackingOffices those and any others whose pairs may be missing
@@ -68,7 +69,7 @@ public interface OpenRuns {
    */
   record Interim(
       long run,
-      ResultDelta delta,
+      Map<String, ResultDelta> deltas,
       SortedMap<String, Long> behind,
       List<String> lackingOffices,
       SortedMap<Integer, String> lackingCells) {}

@@ -17,6 +17,6 @@ public interface OverlappingJoin {
    */
   default void forget(String office) throws IOException, InterruptedException {}
 
-  /** The outcome's delta is from the base of the open runs. */
+  /** The outcome's deltas are from the base of the open runs. */
   record Completed(long run, Join.Outcome outcome) {}
 }

@@ -12,6 +12,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.Publisher;
+import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.config.Protocol;
 import nearjoin.join.OpenRuns;
@@ -59,7 +60,7 @@ record LoggedOpenRuns(
   @Override
   public void publishInterim(Interim interim) throws InterruptedException {
     Window window = window();
-    Result result = publisher.interim(published, interim.delta(), window.settings().threshold());
+    Result result = publisher.interim(published, interim.deltas(), window.settings());
     InterimResult facts =
         new InterimResult(
             interim.run(),

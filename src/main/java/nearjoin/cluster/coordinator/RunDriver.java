@@ -162,7 +162,7 @@ final class RunDriver implements Runnable {
       throws InterruptedException {
     board.enter(PUBLISHING);
     RunReport run = report(number);
-    Publisher.Prepared prepared = publisher.prepare(run, base, outcome.delta());
+    Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
     RunTraffic traffic = count.collect(run, outcome.carry().length);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();

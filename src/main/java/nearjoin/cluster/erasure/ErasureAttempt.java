@@ -90,7 +90,13 @@ final class ErasureAttempt {
     List<RunSubjects> kept = keptRuns();
     return openErasure().isPresent()
         || kept.stream()
-            .anyMatch(run -> run.result().records().withId(name.office(), name.id()).isPresent())
+            .anyMatch(
+                run ->
+                    run.result()
+                        .records()
+                        .versionsOf(name.office(), name.id())
+                        .findAny()
+                        .isPresent())
         || !notes.notedSubjects(name, kept).isEmpty();
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Manifests;
 import nearjoin.results.update.WholeResultFile;
 
 /** Opens results by the digests that the run log has for them, and shares them among readers. */
@@ -18,7 +19,7 @@ final class OpenResults {
   private final Map<String, SoftReference<Result>> open = new ConcurrentHashMap<>();
 
   /** What results of version 1 became, by their logged digests. */
-  private final Map<String, Manifest> converted = new ConcurrentHashMap<>();
+  private final Map<String, Manifests> converted = new ConcurrentHashMap<>();
 
   OpenResults(ResultFiles files) {
     this.files = files;
@@ -42,10 +43,10 @@ final class OpenResults {
       return known;
     } else if (WholeResultFile.isOne(stored.get())) {
       Result result = WholeResultFile.convert(stored.get(), files.pages()::add);
-      converted.put(digest, result.segments().manifest());
+      converted.put(digest, result.segments().manifests());
       return Optional.of(remember(digest, result));
     }
-    Manifest manifest = Manifest.decode(stored.get());
+    Manifests manifest = Manifests.decode(stored.get());
     Map<String, PagedFile> parts = new HashMap<>();
     for (String part : manifest.files()) {
       Optional<PagedFile> file = files.paged(part);
@@ -60,7 +61,7 @@ final class OpenResults {
 
   /** Saves the manifest of a result whose other files are saved. */
   Result add(Result result) {
-    return remember(files.addBlob(result.segments().manifest().encode()), result);
+    return remember(files.addBlob(result.segments().manifests().encode()), result);
   }
 
   /** The digests of a result's files besides its manifest. Empty if this disk cannot tell. */
@@ -70,8 +71,12 @@ final class OpenResults {
             () ->
                 files
                     .localBlob(digest)
-                    .map(it -> WholeResultFile.isOne(it) ? Manifest.EMPTY : Manifest.decode(it)))
-        .map(Manifest::files);
+                    .map(
+                        it ->
+                            WholeResultFile.isOne(it)
+                                ? Manifests.of(Manifest.EMPTY)
+                                : Manifests.decode(it)))
+        .map(Manifests::files);
   }
 
   void closeAllBut(Set<String> digests) {

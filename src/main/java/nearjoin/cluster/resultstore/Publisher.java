@@ -1,13 +1,16 @@
 package nearjoin.cluster.resultstore;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Protocol;
-import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
 import nearjoin.results.query.Result;
@@ -15,7 +18,9 @@ import nearjoin.results.update.Renaming;
 import nearjoin.results.update.UpdateOptions;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's way from a join's delta to a result that the run log can name. */
+/**
+ * The leader's way from a join's deltas, one for each rule, to a result that the run log can name.
+ */
 public record Publisher(ResultStore store, Waits waits) {
   /** A complete run, and its result. */
   public record Base(RunReport report, Result result) {}
@@ -34,17 +39,21 @@ public record Publisher(ResultStore store, Waits waits) {
   }
 
   /** Builds a run's result and replicates it. It stays until the run ends, or the log drops it. */
-  public Prepared prepare(RunReport run, Optional<Base> base, ResultDelta delta)
+  public Prepared prepare(RunReport run, Optional<Base> base, Map<String, ResultDelta> deltas)
       throws InterruptedException {
     boolean rerun = log().read(state -> state.runs().isRerun(run, state.settings().nightly()));
-    Renaming.Judge judge =
-        base.map(it -> judge(it.report(), run, delta)).orElse(Renaming.Judge.NONE);
-    UpdateOptions options =
-        UpdateOptions.of(resultOf(base), delta, run.settings().threshold())
-            .newSince(nightBefore(rerun));
-    ResultStore.Built built = build(base, delta, options, judge, false);
+    List<ResultStore.RuleChange> changes = new ArrayList<>();
+    for (MatchSettings rule : run.settings().byRule()) {
+      ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
+      Renaming.Judge judge =
+          base.map(it -> judge(it.report(), run, rule, delta)).orElse(Renaming.Judge.NONE);
+      UpdateOptions options =
+          options(base, delta, rule).newSince(nightBefore(rerun).ofRule(rule.rule()));
+      changes.add(new ResultStore.RuleChange(rule.rule(), delta, options, judge));
+    }
+    ResultStore.Built built = build(base, changes, false);
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
-    replicate(built.result().digest(), baseDigest, built.update());
+    replicate(built.result().digest(), baseDigest, built.updates());
     return new Prepared(
         built.result(),
         rerun,
@@ -55,10 +64,16 @@ public record Publisher(ResultStore store, Waits waits) {
    * Builds a result on this voter alone. Another fetches it by its digest, when someone reads it
    * there. It stays until the next interim result is built, or for as long as the log names it.
    */
-  public Result interim(Optional<Base> base, ResultDelta delta, Threshold threshold)
+  public Result interim(
+      Optional<Base> base, Map<String, ResultDelta> deltas, MatchSettings settings)
       throws InterruptedException {
-    UpdateOptions options = UpdateOptions.of(resultOf(base), delta, threshold).withoutCompaction();
-    return build(base, delta, options, Renaming.Judge.NONE, true).result();
+    List<ResultStore.RuleChange> changes = new ArrayList<>();
+    for (MatchSettings rule : settings.byRule()) {
+      ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
+      UpdateOptions options = options(base, delta, rule).withoutCompaction();
+      changes.add(new ResultStore.RuleChange(rule.rule(), delta, options, Renaming.Judge.NONE));
+    }
+    return build(base, changes, true).result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
@@ -77,7 +92,8 @@ public record Publisher(ResultStore store, Waits waits) {
    * From one run to the next, the signature protocol renames a record only if its tokens changed,
    * or if its office starts afresh. Asking any other office would waste bytes.
    */
-  private Renaming.Judge judge(RunReport base, RunReport run, ResultDelta delta) {
+  private Renaming.Judge judge(
+      RunReport base, RunReport run, MatchSettings rule, ResultDelta delta) {
     boolean namesLast =
         log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))
             && !delta.fromNothing()
@@ -86,31 +102,26 @@ public record Publisher(ResultStore store, Waits waits) {
         store.context(),
         base,
         run,
+        rule,
         office -> !namesLast || delta.droppedOffices().contains(office));
+  }
+
+  private static UpdateOptions options(Optional<Base> base, ResultDelta delta, MatchSettings rule) {
+    return UpdateOptions.of(resultOf(base).ofRule(rule.rule()), delta, rule.threshold());
   }
 
   /** The base may have been open for hours. It is opened again, and so repaired if need be. */
   private ResultStore.Built build(
-      Optional<Base> base,
-      ResultDelta delta,
-      UpdateOptions options,
-      Renaming.Judge judge,
-      boolean interim)
+      Optional<Base> base, List<ResultStore.RuleChange> changes, boolean interim)
       throws InterruptedException {
     return onOwnDisk(
-        () ->
-            store.build(
-                resultOf(open(base.map(Base::report)).or(() -> base)),
-                delta,
-                options,
-                judge,
-                interim));
+        () -> store.build(resultOf(open(base.map(Base::report)).or(() -> base)), changes, interim));
   }
 
-  private void replicate(String digest, @Nullable String base, List<String> update)
+  private void replicate(String digest, @Nullable String base, List<ResultStore.Update> updates)
       throws InterruptedException {
     new Replication(store.context(), waits)
-        .spread(ResultStore.HOLD, new ResultStore.Holding(log().applied(), digest, base, update));
+        .spread(ResultStore.HOLD, new ResultStore.Holding(log().applied(), digest, base, updates));
   }
 
   private Result nightBefore(boolean rerun) throws InterruptedException {

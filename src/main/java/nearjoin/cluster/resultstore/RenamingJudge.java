@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.update.Renaming;
 
 /**
@@ -17,7 +18,11 @@ import nearjoin.results.update.Renaming;
  * answer, its records count as changed, which only marks their clusters new.
  */
 record RenamingJudge(
-    StoreContext context, RunReport before, RunReport now, Predicate<String> worthAsking)
+    StoreContext context,
+    RunReport before,
+    RunReport now,
+    MatchSettings rule,
+    Predicate<String> worthAsking)
     implements Renaming.Judge {
   @Override
   public Set<Renaming> unchanged(Set<Renaming> renamed) {
@@ -50,7 +55,7 @@ record RenamingJudge(
         Stream.of(before, now)
             .map(run -> Objects.requireNonNull(run.cutoffs().get(office)))
             .toList();
-    return new TokenDigests(now.settings(), cutoffs, ids)
+    return new TokenDigests(rule, cutoffs, ids)
         .ask(context, office).entrySet().stream()
             .filter(
                 it ->

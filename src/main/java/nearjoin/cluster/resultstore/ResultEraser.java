@@ -56,7 +56,7 @@ public record ResultEraser(ResultStore store) {
         continue;
       }
       String to = from;
-      if (run.run() <= lastRun && result.records().withId(office, id).isPresent()) {
+      if (run.run() <= lastRun && result.records().versionsOf(office, id).findAny().isPresent()) {
         result = store.without(from, office, id);
         to = result.digest();
         new Replication(store.context(), Waits.briefly(store.context().timing()))

@@ -7,7 +7,7 @@ import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
 import nearjoin.net.transport.Route;
 import nearjoin.results.format.PagedFile;
-import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Manifests;
 import nearjoin.results.update.WholeResultFile;
 
 /**
@@ -58,7 +58,7 @@ final class ResultFiles {
     blobs
         .get(result)
         .filter(it -> it.length > 0 && !WholeResultFile.isOne(it))
-        .ifPresent(it -> Manifest.requireVersion(new ByteReader(it)));
+        .ifPresent(it -> Manifests.readVersion(new ByteReader(it)));
   }
 
   /** Like {@link #blob}. */

@@ -5,8 +5,11 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.concurrent.Parallel;
@@ -43,16 +46,25 @@ public final class ResultStore {
    * Asks a voter to sync a file that the caller holds.
    *
    * @param logIndex the voter first applies this much, so it knows of the run and sweeps nothing
-   * @param update for a result: the digests of the parts that make it from the base
+   * @param updates for a result: how it is made from the base, rule by rule
    */
   record Holding(
       @JsonProperty("logIndex") long logIndex,
       @JsonProperty("digest") String digest,
       @JsonProperty("base") @Nullable String base,
-      @JsonProperty("update") List<String> update) {}
+      @JsonProperty("updates") List<Update> updates) {}
 
-  /** A result on this voter's disk, and the digests of its update's parts. */
-  record Built(Result result, List<String> update) {}
+  /** The digests of one rule's new result, and of the parts that make it. */
+  record Update(
+      @JsonProperty("rule") String rule,
+      @JsonProperty("digest") String digest,
+      @JsonProperty("parts") List<String> parts) {}
+
+  /** What a run changes under one rule. */
+  record RuleChange(String rule, ResultDelta delta, UpdateOptions options, Renaming.Judge judge) {}
+
+  /** A result on this voter's disk, and how other voters can make it. */
+  record Built(Result result, List<Update> updates) {}
 
   public ResultStore(StoreContext context, Disk disk, Path folder) {
     this.context = context;
@@ -145,11 +157,11 @@ public final class ResultStore {
                       () ->
                           new NearjoinException(
                               ErrorCode.SUPERSEDED, "The result " + digest + " is gone."));
-          int record = old.records().withId(office, id).orElseThrow();
+
           Result result =
               results.add(
                   Parallel.onPlatformThread(
-                      () -> RecordRemoval.of(old, record, files.pages()::add)));
+                      () -> RecordRemoval.of(old, office, id, files.pages()::add)));
           sweeper.spareReplacement(result.digest(), digest);
           return result;
         });
@@ -161,18 +173,30 @@ public final class ResultStore {
   }
 
   /** An interim result stays until the next is built, and has no update. */
-  Built build(
-      Result base, ResultDelta delta, UpdateOptions options, Renaming.Judge judge, boolean interim)
-      throws InterruptedException {
+  Built build(Result base, List<RuleChange> changes, boolean interim) throws InterruptedException {
     return changing.take(
         () -> {
-          ResultUpdate update =
-              ResultUpdate.prepare(base, delta, options, judge, files.pages()::add);
-          Result result = results.add(update.result());
-          List<String> parts =
-              interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
-          sweeper.spareResult(result.digest(), parts, interim);
-          return new Built(result, parts);
+          SequencedMap<String, Result> byRule = new LinkedHashMap<>();
+          List<Update> updates = new ArrayList<>();
+          for (RuleChange change : changes) {
+            ResultUpdate update =
+                ResultUpdate.prepare(
+                    base.ofRule(change.rule()),
+                    change.delta(),
+                    change.options(),
+                    change.judge(),
+                    files.pages()::add);
+            byRule.put(change.rule(), update.result());
+            List<String> parts =
+                interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
+            updates.add(new Update(change.rule(), update.result().digest(), parts));
+          }
+          Result result = results.add(Result.of(byRule));
+          sweeper.spareResult(
+              result.digest(),
+              updates.stream().flatMap(it -> it.parts().stream()).toList(),
+              interim);
+          return new Built(result, updates);
         });
   }
 
@@ -181,7 +205,7 @@ public final class ResultStore {
     String digest = holding.digest();
     return changing.take(
         () -> {
-          if (holding.update().isEmpty()) {
+          if (holding.updates().isEmpty()) {
             if (files.localBlob(digest).isEmpty()) {
               files.addBlob(digest, files.blobFrom(leader, digest));
             }
@@ -199,10 +223,15 @@ public final class ResultStore {
   private Result apply(String leader, Holding holding) throws InterruptedException {
     Result base =
         holding.base() == null ? Result.EMPTY : results.open(holding.base()).orElse(Result.EMPTY);
-    ResultUpdate.Receiver receiver = new ResultUpdate.Receiver(base, files.pages()::add);
-    for (String part : holding.update()) {
-      receiver.apply(files.blobFrom(leader, part));
+    SequencedMap<String, Result> byRule = new LinkedHashMap<>();
+    for (Update update : holding.updates()) {
+      ResultUpdate.Receiver receiver =
+          new ResultUpdate.Receiver(base.ofRule(update.rule()), files.pages()::add);
+      for (String part : update.parts()) {
+        receiver.apply(files.blobFrom(leader, part));
+      }
+      byRule.put(update.rule(), receiver.finish(update.digest()));
     }
-    return results.add(receiver.finish(holding.digest()));
+    return results.add(Result.of(byRule));
   }
 }

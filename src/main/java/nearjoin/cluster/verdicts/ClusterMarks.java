@@ -23,7 +23,7 @@ final class ClusterMarks {
   private final Map<Key, Marks> bySegment = new ConcurrentHashMap<>();
 
   /** Whether a verdict holds depends on the offices' incarnations too. */
-  private record Key(String segment, Map<String, Integer> incarnations) {}
+  private record Key(String segment, String rule, Map<String, Integer> incarnations) {}
 
   BitSet having(VerdictReader reader, LiveSegment segment, Predicate<Mark> wanted) {
     Map<String, Integer> incarnations = new HashMap<>();
@@ -34,7 +34,8 @@ final class ClusterMarks {
         .forEach((office, cutoff) -> incarnations.put(office, cutoff.incarnation()));
     incarnations.values().removeIf(incarnation -> incarnation == 0);
     return bySegment
-        .computeIfAbsent(new Key(segment.item().segment(), incarnations), _ -> new Marks())
+        .computeIfAbsent(
+            new Key(segment.item().segment(), segment.rule(), incarnations), _ -> new Marks())
         .having(reader, segment, wanted);
   }
 

@@ -22,7 +22,9 @@ public record NoteEraser(VerdictStore store) {
     Set<Subject.Key> clusters = new HashSet<>();
     for (RunSubjects run : kept) {
       Clusters all = run.result().clusters();
-      run.result().records().withId(name.office(), name.id()).stream()
+      run.result()
+          .records()
+          .versionsOf(name.office(), name.id())
           .flatMap(record -> all.numberOf(record).stream())
           .forEach(number -> clusters.add(run.of(all.get(number).records()).key()));
     }

@@ -44,17 +44,17 @@ public record RunSubjects(RunReport report, Result result) {
           Hashes.mix(table.sequence(records[at])) + incarnation(table.office(records[at]));
       versions += Hashes.mix(hashes[at] ^ Hashes.mix(version));
     }
-    return new Subject(Subject.keyOf(hashes), records, versions);
+    return new Subject(Subject.keyOf(table.rule(records[0]), hashes), records, versions);
   }
 
-  /** The pair or cluster that has just the history's offices and ids. */
+  /** The pair or cluster that has just the history's rule, offices and ids. */
   public Optional<Subject> find(VerdictHistory history) {
     return find(history, new RecordFinder(result.segments().all()));
   }
 
   Optional<Subject> find(VerdictHistory history, RecordFinder finder) {
     Subject.Name name = history.names().getFirst();
-    int first = finder.withId(name.office(), StoredIds.of(name.id()));
+    int first = finder.ofRule(history.rule()).withId(name.office(), StoredIds.of(name.id()));
     if (first == RecordTable.ABSENT) {
       return Optional.empty();
     }
@@ -80,6 +80,10 @@ public record RunSubjects(RunReport report, Result result) {
 
   List<Subject.Name> names(Subject subject) {
     return Arrays.stream(subject.records()).limit(NAMED_RECORDS).mapToObj(this::name).toList();
+  }
+
+  String rule(Subject subject) {
+    return result.records().rule(subject.records()[0]);
   }
 
   Subject.Name name(int record) {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import nearjoin.common.codec.Hashes;
+import nearjoin.results.PairChecksum;
 import nearjoin.results.StoredIds;
 import nearjoin.results.segment.LiveSegment;
 
@@ -17,7 +18,7 @@ public record Subject(Key key, int[] records, long versions) {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   /**
-   * Depends on the offices and ids alone, in any order.
+   * Depends on the rule, offices and ids alone, in any order.
    *
    * @param anchor the {@link #hash} of one of the records, by which verdicts are filed
    * @param all a hash of them all
@@ -36,15 +37,17 @@ public record Subject(Key key, int[] records, long versions) {
     return hash(segment.records().office(record), segment.records().storedId(record));
   }
 
-  public static Key keyOf(Name... names) {
+  public static Key keyOf(String rule, Name... names) {
     return keyOf(
+        rule,
         Arrays.stream(names).mapToLong(it -> hash(it.office(), StoredIds.of(it.id()))).toArray());
   }
 
-  static Key keyOf(long[] hashes) {
+  static Key keyOf(String rule, long[] hashes) {
     // The least hash itself would not be spread evenly.
     long anchor =
         Arrays.stream(hashes).reduce((a, b) -> Hashes.mix(a) < Hashes.mix(b) ? a : b).orElseThrow();
-    return new Key(anchor, Arrays.stream(hashes).map(Hashes::mix).sum());
+    return new Key(
+        anchor, Arrays.stream(hashes).map(Hashes::mix).sum() * PairChecksum.ofRule(rule));
   }
 }

@@ -23,12 +23,14 @@ final class SubjectDigests {
   private final StoreContext context;
   private final MatchSettings settings;
 
-  /** Ids by office and cutoff. */
-  private final Map<String, Map<Position, Set<String>>> wanted = new HashMap<>();
+  /** Ids by office and reading. */
+  private final Map<String, Map<Reading, Set<String>>> wanted = new HashMap<>();
 
   private final Map<Version, Long> digests = new ConcurrentHashMap<>();
 
-  private record Version(Subject.Name name, Position cutoff) {}
+  private record Reading(Position cutoff, MatchSettings rule) {}
+
+  private record Version(Subject.Name name, Reading reading) {}
 
   /** Old and new versions are both read under these settings, so changing them lapses nothing. */
   SubjectDigests(StoreContext context, MatchSettings settings) {
@@ -37,11 +39,12 @@ final class SubjectDigests {
   }
 
   void want(VerdictCarrier.Sighting sighting) {
+    MatchSettings rule = ruleOf(sighting);
     for (int record : sighting.subject().records()) {
-      Version version = version(sighting.run(), record);
+      Version version = version(sighting.run(), record, rule);
       wanted
           .computeIfAbsent(version.name().office(), _ -> new HashMap<>())
-          .computeIfAbsent(version.cutoff(), _ -> new TreeSet<>())
+          .computeIfAbsent(version.reading(), _ -> new TreeSet<>())
           .add(version.name().id());
     }
   }
@@ -55,10 +58,11 @@ final class SubjectDigests {
 
   /** Empty if an office has not answered, and unknown if one cannot tell. */
   OptionalLong of(VerdictCarrier.Sighting sighting) {
+    MatchSettings rule = ruleOf(sighting);
     long sum = 0;
     boolean unknown = false;
     for (int record : sighting.subject().records()) {
-      Long digest = digests.get(version(sighting.run(), record));
+      Long digest = digests.get(version(sighting.run(), record, rule));
       if (digest == null) {
         return OptionalLong.empty();
       }
@@ -70,10 +74,11 @@ final class SubjectDigests {
 
   private Nothing ask(String office) throws InterruptedException {
     boolean retired = !context.log().read(state -> state.roster().hasMember(office));
-    for (Map.Entry<Position, Set<String>> ids :
+    for (Map.Entry<Reading, Set<String>> ids :
         Objects.requireNonNull(wanted.get(office)).entrySet()) {
       TokenDigests question =
-          new TokenDigests(settings, List.of(ids.getKey()), List.copyOf(ids.getValue()));
+          new TokenDigests(
+              ids.getKey().rule(), List.of(ids.getKey().cutoff()), List.copyOf(ids.getValue()));
       Map<String, long[]> answers = retired ? Map.of() : question.ask(context, office);
       for (String id : ids.getValue()) {
         long digest = answers.getOrDefault(id, new long[] {TokenDigests.UNKNOWN})[0];
@@ -83,8 +88,17 @@ final class SubjectDigests {
     return NOTHING;
   }
 
-  private static Version version(RunSubjects run, int record) {
+  /** A rule that has been removed is read as it was, in case it comes back. */
+  private MatchSettings ruleOf(VerdictCarrier.Sighting sighting) {
+    String rule = sighting.run().rule(sighting.subject());
+    return settings
+        .ofRule(rule)
+        .or(() -> sighting.run().report().settings().ofRule(rule))
+        .orElseThrow();
+  }
+
+  private static Version version(RunSubjects run, int record, MatchSettings rule) {
     Subject.Name name = run.name(record);
-    return new Version(name, run.cutoff(name.office()));
+    return new Version(name, new Reading(run.cutoff(name.office()), rule));
   }
 }

@@ -6,15 +6,17 @@ import java.util.List;
 import java.util.Objects;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.StoredIds;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that happened to a subject's verdict. Its bytes are {@code key.all} (8), {@code
- * key.anchor} (8), the kind, {@code versions} (8), and then the other fields in order.
+ * key.anchor} (8), the kind, {@code versions} (8), and then the other fields in order. The rule is
+ * left out if it is empty.
  *
  * @param size how many records the subject has
- * @param names its first records
+ * @param names its first records. Like the rule, only an auditor's write has them
  * @param versions those of the {@link Subject} as the event found it
  * @param detail if carried, the versions that it came from. If lapsed, a digest of the tokens on
  *     which it was given
@@ -30,7 +32,8 @@ public record VerdictEvent(
     long run,
     String by,
     Instant at,
-    @Nullable Verdict verdict) {
+    @Nullable Verdict verdict,
+    String rule) {
   static final int KIND_OFFSET = 2 * Long.BYTES;
 
   /** Stored by their places here. */
@@ -70,7 +73,8 @@ public record VerdictEvent(
         verdict == null ? run.report().run() : verdict.run(),
         by,
         at,
-        verdict);
+        verdict,
+        run.rule(subject));
   }
 
   VerdictEvent withoutNote() {
@@ -78,7 +82,7 @@ public record VerdictEvent(
         verdict == null
             ? null
             : new Verdict(verdict.finding(), "", by, at, run, verdict.assignee());
-    return new VerdictEvent(key, kind, versions, detail, size, names, run, by, at, blank);
+    return new VerdictEvent(key, kind, versions, detail, size, names, run, by, at, blank, rule);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -91,7 +95,7 @@ public record VerdictEvent(
       out.number(verdict.finding() == null ? 0 : 1 + verdict.finding().ordinal());
       out.text(verdict.note()).text(Objects.requireNonNullElse(verdict.assignee(), ""));
     }
-    return out.toBytes();
+    return (rule.isEmpty() ? out : out.text(rule)).toBytes();
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -119,7 +123,8 @@ public record VerdictEvent(
               run,
               in.text());
     }
-    return new VerdictEvent(key, kind, versions, detail, size, names, run, by, at, verdict);
+    String rule = in.remaining() > 0 ? in.text() : Rule.NONE;
+    return new VerdictEvent(key, kind, versions, detail, size, names, run, by, at, verdict, rule);
   }
 
   static Subject.Key readKey(ByteReader in) {

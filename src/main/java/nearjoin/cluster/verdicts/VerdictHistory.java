@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
 
 /** A subject's events, and what they add up to. */
@@ -71,6 +72,11 @@ public final class VerdictHistory {
     return events.getFirst().event().names();
   }
 
+  /** Like {@link #size}, for a history that has events. */
+  public String rule() {
+    return events.getFirst().event().rule();
+  }
+
   boolean hasNotes() {
     return events.stream()
         .map(it -> it.event().verdict())
@@ -93,7 +99,7 @@ public final class VerdictHistory {
   VerdictEvent next(VerdictEvent.Kind kind, long versions, long detail, RunReport run) {
     Instant at = Instant.ofEpochMilli(run.finishedAtMillis());
     return new VerdictEvent(
-        key, kind, versions, detail, size(), List.of(), run.run(), "", at, null);
+        key, kind, versions, detail, size(), List.of(), run.run(), "", at, null, Rule.NONE);
   }
 
   private void apply(Numbered numbered) {

@@ -29,6 +29,9 @@ record VerdictImporter(VerdictStore store) {
   private record Anchor(String office, long sequence) {}
 
   void importInto(RunSubjects run) throws InterruptedException {
+    if (run.result().hasRules()) {
+      return;
+    }
     List<byte[]> events = new ArrayList<>();
     List<String> keys = new ArrayList<>();
     int bytes = 0;

@@ -20,7 +20,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
    *
    * @param records up to 16 of them
    */
-  public record Lapsed(List<Subject.Name> records, int size, Verdict verdict) {}
+  public record Lapsed(List<Subject.Name> records, int size, Verdict verdict, String rule) {}
 
   public @Nullable Verdict on(int... records) {
     if (view.serial() == 0) {
@@ -55,7 +55,9 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
                 history
                     .lapsedBy(run.report().run())
                     .filter(_ -> run.find(history).map(history::on).isEmpty())
-                    .map(verdict -> new Lapsed(history.names(), history.size(), verdict))
+                    .map(
+                        verdict ->
+                            new Lapsed(history.names(), history.size(), verdict, history.rule()))
                     .stream());
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
 
 /** Auditors' writes about one run. Each returns once a majority of the voters has it on disk. */
@@ -97,7 +98,8 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
               now,
               by,
               Instant.now(),
-              null);
+              null,
+              Rule.NONE);
       store.append(view, now, List.of(event));
     }
   }

@@ -98,7 +98,7 @@ final class BlockDifference {
   private BitSet settledMembers() {
     BitSet same = new BitSet();
     int number = commonestOtherBlock();
-    if (number == Blocks.NONE || !block.threshold().equals(other.threshold())) {
+    if (number == Blocks.NONE || !block.threshold().equals(other.block(number).threshold())) {
       return same;
     }
     ResultBlock twin = other.block(number);

@@ -15,11 +15,19 @@ public interface ClusterFilter {
   /** Clears, from a set of the segment's clusters, those that do not pass. */
   void narrow(Segments result, LiveSegment segment, BitSet clusters);
 
+  static ClusterFilter ofRule(String rule) {
+    return (_, segment, clusters) -> {
+      if (!segment.rule().equals(rule)) {
+        clusters.clear();
+      }
+    };
+  }
+
   /** Those with a record that is new since the night before. */
   static ClusterFilter fresh() {
-    return (result, segment, clusters) ->
+    return (_, segment, clusters) ->
         segment.clusters().ranges().stream()
-            .filter(range -> range.birth() <= result.manifest().newSince())
+            .filter(range -> range.birth() <= segment.manifest().newSince())
             .forEach(range -> clusters.clear(range.from(), range.to()));
   }
 

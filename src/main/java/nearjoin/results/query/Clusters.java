@@ -32,8 +32,8 @@ public final class Clusters {
 
   Clusters(Segments segments) {
     this.segments = segments;
-    int newSince = segments.manifest().newSince();
     for (LiveSegment segment : segments.all()) {
+      int newSince = segment.manifest().newSince();
       placesBySegment.add(new TreeMap<>());
       segment.clusters().ranges().stream()
           .filter(range -> range.size() > 1)

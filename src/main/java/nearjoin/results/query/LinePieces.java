@@ -10,7 +10,7 @@ import nearjoin.results.StoredIds;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Segments;
 
-/** The three pieces of a pair's line: its two records and its score. Threads may share it. */
+/** The pieces of a pair's line: its two records, its score and its rule. Threads may share it. */
 final class LinePieces {
   private static final int REMEMBERED_ENDINGS = 1 << 14;
   private static final int SLOTS_FOR_A_UNION = 128;
@@ -20,16 +20,23 @@ final class LinePieces {
   private final Side first;
   private final Side second;
 
+  /** By segment. */
+  private final byte[][] afterScores;
+
   /** Entries are immutable, so a race costs only a repeat. */
   private final Ending[] endings = new Ending[REMEMBERED_ENDINGS];
 
   private record Ending(int overlap, int union, byte[] text) {}
 
-  LinePieces(Segments segments, PairFormat format) {
+  LinePieces(Segments segments, PairFormat format, boolean withRule) {
     this.segments = segments;
     this.format = format;
     first = new Side(format.beforeFirstOffice(), format.beforeId('a'));
     second = new Side(format.beforeSecondOffice(), format.beforeId('b'));
+    afterScores =
+        segments.all().stream()
+            .map(it -> format.afterScore(withRule ? it.rule() : null).getBytes(UTF_8))
+            .toArray(byte[][]::new);
   }
 
   Segments segments() {
@@ -42,6 +49,10 @@ final class LinePieces {
 
   Side second() {
     return second;
+  }
+
+  byte[] afterScore(LiveSegment home) {
+    return afterScores[home.place()];
   }
 
   byte[] ending(int overlap, int union) {

@@ -51,6 +51,7 @@ final class PairBatch {
       pieces.first().append(homes[pair], firsts[pair], lines);
       pieces.second().append(homes[pair], seconds[pair], lines);
       lines.append(pieces.ending(overlaps[pair], unions[pair]));
+      lines.append(pieces.afterScore(homes[pair]));
     }
     return lines;
   }

@@ -1,7 +1,10 @@
 package nearjoin.results.query;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import nearjoin.results.PairSink;
@@ -10,26 +13,27 @@ import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 
 /**
- * The pairs that one result has and another lacks. A pair is known by its offices and ids, so a
- * corrected record that still matches makes no difference. Clusters that both results have in the
+ * The pairs that one result has and another lacks. A pair is known by its rule, offices and ids, so
+ * a corrected record that still matches makes no difference. Clusters that both results have in the
  * same segment are not looked at.
  */
 public final class PairDifference {
   private final Result result;
   private final Result other;
   private final List<BitSet> ownClusters;
-  private final RecordFinder counterparts;
+  private final Map<String, RecordFinder> counterparts = new HashMap<>();
 
   public PairDifference(Result result, Result other) {
     this.result = result;
     this.other = other;
     ownClusters = result.segments().clustersNotIn(other.segments());
     List<BitSet> theirs = other.segments().clustersNotIn(result.segments());
-    counterparts =
+    RecordFinder changed =
         new RecordFinder(
             other.segments().all().stream()
                 .filter(it -> !theirs.get(it.place()).isEmpty())
                 .toList());
+    result.rules().forEach(rule -> counterparts.put(rule, changed.ofRule(rule)));
   }
 
   /** Reports pairs of the first result's records, with its scores. */
@@ -71,8 +75,9 @@ public final class PairDifference {
                     result.block(segment.firstBlock() + it), other, this::counterpart));
   }
 
-  /** The other result's record with that office and id. */
+  /** The other result's record with that rule, office and id. */
   private int counterpart(int record) {
-    return counterparts.withId(result.records().office(record), result.records().storedId(record));
+    return Objects.requireNonNull(counterparts.get(result.records().rule(record)))
+        .withId(result.records().office(record), result.records().storedId(record));
   }
 }

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import nearjoin.results.Score;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a pair becomes a line of text. A line is made of pieces that {@link PairWriter} can reuse:
@@ -76,8 +77,10 @@ public enum PairFormat {
     return from < to;
   }
 
-  String header() {
-    return this == JSONL ? "" : "office_a,id_a,office_b,id_b,overlap,union,jaccard\n";
+  String header(boolean withRule) {
+    return this == JSONL
+        ? ""
+        : "office_a,id_a,office_b,id_b,overlap,union,jaccard" + (withRule ? ",rule\n" : "\n");
   }
 
   String beforeFirstOffice() {
@@ -100,8 +103,15 @@ public enum PairFormat {
             + score.union()
             + ",\"jaccard\":"
             + score.jaccard()
-            + "}\n"
-        : "," + score.overlap() + "," + score.union() + "," + score.jaccard() + "\n";
+        : "," + score.overlap() + "," + score.union() + "," + score.jaccard();
+  }
+
+  /** What follows the score. The rule is null where lines have none. */
+  String afterScore(@Nullable String rule) {
+    if (this == JSONL) {
+      return rule == null ? "}\n" : ",\"rule\":\"" + cell(rule) + "\"}\n";
+    }
+    return rule == null ? "\n" : "," + cell(rule) + "\n";
   }
 
   /** Naming what is safe covers the blanks and full-width signs that lists of dangers forget. */

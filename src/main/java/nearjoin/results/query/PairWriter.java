@@ -42,13 +42,14 @@ public final class PairWriter implements PairSink {
   private int rowLength;
   private int first = RecordTable.ABSENT;
   private byte[] firstPiece = new byte[0];
+  private byte[] lastPiece = new byte[0];
 
   private final Queue<CompletableFuture<Lines>> formatting = new ArrayDeque<>();
   private PairBatch batch;
 
-  private PairWriter(Result result, PairFormat format, OutputStream out) {
+  private PairWriter(Result result, PairFormat format, boolean withRule, OutputStream out) {
     this.out = out;
-    pieces = new LinePieces(result.segments(), format);
+    pieces = new LinePieces(result.segments(), format, withRule);
     batch = new PairBatch(pieces);
     int slots =
         Math.clamp(
@@ -64,9 +65,20 @@ public final class PairWriter implements PairSink {
   public static void write(
       Result result, Consumer<PairSink> pairs, PairFormat format, OutputStream out)
       throws IOException {
-    out.write(format.header().getBytes(UTF_8));
+    write(result, pairs, format, result.hasRules(), out);
+  }
+
+  /** The same, with or without the last column, {@code rule}. */
+  public static void write(
+      Result result,
+      Consumer<PairSink> pairs,
+      PairFormat format,
+      boolean withRule,
+      OutputStream out)
+      throws IOException {
+    out.write(format.header(withRule).getBytes(UTF_8));
     out.flush();
-    PairWriter writer = new PairWriter(result, format, out);
+    PairWriter writer = new PairWriter(result, format, withRule, out);
     try {
       pairs.accept(writer);
       writer.finish();
@@ -83,6 +95,7 @@ public final class PairWriter implements PairSink {
       lines.append(firstPiece(a));
       lines.append(secondPiece(b));
       lines.append(pieces.ending(overlap, union));
+      lines.append(lastPiece);
       if (lines.size() >= BUFFER_BYTES) {
         drain(lines);
       }
@@ -97,6 +110,7 @@ public final class PairWriter implements PairSink {
     if (record != first) {
       first = record;
       firstPiece = pieces.first().of(record);
+      lastPiece = pieces.afterScore(pieces.segments().ofRecord(record));
     }
     return firstPiece;
   }

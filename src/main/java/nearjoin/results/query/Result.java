@@ -3,11 +3,18 @@ package nearjoin.results.query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import nearjoin.common.codec.Hashes;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.Blocks;
 import nearjoin.results.PairSink;
@@ -16,9 +23,15 @@ import nearjoin.results.Score;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Manifests;
 import nearjoin.results.segment.Segments;
 
-/** The pairs of one run. It never changes, and any number of threads may read it. */
+/**
+ * The pairs of one run. It never changes, and any number of threads may read it.
+ *
+ * <p>With rules, it is one result for each rule, side by side. A record has a number under each
+ * rule that pairs it, so every pair, cluster and block is of one rule.
+ */
 public final class Result {
   /** The base of a first run. */
   public static final Result EMPTY =
@@ -34,20 +47,62 @@ public final class Result {
   private final Clusters clusters;
   private final Lazy<ResultSummary> summary = new Lazy<>(() -> ResultSummary.of(this));
 
+  private final Map<String, Result> byRule = new ConcurrentHashMap<>();
+
   /** A record's partner in one pair. */
   public record Partner(int record, Score score) {}
 
   public Result(Manifest manifest, Function<String, PagedFile> files) {
-    segments = new Segments(manifest, files);
-    digest = Hashes.sha256Hex(manifest.encode());
+    this(Manifests.of(manifest), files);
+  }
+
+  public Result(Manifests manifests, Function<String, PagedFile> files) {
+    segments = new Segments(manifests, files);
+    digest = Hashes.sha256Hex(manifests.encode());
     records = new ResultRecords(segments);
     clusters = new Clusters(segments);
+  }
+
+  /** The opposite of {@link #ofRule}. */
+  public static Result of(SequencedMap<String, Result> byRule) {
+    SequencedMap<String, Manifest> manifests = new LinkedHashMap<>();
+    Map<String, PagedFile> files = new HashMap<>();
+    byRule.forEach(
+        (rule, part) -> {
+          manifests.put(rule, part.segments.manifest());
+          files.putAll(part.segments.files());
+        });
+    return Optional.ofNullable(byRule.get(Rule.NONE))
+        .orElseGet(
+            () ->
+                new Result(new Manifests(manifests), it -> Objects.requireNonNull(files.get(it))));
+  }
+
+  public boolean hasRules() {
+    return segments.manifests().hasRules();
+  }
+
+  /** Their names in order, or {@link Rule#NONE} alone. */
+  public List<String> rules() {
+    return List.copyOf(segments.manifests().byRule().keySet());
+  }
+
+  /** One rule's pairs as a result without rules, with its own numbers. Empty for another name. */
+  public Result ofRule(String rule) {
+    Manifest manifest = segments.manifests().byRule().get(rule);
+    if (manifest == null) {
+      return EMPTY;
+    }
+    return hasRules()
+        ? byRule.computeIfAbsent(rule, _ -> new Result(manifest, segments::file))
+        : this;
   }
 
   public Segments segments() {
     return segments;
   }
 
+  /** Only for a result without rules. */
   public Threshold threshold() {
     return segments.manifest().threshold();
   }
@@ -58,7 +113,7 @@ public final class Result {
 
   /** Whether the night before had no result that named this record with these tokens. */
   public boolean isFresh(int record) {
-    return birth(record) > segments.manifest().newSince();
+    return birth(record) > segments.ofRecord(record).manifest().newSince();
   }
 
   /** The generation that first named a record, or 0 if that is too long ago to matter. */
@@ -158,7 +213,8 @@ public final class Result {
 
   ResultBlock block(int number) {
     LiveSegment home = segments.ofBlock(number);
-    return new ResultBlock(home, home.block(number - home.firstBlock()).block(), threshold());
+    return new ResultBlock(
+        home, home.block(number - home.firstBlock()).block(), home.manifest().threshold());
   }
 
   private void forEachListedAround(int record, PairSink sink) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.StoredIds;
@@ -30,6 +31,11 @@ public final class ResultRecords {
   /** In no order. It may include those of records that earlier results named. */
   public List<String> kinds() {
     return segments.all().stream().flatMap(it -> it.records().kinds().stream()).distinct().toList();
+  }
+
+  /** The rule under which it has this number. */
+  public String rule(int record) {
+    return segments.ofRecord(record).rule();
   }
 
   public String office(int record) {
@@ -79,13 +85,23 @@ public final class ResultRecords {
         .mapToInt(Integer::intValue);
   }
 
-  /** An interim result may have two versions of an id. This is the later. */
-  public OptionalInt withId(String office, String id) {
-    int record = finder.withId(office, StoredIds.of(id));
+  /** A record's numbers under all rules. An interim result may also have two versions under one. */
+  public IntStream versionsOf(String office, String id) {
+    return Arrays.stream(finder.versionsOf(office, StoredIds.of(id)));
+  }
+
+  /** Of two versions, the later. */
+  public OptionalInt withId(String rule, String office, String id) {
+    int record = finder.ofRule(rule).withId(office, StoredIds.of(id));
     return record == RecordTable.ABSENT ? OptionalInt.empty() : OptionalInt.of(record);
   }
 
-  /** The number of a version, or {@link RecordTable#ABSENT}. */
+  /** For a result without rules. */
+  public OptionalInt withId(String office, String id) {
+    return withId(Rule.NONE, office, id);
+  }
+
+  /** The number of a version in a result without rules, or {@link RecordTable#ABSENT}. */
   public int find(String office, long sequence) {
     return findAll(office, new long[] {sequence})[0];
   }

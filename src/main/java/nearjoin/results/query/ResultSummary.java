@@ -1,6 +1,9 @@
 package nearjoin.results.query;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SortedMap;
+import nearjoin.results.PairChecksum;
 import nearjoin.results.segment.Totals;
 
 /**
@@ -10,6 +13,7 @@ import nearjoin.results.segment.Totals;
  * @param largestCluster its number of records
  * @param pairsByScore by whole percent, rounded down
  * @param pairsByOffice a pair counts for both of its offices
+ * @param pairsByRule in the rules' order
  */
 public record ResultSummary(
     long pairs,
@@ -18,19 +22,29 @@ public record ResultSummary(
     int largestCluster,
     int blocks,
     SortedMap<Integer, Long> pairsByScore,
-    SortedMap<String, Long> pairsByOffice) {
+    SortedMap<String, Long> pairsByOffice,
+    Map<String, Long> pairsByRule) {
 
   static ResultSummary of(Result result) {
-    Totals totals = result.segments().manifest().totals();
+    Totals totals = new Totals();
+    Map<String, Long> pairsByRule = new LinkedHashMap<>();
+    long checksum = 0;
+    for (var rule : result.segments().manifests().byRule().entrySet()) {
+      Totals own = rule.getValue().totals();
+      totals.add(own);
+      pairsByRule.put(rule.getKey(), own.pairs().pairs());
+      checksum += own.pairs().checksum() * PairChecksum.ofRule(rule.getKey());
+    }
     return new ResultSummary(
         totals.pairs().pairs(),
-        totals.pairs().checksum(),
+        checksum,
         result.clusters().count(),
         result.clusters().largestSize(),
         result.segments().all().stream()
             .mapToInt(it -> (int) it.blocksOf(it.live()::contains).count())
             .sum(),
         totals.pairs().pairsByPercent(),
-        totals.pairsByOffice());
+        totals.pairsByOffice(),
+        pairsByRule);
   }
 }

@@ -13,10 +13,14 @@ import nearjoin.results.blocks.CountedBlock;
  * A segment as one result has it. The result numbers its records, clusters and blocks through all
  * segments, dead ones included. The methods here take the segment's own numbers.
  *
+ * @param rule under which all its records are paired
+ * @param manifest that rule's
  * @param place among the result's segments
  * @param live its clusters that have no tombstone
  */
 public record LiveSegment(
+    String rule,
+    Manifest manifest,
     Manifest.Item item,
     Segment segment,
     List<BlockFile> blockFiles,
@@ -25,6 +29,11 @@ public record LiveSegment(
     int firstRecord,
     int firstCluster,
     int firstBlock) {
+
+  /** Two rules may find the same pairs, and then share a file. */
+  public List<String> identity() {
+    return List.of(rule, item.segment());
+  }
 
   public SegmentRecords records() {
     return segment.records();

@@ -8,13 +8,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
 
 /**
- * All that a result is. The SHA-256 of these bytes is its digest, and they hold that of every other
- * file. They are the version, 2, and then the fields in order, as {@link ByteWriter} writes them.
+ * All that a result without rules is, or its part under one rule. The SHA-256 of these bytes is its
+ * digest, and they hold that of every other file. They are the version, 2, and then the fields in
+ * order, as {@link ByteWriter} writes them.
  *
  * @param generation one more than that of the result on which it was built
  * @param newSince a record is new if a later generation than this first named it
@@ -33,7 +32,7 @@ public record Manifest(
       new Manifest(Threshold.DEFAULT, 0, 0, 0, new Totals(), List.of(), List.of());
 
   /** Version 1 was a whole result in one file. */
-  private static final int VERSION = 2;
+  static final int VERSION = 2;
 
   private static final int DIGEST_BYTES = 32;
 
@@ -69,7 +68,9 @@ public record Manifest(
 
   public static Manifest decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    requireVersion(in);
+    if (Manifests.readVersion(in) != VERSION) {
+      throw ByteReader.malformed("rules within a rule");
+    }
     Supplier<String> digest = () -> HexFormat.of().formatHex(in.raw(DIGEST_BYTES));
     return new Manifest(
         Threshold.parse(in.text()),
@@ -79,14 +80,5 @@ public record Manifest(
         Totals.read(in),
         in.list(() -> new Item(in.smallNumber(), digest.get(), in.list(digest))),
         in.list(digest));
-  }
-
-  public static void requireVersion(ByteReader in) {
-    long version = in.number();
-    if (version != VERSION) {
-      throw new NearjoinException(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "This release reads results up to version " + VERSION + "; found " + version + ".");
-    }
   }
 }

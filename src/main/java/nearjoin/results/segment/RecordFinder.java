@@ -11,6 +11,21 @@ import nearjoin.results.format.PackedNumbers;
 /** Finds live records in some of a result's segments. It answers with the result's numbers. */
 public record RecordFinder(List<LiveSegment> segments) {
 
+  public RecordFinder ofRule(String rule) {
+    return new RecordFinder(segments.stream().filter(it -> it.rule().equals(rule)).toList());
+  }
+
+  /** All of an office's records with an id, ascending. */
+  public int[] versionsOf(String office, byte[] storedId) {
+    long hash = IdIndex.hash(storedId);
+    IntArrayList found = new IntArrayList();
+    segments.forEach(
+        it ->
+            it.forEachWithId(
+                storedId, hash, it.records().start(office), it.records().end(office), found::add));
+    return found.toArray();
+  }
+
   /** The records with an id, in any office. */
   public int[] withId(byte[] storedId) {
     long hash = IdIndex.hash(storedId);

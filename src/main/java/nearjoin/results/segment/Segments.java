@@ -10,49 +10,34 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.format.PagedFile;
 
 /** The open files of one result. */
 public final class Segments {
-  private final Manifest manifest;
+  private final Manifests manifests;
   private final Map<String, PagedFile> files = new HashMap<>();
   private final List<LiveSegment> all = new ArrayList<>();
   private final int[] recordStarts;
 
-  public Segments(Manifest manifest, Function<String, PagedFile> opener) {
-    this.manifest = manifest;
-    manifest.files().forEach(digest -> files.put(digest, opener.apply(digest)));
-    Tombstones dead = new Tombstones();
-    manifest.tombstones().forEach(digest -> dead.addAll(file(digest)));
-    recordStarts = new int[manifest.segments().size() + 1];
-    int clusters = 0;
-    int blocks = 0;
-    for (Manifest.Item item : manifest.segments()) {
-      Segment segment = Segment.open(file(item.segment()));
-      BitSet live = dead.of(item.serial());
-      live.flip(0, segment.clusters().count());
-      List<BlockFile> blockFiles =
-          item.blockFiles().stream().map(it -> new BlockFile(file(it))).toList();
-      int place = all.size();
-      all.add(
-          new LiveSegment(
-              item,
-              segment,
-              blockFiles,
-              new RankedBits(live),
-              place,
-              recordStarts[place],
-              clusters,
-              blocks));
-      recordStarts[place + 1] = Math.addExact(recordStarts[place], segment.records().size());
-      clusters += segment.clusters().count();
-      blocks += segment.blockCount();
-    }
+  public Segments(Manifests manifests, Function<String, PagedFile> opener) {
+    this.manifests = manifests;
+    manifests.files().forEach(digest -> files.put(digest, opener.apply(digest)));
+    manifests.byRule().forEach(this::add);
+    recordStarts =
+        IntStream.concat(
+                all.stream().mapToInt(LiveSegment::firstRecord), IntStream.of(recordLimit()))
+            .toArray();
   }
 
+  public Manifests manifests() {
+    return manifests;
+  }
+
+  /** Only for a result without rules, or one rule's part of a result. */
   public Manifest manifest() {
-    return manifest;
+    return manifests.only();
   }
 
   public Map<String, PagedFile> files() {
@@ -69,7 +54,9 @@ public final class Segments {
 
   /** Records are numbered below this. */
   public int recordLimit() {
-    return recordStarts[all.size()];
+    return all.isEmpty()
+        ? 0
+        : Math.addExact(all.getLast().firstRecord(), all.getLast().records().size());
   }
 
   public int blockLimit() {
@@ -89,17 +76,43 @@ public final class Segments {
    * For each segment, the live clusters that are not live in the same segment of another result.
    */
   public List<BitSet> clustersNotIn(Segments other) {
-    Map<String, RankedBits> theirs = new HashMap<>();
-    other.all.forEach(it -> theirs.put(it.item().segment(), it.live()));
+    Map<List<String>, RankedBits> theirs = new HashMap<>();
+    other.all.forEach(it -> theirs.put(it.identity(), it.live()));
     List<BitSet> own = new ArrayList<>();
     for (LiveSegment segment : all) {
       own.add(segment.live().toBitSet());
-      RankedBits shared = theirs.get(segment.item().segment());
+      RankedBits shared = theirs.get(segment.identity());
       if (shared != null) {
         own.getLast().andNot(shared.toBitSet());
       }
     }
     return own;
+  }
+
+  private void add(String rule, Manifest manifest) {
+    Tombstones dead = new Tombstones();
+    manifest.tombstones().forEach(digest -> dead.addAll(file(digest)));
+    for (Manifest.Item item : manifest.segments()) {
+      Segment segment = Segment.open(file(item.segment()));
+      BitSet live = dead.of(item.serial());
+      live.flip(0, segment.clusters().count());
+      List<BlockFile> blockFiles =
+          item.blockFiles().stream().map(it -> new BlockFile(file(it))).toList();
+      int firstCluster =
+          all.isEmpty() ? 0 : all.getLast().firstCluster() + all.getLast().clusters().count();
+      all.add(
+          new LiveSegment(
+              rule,
+              manifest,
+              item,
+              segment,
+              blockFiles,
+              new RankedBits(live),
+              all.size(),
+              recordLimit(),
+              firstCluster,
+              blockLimit()));
+    }
   }
 
   private LiveSegment lastFrom(int number, ToIntFunction<LiveSegment> first) {

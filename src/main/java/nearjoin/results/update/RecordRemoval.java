@@ -1,8 +1,11 @@
 package nearjoin.results.update;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import nearjoin.results.ListedPairs;
@@ -16,6 +19,18 @@ import nearjoin.results.segment.Segments;
 /** Takes one record out of a result. The outcome depends on nothing else. */
 public final class RecordRemoval {
   private RecordRemoval() {}
+
+  /** Under every rule. */
+  public static Result of(
+      Result result, String office, String id, Function<byte[], PagedFile> files) {
+    SequencedMap<String, Result> parts = new LinkedHashMap<>();
+    for (String rule : result.rules()) {
+      Result part = result.ofRule(rule);
+      OptionalInt record = part.records().withId(office, id);
+      parts.put(rule, record.isPresent() ? of(part, record.getAsInt(), files) : part);
+    }
+    return Result.of(parts);
+  }
 
   /**
    * The result without the record's pairs, and without the words that only it gave to a block.

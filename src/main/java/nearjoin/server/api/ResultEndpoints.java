@@ -69,7 +69,7 @@ final class ResultEndpoints {
     list(router, "/v1/clusters/{cluster}", ResultEndpoints::cluster)
         .takes(ResultQuery.PAIR_FILTERS)
         .takes("member_office", "member_id");
-    list(router, "/v1/partners", ResultEndpoints::partners).takes("office", "id");
+    list(router, "/v1/partners", ResultEndpoints::partners).takes("office", "id", "rule");
     list(
             router,
             "/v1/lookup",
@@ -120,7 +120,11 @@ final class ResultEndpoints {
   private static Object partners(Review review, ResultQuery query) throws InterruptedException {
     Request request = query.request();
     return new RecordSearch(review)
-        .partners(request.required("office"), request.required("id"), query.window(MAX_PARTNERS));
+        .partners(
+            request.required("office"),
+            request.required("id"),
+            request.query("rule"),
+            query.window(MAX_PARTNERS));
   }
 
   private Response pairs(Request request) throws InterruptedException {

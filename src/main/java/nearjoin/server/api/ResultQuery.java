@@ -3,6 +3,7 @@ package nearjoin.server.api;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.Result;
 import nearjoin.server.review.Findings;
@@ -16,7 +17,7 @@ import nearjoin.server.review.Window;
 record ResultQuery(Request request) {
   static final List<String> WINDOW = List.of("offset", "limit");
   static final List<String> PAIR_FILTERS =
-      List.of("office", "kind", "min_percent", "below_percent");
+      List.of("rule", "office", "kind", "min_percent", "below_percent");
   static final List<String> FILTERS =
       Stream.concat(
               PAIR_FILTERS.stream(),
@@ -24,7 +25,7 @@ record ResultQuery(Request request) {
           .toList();
   static final List<String> LISTING =
       Stream.concat(FILTERS.stream(), Stream.of("format", "only", "cluster")).toList();
-  static final List<String> PAIR = List.of("office_a", "id_a", "office_b", "id_b");
+  static final List<String> PAIR = List.of("office_a", "id_a", "office_b", "id_b", "rule");
 
   private static final long DEFAULT_LIMIT = 50;
   private static final long ALL_PERCENT = 100;
@@ -53,6 +54,7 @@ record ResultQuery(Request request) {
       throw Request.badInput("The query takes 'show=unreviewed' or 'verdict', not both.");
     }
     return new Selection(
+            request.query("rule"),
             request.query("office"),
             request.query("kind"),
             request.number("min_percent", ALL_PERCENT).orElse(0L).intValue(),
@@ -73,7 +75,8 @@ record ResultQuery(Request request) {
         request.required("office_a"),
         request.required("id_a"),
         request.required("office_b"),
-        request.required("id_b"));
+        request.required("id_b"),
+        request.query("rule").orElse(Rule.NONE));
   }
 
   PairFormat format() {

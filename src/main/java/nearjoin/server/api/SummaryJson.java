@@ -22,6 +22,9 @@ final class SummaryJson {
     if (review.interim() != null) {
       json.put("state", "incomplete").put("pairs", summary.pairs());
     }
+    if (review.result().hasRules()) {
+      json.putPOJO("pairs_by_rule", summary.pairsByRule());
+    }
     return json.put("clusters", summary.clusters())
         .put("checksum", HexFormat.of().toHexDigits(summary.checksum()))
         .putPOJO("pairs_by_percent", summary.pairsByScore())

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterRow(
     int cluster,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule,
     int records,
     long pairs,
     boolean fresh,
@@ -46,6 +47,7 @@ public record ClusterRow(
     VerdictState state = VerdictState.of(review, all);
     return new ClusterRow(
         cluster.number(),
+        review.records().rule(all[0]),
         all.length,
         cluster.pairs(),
         cluster.fresh(),

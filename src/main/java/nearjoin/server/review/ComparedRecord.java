@@ -36,7 +36,9 @@ record ComparedRecord(
     boolean readable =
         inVisiblePair
             || review.user().role() == Role.ADMIN
-            || review.records().withId(office, id).stream()
+            || review
+                .records()
+                .versionsOf(office, id)
                 .anyMatch(it -> review.sees(it) && review.clusters().partnerCount(it) > 0);
     String withheld =
         "%s %s is in no pair of yours, so only an admin may see its text.".formatted(office, id);

@@ -69,7 +69,11 @@ record FixedFindings(Review review) {
     int[] now =
         names.stream()
             .mapToInt(
-                it -> review.records().withId(it.office(), it.id()).orElse(RecordTable.ABSENT))
+                it ->
+                    review
+                        .records()
+                        .withId(lapsed.rule(), it.office(), it.id())
+                        .orElse(RecordTable.ABSENT))
             .toArray();
     return IntStream.range(0, now.length)
         .filter(at -> Arrays.stream(now).noneMatch(other -> match(now[at], other)))

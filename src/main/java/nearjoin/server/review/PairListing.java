@@ -19,8 +19,10 @@ import nearjoin.results.query.ResultRecords;
  *
  * @param holder the result whose records and scores they are: for gone pairs, the base run's
  * @param words what they are, as parts of a file's name
+ * @param withRule whether lines end in their rule
  */
-public record PairListing(Result holder, Consumer<PairSink> pairs, List<String> words) {
+public record PairListing(
+    Result holder, Consumer<PairSink> pairs, List<String> words, boolean withRule) {
   public static PairListing selected(Review review, Selection selection) {
     Result result = review.result();
     boolean everything =
@@ -33,7 +35,8 @@ public record PairListing(Result holder, Consumer<PairSink> pairs, List<String> 
                     .clusters(review)
                     .numbers()
                     .forEach(it -> result.forEachPairOfCluster(it, sink));
-    return new PairListing(result, pairs, List.of()).narrowedTo(review, selection);
+    return new PairListing(result, pairs, List.of(), result.hasRules())
+        .narrowedTo(review, selection);
   }
 
   public static PairListing ofCluster(Review review, long number) {
@@ -41,17 +44,24 @@ public record PairListing(Result holder, Consumer<PairSink> pairs, List<String> 
     return new PairListing(
         review.result(),
         sink -> review.result().forEachPairOfCluster(known, sink),
-        List.of("cluster-" + number));
+        List.of("cluster-" + number),
+        review.result().hasRules());
   }
 
   public static PairListing gained(Result base, Result result) {
     return new PairListing(
-        result, sink -> new PairDifference(result, base).forEach(sink), List.of("new"));
+        result,
+        sink -> new PairDifference(result, base).forEach(sink),
+        List.of("new"),
+        result.hasRules());
   }
 
   public static PairListing lost(Result base, Result result) {
     return new PairListing(
-        base, sink -> new PairDifference(base, result).forEach(sink), List.of("gone"));
+        base,
+        sink -> new PairDifference(base, result).forEach(sink),
+        List.of("gone"),
+        base.hasRules() || result.hasRules());
   }
 
   /** Keeps the pairs that the user may see, and that pass the filters of single pairs. */
@@ -72,10 +82,11 @@ public record PairListing(Result holder, Consumer<PairSink> pairs, List<String> 
     return new PairListing(
         holder,
         sink -> pairs.accept(narrow.apply(sink)),
-        Stream.concat(words.stream(), selection.words().stream()).toList());
+        Stream.concat(words.stream(), selection.words().stream()).toList(),
+        withRule);
   }
 
   public void writeTo(OutputStream out, PairFormat format) throws IOException {
-    PairWriter.write(holder, pairs, format, out);
+    PairWriter.write(holder, pairs, format, withRule, out);
   }
 }

@@ -1,10 +1,21 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import nearjoin.results.query.ResultRecords;
 
-/** Two records as a user names them, in either order. */
-public record PairName(String officeA, String idA, String officeB, String idB) {
+/**
+ * Two records as a user names them, in either order.
+ *
+ * @param rule {@link Rule#NONE} if the user names none
+ */
+public record PairName(
+    String officeA,
+    String idA,
+    String officeB,
+    String idB,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule) {
   static PairName of(ResultRecords records, int a, int b) {
-    return new PairName(records.office(a), records.id(a), records.office(b), records.id(b));
+    return new PairName(
+        records.office(a), records.id(a), records.office(b), records.id(b), records.rule(a));
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import nearjoin.results.query.ResultRecords;
 
 /**
@@ -7,9 +8,16 @@ import nearjoin.results.query.ResultRecords;
  *
  * @param fresh whether it is new to the results since the base run
  * @param cluster 0 if the record is in no pair
+ * @param rule under which it has that cluster and those partners
  */
 public record RecordRow(
-    String office, String id, String kind, boolean fresh, int cluster, int partners) {
+    String office,
+    String id,
+    String kind,
+    boolean fresh,
+    int cluster,
+    int partners,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule) {
 
   static RecordRow of(Review review, int record) {
     ResultRecords records = review.records();
@@ -19,6 +27,7 @@ public record RecordRow(
         records.kind(record),
         review.result().isFresh(record),
         review.clusters().numberOf(record).orElse(0),
-        review.clusters().partnerCount(record));
+        review.clusters().partnerCount(record),
+        records.rule(record));
   }
 }

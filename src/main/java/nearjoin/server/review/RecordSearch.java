@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Verdict;
@@ -24,10 +25,15 @@ public record RecordSearch(Review review) {
   private record Link(int record, Result.Partner partner) {}
 
   /** The most similar first. Throws {@code NOT_FOUND} if the run did not hold the record. */
-  public Page<PartnerRow> partners(String office, String id, Window window)
+  public Page<PartnerRow> partners(String office, String id, Optional<String> rule, Window window)
       throws InterruptedException {
     review.requireAnyOf(office);
-    int[] versions = review.versions(office, id).toArray();
+    rule.ifPresent(review::requireRule);
+    int[] versions =
+        review
+            .versions(office, id)
+            .filter(it -> rule.isEmpty() || rule.get().equals(review.records().rule(it)))
+            .toArray();
     List<List<Result.Partner>> ofEach =
         Arrays.stream(versions).mapToObj(review.result()::partners).toList();
     List<Link> links =

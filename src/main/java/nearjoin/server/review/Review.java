@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
@@ -119,27 +120,43 @@ public record Review(
     return cluster;
   }
 
-  /** The two records, ascending, if they are a pair. */
+  /** Throws for a name that is none of the run's rules. */
+  public String requireRule(String rule) {
+    if (!result().hasRules() || !result().rules().contains(rule)) {
+      throw notFound(
+          "There is no rule '%s' in %s. It has %s."
+              .formatted(rule, title(), result().hasRules() ? result().rules() : "none"));
+    }
+    return rule;
+  }
+
+  /**
+   * The two records, ascending, if they are a pair: under the named rule, or else the first that
+   * pairs them.
+   */
   Optional<int[]> pair(PairName name) {
+    return pairs(name).findFirst();
+  }
+
+  /** The same under each rule, unless one is named. */
+  Stream<int[]> pairs(PairName name) {
     requireAnyOf(name.officeA(), name.officeB());
     return versions(name.officeA(), name.idA())
+        .filter(it -> name.rule().isEmpty() || name.rule().equals(records().rule(it)))
         .boxed()
         .flatMap(
             a ->
                 versions(name.officeB(), name.idB())
                     .filter(b -> b != a)
                     .mapToObj(b -> new int[] {Math.min(a, b), Math.max(a, b)}))
-        .filter(pair -> result().score(pair[0], pair[1]).isPresent())
-        .findFirst();
+        .filter(pair -> result().score(pair[0], pair[1]).isPresent());
   }
 
   /**
    * An interim result can hold a record's older version too, paired with an office that is behind.
    */
   IntStream versions(String office, String id) {
-    return interim == null
-        ? records().withId(office, id).stream()
-        : records().withId(id).filter(it -> records().office(it).equals(office));
+    return records().versionsOf(office, id);
   }
 
   NearjoinException beyondScope() {

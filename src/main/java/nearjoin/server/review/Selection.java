@@ -12,12 +12,13 @@ import nearjoin.results.query.ClusterSet;
 import nearjoin.results.query.ResultRecords;
 
 /**
- * An auditor's filters. The first four concern single pairs, and select the clusters that can have
+ * An auditor's filters. The first five concern single pairs, and select the clusters that can have
  * such a pair. The rest concern whole clusters, and select those clusters' pairs.
  *
  * @param belowPercent scores are under this, so 101 takes identical records too
  */
 public record Selection(
+    Optional<String> rule,
     Optional<String> office,
     Optional<String> kind,
     int leastPercent,
@@ -39,6 +40,7 @@ public record Selection(
 
   /** Throws if a name in it is not in the result, or a range is empty. */
   public Selection checkedAgainst(Review review) {
+    rule.ifPresent(review::requireRule);
     office.ifPresent(review::requireOffice);
     List<String> kinds = review.records().kinds();
     if (kind.isPresent() && !kinds.contains(kind.get())) {
@@ -63,7 +65,8 @@ public record Selection(
   }
 
   boolean concernsPairs() {
-    return office.isPresent()
+    return rule.isPresent()
+        || office.isPresent()
         || kind.isPresent()
         || leastPercent > 0
         || belowPercent < ABOVE_ALL_SCORES;
@@ -73,6 +76,7 @@ public record Selection(
     return review
         .clusters()
         .select(
+            rule.map(ClusterFilter::ofRule).orElse(ClusterFilter.ALL),
             ClusterFilter.withRecord(office, kind),
             ClusterFilters.withAnyOffice(review.user().scope()),
             ClusterFilter.scoring(leastPercent),
@@ -88,7 +92,8 @@ public record Selection(
   }
 
   boolean wants(ResultRecords records, int record) {
-    return (office.isEmpty() || office.get().equals(records.office(record)))
+    return (rule.isEmpty() || rule.get().equals(records.rule(record)))
+        && (office.isEmpty() || office.get().equals(records.office(record)))
         && (kind.isEmpty() || kind.get().equals(records.kind(record)));
   }
 
@@ -105,6 +110,7 @@ public record Selection(
     }
     verdict.ifPresent(it -> words.add("verdict-" + it.name().toLowerCase(Locale.ROOT)));
     assignee.ifPresent(name -> words.add("for-" + name));
+    rule.ifPresent(words::add);
     office.ifPresent(words::add);
     kind.ifPresent(words::add);
     if (leastPercent > 0) {

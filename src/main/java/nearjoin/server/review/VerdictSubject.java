@@ -5,6 +5,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,13 @@ public record VerdictSubject(Review review, int[] records) {
   }
 
   public static VerdictSubject ofPair(Review review, PairName name) {
+    List<String> rules =
+        review.pairs(name).map(pair -> review.records().rule(pair[0])).distinct().toList();
+    if (rules.size() > 1) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "These records are a pair under each of the rules " + rules + ". Name one with 'rule'.");
+    }
     return new VerdictSubject(
         review,
         review

@@ -141,7 +141,9 @@ public final class Verdicts {
 
   private static Subject.Key key(PairName name) {
     return Subject.keyOf(
-        new Subject.Name(name.officeA(), name.idA()), new Subject.Name(name.officeB(), name.idB()));
+        name.rule(),
+        new Subject.Name(name.officeA(), name.idA()),
+        new Subject.Name(name.officeB(), name.idB()));
   }
 
   /** What is read after a write must show it. */

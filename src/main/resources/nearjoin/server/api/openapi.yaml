@@ -669,6 +669,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/withRule"
         - $ref: "#/components/parameters/minPercent"
         - $ref: "#/components/parameters/belowPercent"
         - $ref: "#/components/parameters/show"
@@ -707,7 +708,7 @@ paths:
         - $ref: "#/components/parameters/interim"
       responses:
         "200":
-          description: The run, with clusters, checksum, pairs_by_percent, pairs_by_office, kinds and kept_runs.
+          description: The run, with clusters, checksum, pairs_by_percent, pairs_by_office, pairs_by_rule, kinds and kept_runs.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Run"}
@@ -721,6 +722,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/withRule"
         - $ref: "#/components/parameters/minPercent"
         - $ref: "#/components/parameters/belowPercent"
         - $ref: "#/components/parameters/show"
@@ -751,6 +753,7 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/withRule"
         - $ref: "#/components/parameters/minPercent"
         - $ref: "#/components/parameters/belowPercent"
         - {name: member_office, in: query, description: "List only this office's records.", schema: {type: string}}
@@ -767,6 +770,7 @@ paths:
       summary: The records that match one record
       x-access: READ_RESULTS
       parameters:
+        - $ref: "#/components/parameters/withRule"
         - {name: office, in: query, required: true, description: "The record's home.", schema: {type: string}}
         - {name: id, in: query, required: true, description: "Its id.", schema: {type: string}}
         - $ref: "#/components/parameters/pinnedRun"
@@ -808,6 +812,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/pairRule"
       responses:
         "200":
           description: Both sides, with the differing words marked, or a notice in place of one.
@@ -827,6 +832,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/pairRule"
       responses:
         "200":
           description: Its state, and every change in history.
@@ -845,6 +851,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/pairRule"
         - $ref: "#/components/parameters/revision"
       requestBody:
         content:
@@ -868,6 +875,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/pairRule"
         - $ref: "#/components/parameters/revision"
       responses:
         "200":
@@ -884,6 +892,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/withRule"
         - $ref: "#/components/parameters/minPercent"
         - $ref: "#/components/parameters/belowPercent"
         - $ref: "#/components/parameters/show"
@@ -916,6 +925,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/pairRule"
       requestBody:
         content:
           application/json:
@@ -939,6 +949,7 @@ paths:
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
         - $ref: "#/components/parameters/idB"
+        - $ref: "#/components/parameters/pairRule"
       responses:
         "200":
           description: They are erased. Findings and their authors stay.
@@ -998,6 +1009,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/withRule"
         - $ref: "#/components/parameters/minPercent"
         - $ref: "#/components/parameters/belowPercent"
         - $ref: "#/components/parameters/show"
@@ -1026,6 +1038,7 @@ paths:
         - $ref: "#/components/parameters/interim"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
+        - $ref: "#/components/parameters/withRule"
         - $ref: "#/components/parameters/minPercent"
         - $ref: "#/components/parameters/belowPercent"
         - $ref: "#/components/parameters/show"
@@ -1107,6 +1120,7 @@ components:
     offset: {name: offset, in: query, description: "Items to skip.", schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, description: "Items to return. Default: 50.", schema: {type: integer, minimum: 0}}
     withOffice: {name: office, in: query, description: "Only with a record of this office.", schema: {type: string}}
+    withRule: {name: rule, in: query, description: "Only under this rule.", schema: {type: string}}
     withKind: {name: kind, in: query, description: "Only with a record of this kind.", schema: {type: string}}
     minPercent: {name: min_percent, in: query, description: "Only with this score or more.", schema: {type: integer, minimum: 0}}
     belowPercent: {name: below_percent, in: query, description: "Only with a score under this.", schema: {type: integer, minimum: 0}}
@@ -1120,6 +1134,7 @@ components:
     officeA: {name: office_a, in: query, description: "One side of the pair.", schema: {type: string}}
     idA: {name: id_a, in: query, description: "Its id.", schema: {type: string}}
     officeB: {name: office_b, in: query, description: "The other side.", schema: {type: string}}
+    pairRule: {name: rule, in: query, description: "The rule that pairs them. A verdict needs it if several do.", schema: {type: string}}
     idB: {name: id_b, in: query, description: "Its id.", schema: {type: string}}
     format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
     only: {name: only, in: query, description: "Since the base run.", schema: {enum: [new, gone]}}

@@ -29,6 +29,7 @@ import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
@@ -82,7 +83,7 @@ public final class LoneVoter {
   public Result publish(ResultDelta delta) throws InterruptedException {
     Attempt attempt = begin();
     RunReport run = log.read(state -> state.runs().report(attempt.run()));
-    Result result = publisher.prepare(run, publisher.base(), delta).result();
+    Result result = publisher.prepare(run, publisher.base(), Map.of(Rule.NONE, delta)).result();
     logPublication(attempt, result.digest());
     sweep();
     return result;

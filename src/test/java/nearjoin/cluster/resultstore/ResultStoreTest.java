@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.VerdictsTest;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordRef;
@@ -179,8 +180,8 @@ class ResultStoreTest {
       interim.add(
           voter.publisher.interim(
               voter.publisher.base(),
-              Deltas.adding(deltas.lonePairs(5), List.of()),
-              Threshold.DEFAULT));
+              Map.of(Rule.NONE, Deltas.adding(deltas.lonePairs(5), List.of())),
+              MatchSettings.DEFAULT));
       voter.sweep();
     }
 
@@ -198,7 +199,7 @@ class ResultStoreTest {
     voter.publisher.prepare(
         voter.log.read(state -> state.runs().report(run)),
         voter.publisher.base(),
-        Deltas.adding(List.of(), List.of(new Deltas(2).copies(4, 2))));
+        Map.of(Rule.NONE, Deltas.adding(List.of(), List.of(new Deltas(2).copies(4, 2)))));
     String[] files = folder.resolve("voter/results").toFile().list();
 
     voter.sweep();

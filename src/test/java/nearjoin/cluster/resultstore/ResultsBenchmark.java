@@ -30,6 +30,7 @@ import nearjoin.cluster.verdicts.VerdictFilesTest;
 import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.ClusterId;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPair;
 import nearjoin.results.ListedPairs;
@@ -153,7 +154,7 @@ final class ResultsBenchmark {
             .prepare(
                 voter.log.read(it -> it.runs().report(attempt.run())),
                 voter.publisher.base(),
-                delta)
+                Map.of(Rule.NONE, delta))
             .result();
     System.out.printf(
         "night of %s: %.2f s, %.2f s of CPU, ",

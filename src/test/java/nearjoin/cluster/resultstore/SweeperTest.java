@@ -16,6 +16,7 @@ import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
@@ -37,7 +38,11 @@ class SweeperTest {
     Attempt attempt = voter.begin();
     RunReport run = log.read(state -> state.runs().report(attempt.run()));
     String digest =
-        voter.publisher.prepare(run, voter.publisher.base(), onePair()).result().digest();
+        voter
+            .publisher
+            .prepare(run, voter.publisher.base(), Map.of(Rule.NONE, onePair()))
+            .result()
+            .digest();
     voter.logPublication(attempt, digest);
 
     older.read(

@@ -185,7 +185,8 @@ public class VerdictsTest {
             1,
             "ada",
             Instant.EPOCH,
-            Review.duplicate("é"));
+            Review.duplicate("é"),
+            "deeds");
     assertThat(VerdictEvent.decode(event.encode())).isEqualTo(event);
     Fuzz.DEFAULT.check(event.encode(), VerdictEvent::decode);
   }

@@ -27,6 +27,7 @@ import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.query.Result;
 import nearjoin.results.update.ResultUpdate;
 
@@ -114,7 +115,8 @@ final class JoinRig implements AutoCloseable {
     Log log = new Log();
 
     Join.Outcome outcome = leader.lead(joins.get(stores.lastKey()), input, log);
-    ResultUpdate update = ResultUpdate.prepare(result, outcome.delta(), settings.threshold());
+    ResultUpdate update =
+        ResultUpdate.prepare(result, outcome.deltas().get(Rule.NONE), settings.threshold());
     result = update.result();
     updateBytes = Math.toIntExact(update.byteCount());
     notes = outcome.notes();

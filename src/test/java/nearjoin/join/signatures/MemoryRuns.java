@@ -2,14 +2,17 @@ package nearjoin.join.signatures;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import nearjoin.cluster.resultstore.Publisher.Base;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.OpenRuns;
@@ -83,7 +86,7 @@ final class MemoryRuns implements OpenRuns {
         .findFirst()
         .ifPresent(
             run -> {
-              Result result = apply(completed.outcome().delta());
+              Result result = apply(completed.outcome().deltas());
               base = new Base(run.number(), result, completed.outcome().carry());
               published.add(new Published(run, settings, result, completed.outcome().notes()));
               open.removeIf(other -> other.number() <= run.number());
@@ -124,7 +127,7 @@ final class MemoryRuns implements OpenRuns {
     Map<Long, Map<String, Position>> cutoffs = new TreeMap<>();
     published.forEach(it -> cutoffs.put(it.run().number(), it.run().cutoffs()));
     open.forEach(run -> cutoffs.put(run.number(), run.cutoffs()));
-    offered.add(new Offered(interim, apply(interim.delta()), cutoffs));
+    offered.add(new Offered(interim, apply(interim.deltas()), cutoffs));
   }
 
   @Override
@@ -132,9 +135,14 @@ final class MemoryRuns implements OpenRuns {
     standing = now;
   }
 
-  private Result apply(ResultDelta delta) {
-    return ResultUpdate.prepare(
-            base == null ? Result.EMPTY : base.result(), delta, settings.threshold())
-        .result();
+  private Result apply(Map<String, ResultDelta> deltas) {
+    SequencedMap<String, Result> byRule = new LinkedHashMap<>();
+    for (MatchSettings rule : settings.byRule()) {
+      Result before = base == null ? Result.EMPTY : base.result().ofRule(rule.rule());
+      byRule.put(
+          rule.rule(),
+          ResultUpdate.prepare(before, deltas.get(rule.rule()), rule.threshold()).result());
+    }
+    return Result.of(byRule);
   }
 }

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.records.tokens.Rule;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.review.PairName;
@@ -73,7 +74,7 @@ class VerdictEndpointsTest {
                     cluster.nodes.control("a"),
                     new Credential("ada", Role.AUDITOR, null)));
     assertThat(
-            VerdictSubject.ofPair(after, new PairName("a", "d1", "b", "d2"))
+            VerdictSubject.ofPair(after, new PairName("a", "d1", "b", "d2", Rule.NONE))
                 .state()
                 .verdict()
                 .finding())

@@ -19,6 +19,7 @@ import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.ResultDelta;
 
 /** Works on the open runs under one plan and one set of offices, until one of them is complete. */
@@ -203,7 +204,7 @@ final class LeaderSession implements AutoCloseable {
       runs.publishInterim(
           new OpenRuns.Interim(
               window.runs().getLast().number(),
-              delta(covered),
+              Map.of(Rule.NONE, delta(covered)),
               behind,
               List.copyOf(lacking),
               lackingCells));
