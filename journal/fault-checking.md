@@ -121,7 +121,7 @@ In each row one more run failed at its deadline. The second driver's record also
 10 restores after the loss of both disks, and 6 replacements of a voter. It has no partitions. Simulation seeds 42,101 to 42,500 passed at 3f863ef.
 
 Seed 42007 first showed thousands of broken promises. Its script wrote 238 corrections that changed nothing, and the judge counted a sequence number for each, against
-[storage.md](../docs/storage.md). With that mended, the same record was clean. It is the only seed in which corrected records still matched, and so the only one that saw verdicts lapse.
+[the manual](../docs/promises.md). With that mended, the same record was clean. It is the only seed in which corrected records still matched, and so the only one that saw verdicts lapse.
 
 | Change to the tests | Verdict |
 |---|---|

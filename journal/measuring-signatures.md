@@ -129,3 +129,98 @@ Comparisons were timed on lists of the registry's length, [pooled from 48 millio
 
 Two cases have no margin. `national` records would move 9% to 11%. And if all of a night's records share a word that the order has never seen, its owner needs about 7,000 CPU seconds:
 15 minutes on eight cores.
+
+### Figures of 0.3.0 that were not measured again
+
+Under `--protocol postings`, these were also measured:
+
+| | Bytes | Time |
+|---|---|---|
+| The stand-in with `storm` records and every link at 10 Mbit/s (seed 5034): first run; a night | 5.50%; 0.194%. The busiest link carried 127 MB | 213 s; 28 s |
+| The same first run with the leader, an owner and 24 more killed, and 24 paused; with `--harsh` | 5.73%; 5.59% | 287 s; 261 s |
+| 10 million `regional` records on 20 offices, on an idle machine (seed 5012): first run; nights with connections still open | 3.47%; 0.071% to 0.079% | 37 to 42 s; 2.6 to 4.4 s |
+| A night with no change | 1.5 KB an office | 0.4 s |
+| Clusters of 500,000 among 2 million records, with 224 billion pairs, in 2 GB heaps (seed 4107) | 18.6% | 83 s *(busy)* |
+| `--up=--tokeniser=qgram:3`, 20,000 `regional` records on 5 offices (seed 5106): first run; a night | **32.5%**, three times compress-and-ship; 0.77% | |
+| 1 million records on 20 offices, with an owner killed for 15 s; with the leader | 4% to 8% more; 0.4% more | About 20 s more; 15 s more |
+| A renewal of the token order, every 75 to 110 days at a growth of 0.94% a day | A first run | |
+| `scripts/nights`: 60 nights with faults | 75 KB a night, or 136 KB as the mean of all nights. Disk went from 530.7 to 533.4 bytes a record | |
+| `scripts/nights -Dcalm=true -Dnights=100 -Drecords=20000 -Dday.kinds=CORRECTIONS` | Disk rose by 2.15%, which [**fails the script's check**](nights.md#a-small-cluster-fails-the-stricter-disk-check) of 2% | |
+
+    NEARJOIN_JAVA_OPTS=-Xmx40g ./nearjoin bench --protocol postings --records 48000000 --offices 12 --equal-offices --probe --seed 5107 --days 0 \
+      --check pairs-oracle-last --no-baselines
+
+Twelve offices of 4 million records, each in a 2 GB heap, shared one disk and 32 cores. They moved 3.51%, and one that was killed was ready again in 3.0 s.
+
+| Each node may use | The run | Single writes to one office meanwhile: median | The slowest 1%, against a target of 20 ms |
+|---|---|---|---|
+| Eight cores, the default | 79 s | 4.0 ms | **62 ms** |
+| Three (`--up=--java-option=-XX:ActiveProcessorCount=3`), about its share | 103 s | 3.9 ms | **33 ms** |
+
+Both miss: the writes [wait mostly for a core](writes-during-a-run.md).
+
+`load` saved 4 million records in one office in 41, 48 and 49 s (`generate --offices 1 --seed 5108`): 82,000 synced records a second or more, against a target of 50,000.
+Today's tokeniser is [slower](canonical-values.md), so expect less.
+
+| One office's store alone, 4 million records, three runs (`records.store.StoreBenchmark DIR 4000000`) | |
+|---|---|
+| Synced bulk writes | 97,000 to 99,000 a second |
+| The slowest 1% of single writes, during scans | 1.5 to 1.8 ms |
+| Opening it, with a warm page cache | 1.8 s |
+
+| Reading a storm, on 4 cores *(busy)* | |
+|---|---|
+| `pairs`, piped to `wc -l` | 13.6 million pairs a second or more as CSV, and 7.1 million as JSON Lines |
+| The same for pairs outside blocks | 6.0 to 7.9 million as CSV, and 3.8 to 5.0 million as JSON Lines. With the cores shared, 3.8 and 2.6 |
+| One record's 49,000 partners | 0.11 s over HTTP. The command takes 0.45 s to start |
+| A view of the review page | 0.13 to 0.30 s |
+| Counting two blocks of 50,000, then of 500,000 | 1.6 s, then 10 s. Heavily drifted blocks stay quadratic |
+
+`scripts/bench-link 10mbit 1000` holds `--link` against the kernel's shaping: 10 MB to one peer took 8.61 s against 8.65 s, and 20 KB to each of 1,000 took 17.1 s against 17.6 s.
+`--link` does not imitate a queue that overflows.
+
+An idle day's heartbeats took 1.1 MB, whatever the cluster's size. GroupJoin, in Mann, Augsten and Bouros's `set_sim_join` (`bench --peer`), took 9.7 s for 1 million records, against the oracle's 1.8.
+
+Compress-and-ship of the full size, with `storm` records, takes 385 s: 16 s of `zstd -9`, 330 s at 100 Mbit/s and 38 s for the oracle.
+
+The three signature runs' bytes differ by 12% on the same records. The likely cause is that plans change to a finer resolution at 20 million records. The same runs with every link at 10 Mbit/s were not made.
+
+## Reading half a million clusters
+
+A million records in 500,000 clusters of two, in 10 offices on links of 10 Mbit/s and 20 ms *(busy)*, were read over HTTP:
+
+| | Seconds |
+|---|---|
+| A page of clusters, with or without filters | 0.14 to 0.16 |
+| The members of 1,812 clusters; the same as a command | 0.18; 1.9 |
+| One verdict for 125,000 clusters | 34 |
+| A worklist of 25,241 pairs, with one field of both records | 5.9 |
+
+## The messages alone
+
+These are the messages alone, without TLS, TCP/IP, ids or results; [benchmarks.md](../docs/benchmarks.md) has whole runs. They come from one run each of the real signer, codes, join and verification in one process, with one cell.
+Generated records are 1 million on 20 offices, with seed 77, on which nothing was tuned. The files have their rows dealt to 10 offices.
+
+| Bytes a record | Sample and plan | Signature | Later steps | In all, with verification | A night, for each new record |
+|---|---|---|---|---|---|
+| `regional` | 0.2 | 11.2 | 0.3 | 12.2 | 13.3 |
+| `sparse-ids` | 0.2 | 10.7 | 0.3 | 11.7 | 12.9 |
+| `national` | 0.2 | 11.8 | 0.2 | 12.8 | 13.7 |
+| `dense` | 0.3 | 14.3 | 0.3 | 15.7 | 16.7 |
+| `storm` | 0.2 | 10.1 | 0.5 | 11.2 | 12.6 |
+| `tabular` | 0.1 | 13.8 | 0.2 | 14.8 | 15.8 |
+| `zipf` | 0.2 | 12.9 | 0.3 | 14.3 | 15.3 |
+| `mixed` | 0.3 | 12.4 | 1.4 | 15.5 | 18.7 |
+| Madison's assessor table, 1,477 rows | 3.1 | 10.3 | 1.1 | 15.3 | |
+| Pittsburgh's city-owned parcels, 12,887 | 0.8 | 6.0 | 0.3 | 7.1 | |
+| Chicago's, 12,986 | 0.5 | 3.9 | 0.3 | 5.3 | |
+
+With only the C1 compiler and a heap of 64 MB, a batch of 250,000 takes 5 microseconds of CPU a record to sign, 6 to encode and 3 to decode, on a busy machine.
+
+On 500,000 `national` records, a night takes 13.9 bytes for each new record, and 19.0, 19.9 or 21.2 with an unseen notice of 15, 30 or 58 words. To measure again:
+
+    mvn -q test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+    java -cp target/classes:target/test-classes:$(cat target/classpath) \
+      nearjoin.join.signatures.coding.SignatureBytes $(mktemp -d) national 1000000 20 77
+
+Give a folder of records in place of the last four words, or add the length of a notice.

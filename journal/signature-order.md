@@ -4,7 +4,7 @@
 at 1,000 offices that would be about 400 KB to each office, or 8 bytes a record.
 
 Unless said otherwise, figures are bytes a record at 1 million records on 20 offices, seed 1, with sample, plan and crowds, and 80 bytes for each false candidate. Until the owner's join existed they came from 2,000 to 6,000 probes
-against all records, which leaves noise of about 0.2. `other` is a throwaway second generator with shared dialects, lenders' forms and office codes in the middle of identifiers. Final figures, on another seed, are in docs/signatures.md.
+against all records, which leaves noise of about 0.2. `other` is a throwaway second generator with shared dialects, lenders' forms and office codes in the middle of identifiers. Final figures, on another seed, are in [the measurements](measuring-signatures.md#the-messages-alone).
 
 ## The first candidate makes a crowd
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Takes {@code -Doverlaps}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/promises.md. */
+/** Takes {@code -Doverlaps}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/testing.md. */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);

@@ -10,5 +10,10 @@
  * names others, the {@link nearjoin.cluster.verdicts.VerdictCarrier} asks the offices whether the
  * tokens are the same, and logs that the verdict was carried over or has lapsed. So reading asks no
  * office.
+ *
+ * <p>The carrier has both versions tokenised under the new run's settings, so a change of the
+ * tokeniser lapses nothing. Verdicts of releases up to 0.3.0 were part of the run log's state: the
+ * leader imports each for which some kept run has the subject, and tries the others against each
+ * later run.
  */
 package nearjoin.cluster.verdicts;

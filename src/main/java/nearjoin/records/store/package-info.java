@@ -21,5 +21,13 @@
  *   <li><b>Retention</b> is a {@link nearjoin.records.store.Compaction}, which writes the log's
  *       next generation without the versions that no snapshot needs.
  * </ul>
+ *
+ * <p>A start takes each frame from whichever copy has it intact. It changes nothing until it knows
+ * that the result holds every acknowledged write, and cuts off unreadable bytes after that as a
+ * torn write. While the node runs, a read that meets a damaged frame repairs it from the mirror.
+ *
+ * <p>Each folder and backup names its cluster and office. A log also holds a random
+ * <em>lineage</em>, so that a compacted log replaces an older one only if both come from the same
+ * store.
  */
 package nearjoin.records.store;

@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZOutputStream;
 
-/** Holds the generator to the limits in docs/workload.md, which keep it from flattering us. */
+/**
+ * Holds the generator to limits that keep it from flattering us. Set nearjoin.large=true for the
+ * full size.
+ */
 class WorkloadLimitsTest {
   private final Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
 

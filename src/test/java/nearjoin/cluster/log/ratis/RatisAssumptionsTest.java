@@ -14,9 +14,10 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.junit.jupiter.api.Test;
 
-/** What the workarounds in docs/ratis.md take Ratis to do, where no other test shows it. */
+/** What the workarounds in package-info.java take Ratis to do, where no other test shows it. */
 class RatisAssumptionsTest extends ScriptedLeader {
-  private static final Path LIST = Path.of("docs/ratis.md");
+  private static final Path LIST =
+      Path.of("src/main/java/nearjoin/cluster/log/ratis/package-info.java");
 
   /** Some of the behaviours are races that no test can force, so a new version is read first. */
   @Test
@@ -35,7 +36,7 @@ class RatisAssumptionsTest extends ScriptedLeader {
   @Test
   void everyTestThatTheListNamesExists() throws IOException {
     List<String> named =
-        Pattern.compile("\\w+Test(?=`)")
+        Pattern.compile("\\w+Test(?=})")
             .matcher(Files.readString(LIST))
             .results()
             .map(MatchResult::group)

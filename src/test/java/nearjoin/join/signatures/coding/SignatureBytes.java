@@ -18,10 +18,10 @@ import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.tokens.MatchSettings;
 
 /**
- * Prints the bytes that signatures, crowds and verification cost: see docs/signatures.md. Its
- * arguments are an empty scratch folder, and then a folder of records or {@code PROFILE RECORDS
- * OFFICES SEED [NOTICE_WORDS]}. A generated workload is followed by a night, which has a notice if
- * its words are given.
+ * Prints the bytes that signatures, crowds and verification cost. Its arguments are an empty
+ * scratch folder, and then a folder of records or {@code PROFILE RECORDS OFFICES SEED
+ * [NOTICE_WORDS]}. A generated workload is followed by a night, which has a notice if its words are
+ * given.
  */
 public final class SignatureBytes {
   private SignatureBytes() {}
