@@ -3,12 +3,20 @@ package nearjoin.faults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import nearjoin.cli.Main;
 import nearjoin.common.error.NearjoinException;
@@ -23,12 +31,18 @@ import nearjoin.net.transport.Address;
 final class ProcessCluster implements Cluster, AutoCloseable {
   private static final long EXIT_CHECK_MS = 10;
   private static final int HOSTS_A_BLOCK = 250;
+  private static final Duration LONGEST_START = Duration.ofMinutes(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
+  private final HttpClient http =
+      HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
   private final LocalCluster local;
   private final HttpService service;
   private final Relays relays = new Relays();
   private final Map<String, NodeConfig> configs = new ConcurrentHashMap<>();
-  private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final Map<String, StartedProcess> processes = new ConcurrentHashMap<>();
+  private final Set<StartedProcess> starvedWhileStarting = ConcurrentHashMap.newKeySet();
+  private final Path logs;
 
   ProcessCluster(Path folder, LocalPlan plan) throws IOException {
     List<String> hosts =
@@ -36,6 +50,7 @@ final class ProcessCluster implements Cluster, AutoCloseable {
             .mapToObj(i -> "127.1." + i / HOSTS_A_BLOCK + "." + (1 + i % HOSTS_A_BLOCK))
             .toList();
     local = LocalCluster.create(folder, plan.hosts(hosts));
+    logs = folder.resolve("_logs");
     service = new HttpService(folder);
     Path foundingFile = config(offices().getFirst()).founding();
     BootstrapConfig direct = BootstrapConfig.read(foundingFile);
@@ -46,7 +61,7 @@ final class ProcessCluster implements Cluster, AutoCloseable {
 
   void startAll() throws IOException, InterruptedException {
     local.up(_ -> {});
-    offices().forEach(this::start);
+    offices().forEach(office -> findOrStart(office, 0));
   }
 
   @Override
@@ -56,21 +71,29 @@ final class ProcessCluster implements Cluster, AutoCloseable {
 
   @Override
   public void crash(String office) {
-    processes.get(office).destroyForcibly();
+    processes.get(office).handle().destroyForcibly();
   }
 
   /** Not by {@code onExit}, which waits for a stranger if the pid has been used again. */
   @Override
   public void awaitExit(String office) throws InterruptedException {
-    while (processes.get(office).isAlive()) {
+    while (processes.get(office).handle().isAlive()) {
       Thread.sleep(EXIT_CHECK_MS);
     }
   }
 
   @Override
   public void start(String office) {
+    findOrStart(office, StartedProcess.lengthOf(log(office)));
+  }
+
+  private Path log(String office) {
+    return logs.resolve(office + ".log");
+  }
+
+  private void findOrStart(String office, int logStart) {
     try {
-      processes.put(office, local.start(office));
+      processes.put(office, new StartedProcess(local.start(office), log(office), logStart));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -104,12 +127,12 @@ final class ProcessCluster implements Cluster, AutoCloseable {
 
   @Override
   public void setDiskFull(String office, boolean full) {
-    limits(office).setDiskFull(full);
+    starve(office, full, limits -> limits.setDiskFull(full));
   }
 
   @Override
   public void setOutOfDescriptors(String office, boolean out) {
-    limits(office).setOutOfDescriptors(out);
+    starve(office, out, limits -> limits.setOutOfDescriptors(out));
   }
 
   @Override
@@ -122,8 +145,49 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     throw new UnsupportedOperationException();
   }
 
-  private ProcessLimits limits(String office) {
-    return new ProcessLimits(processes.get(office).pid());
+  /**
+   * A node that has started must outlive the shortage. One that is still starting may give up, as
+   * the JVM itself does, and is then started again, as its systemd unit would do.
+   */
+  private void starve(String office, boolean begins, Consumer<ProcessLimits> change) {
+    StartedProcess process = processes.get(office);
+    try {
+      change.accept(new ProcessLimits(process.handle().pid()));
+    } catch (AssertionError e) {
+      if (process.handle().isAlive() && !starvedWhileStarting.contains(process)) {
+        throw e;
+      }
+    }
+    if (begins && !process.hasStarted()) {
+      starvedWhileStarting.add(process);
+    } else if (!begins && starvedWhileStarting.remove(process)) {
+      restartUnlessItComesUp(office);
+    } else if (!process.handle().isAlive()) {
+      throw process.endedByItself();
+    }
+  }
+
+  /** Its log cannot tell, since a full disk may have lost the line. */
+  private void restartUnlessItComesUp(String office) {
+    StartedProcess process = processes.get(office);
+    long endNanos = System.nanoTime() + LONGEST_START.toNanos();
+    while (process.handle().isAlive()) {
+      if (answers(office)) {
+        return;
+      } else if (System.nanoTime() - endNanos > 0) {
+        throw new AssertionError(office + " neither starts nor ends. See " + process.log());
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(EXIT_CHECK_MS));
+    }
+    start(office);
+  }
+
+  private boolean answers(String office) {
+    URI ready = URI.create("http://" + config(office).http() + "/ready");
+    return http.sendAsync(
+            HttpRequest.newBuilder(ready).timeout(PROBE_TIMEOUT).build(), BodyHandlers.discarding())
+        .handle((_, failure) -> failure == null)
+        .join();
   }
 
   @Override
@@ -185,8 +249,9 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   @Override
   public void close() throws IOException, InterruptedException {
     try (relays;
+        http;
         service) {
-      processes.values().forEach(ProcessHandle::destroyForcibly);
+      processes.values().forEach(process -> process.handle().destroyForcibly());
       local.down();
     }
   }
@@ -210,9 +275,9 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   }
 
   private void signal(String name, String office) {
-    ProcessHandle process = processes.get(office);
+    ProcessHandle process = processes.get(office).handle();
     if (!process.isAlive()) {
-      throw new AssertionError(office + " has ended by itself.");
+      throw processes.get(office).endedByItself();
     }
     try {
       Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start();

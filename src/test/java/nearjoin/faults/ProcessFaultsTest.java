@@ -43,7 +43,9 @@ class ProcessFaultsTest {
         LocalPlan.of(SIZE.officeNames())
             .protocol(PROTOCOL)
             .timeouts(TIMEOUTS)
-            .javaOptions(List.of("-XX:TieredStopAtLevel=1"));
+            .javaOptions(
+                List.of(
+                    "-XX:TieredStopAtLevel=1", PackagedClasses.javaOption(folder.resolve("jars"))));
     try (ProcessCluster cluster = new ProcessCluster(folder.resolve("cluster"), plan)) {
       cluster.startAll();
       Nemesis nemesis = new Nemesis(cluster, folder.resolve("old"), System.out::println);
