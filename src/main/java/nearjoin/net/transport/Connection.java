@@ -55,7 +55,7 @@ final class Connection {
         new Liveness(
             channel.socket(),
             station.crowding(),
-            () -> signal(Frame.signal(Kind.PROBE, 0, 0), Traffic.UPKEEP),
+            this::probe,
             () -> onDoubt.accept(this));
   }
 
@@ -154,6 +154,11 @@ final class Connection {
     }
   }
 
+  /** Asks the peer for a sign of life. */
+  void probe() {
+    signal(Frame.signal(Kind.PROBE, 0, 0), Traffic.UPKEEP);
+  }
+
   /** Sends a frame of a few bytes in the background, ahead of all that waits for the link. */
   void signal(Frame frame, String phase) {
     spawn(() -> writeSignal(frame, phase));
@@ -174,6 +179,7 @@ final class Connection {
   }
 
   private void dispatch(Frame frame) {
+    station.isolation().noteHeard();
     Exchange exchange = exchanges.get(frame.call());
     if (frame.kind() == Kind.PROBE) {
       answerProbe();

@@ -1,6 +1,7 @@
 package nearjoin.net.transport;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -29,9 +30,12 @@ final class Dialler {
   private static final int SHORT_ATTEMPT_MS = 950;
 
   private final InetAddress ownAddress;
+  private final Runnable onReply;
   private final Map<Address, Long> silentSinceNanos = new ConcurrentHashMap<>();
 
-  Dialler(InetAddress ownAddress) {
+  /** {@code onReply} hears of each connection that is taken or refused. */
+  Dialler(InetAddress ownAddress, Runnable onReply) {
+    this.onReply = onReply;
     this.ownAddress = ownAddress;
   }
 
@@ -80,10 +84,14 @@ final class Dialler {
       // The hello then carries the last ack of TCP's own handshake.
       socket.delayAcks();
       socket.connect(target, timeoutMs);
+      onReply.run();
       if (first.complete(socket)) {
         return;
       }
     } catch (IOException | RuntimeException e) {
+      if (e instanceof ConnectException) {
+        onReply.run();
+      }
       if (decides) {
         first.completeExceptionally(e);
       }

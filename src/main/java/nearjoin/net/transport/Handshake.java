@@ -39,7 +39,7 @@ final class Handshake {
   }
 
   Handshake(SSLContext tls, TransportContext station, InetAddress ownAddress) {
-    this.dialler = new Dialler(ownAddress);
+    this.dialler = new Dialler(ownAddress, station.isolation()::noteHeard);
     this.tls = tls;
     this.station = station;
   }

@@ -35,6 +35,8 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private static final Duration PATIENCE_WITH_REPLACEMENT = Duration.ofSeconds(30);
   private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(2);
 
+  private static final int PROBED_AT_ONCE = 2;
+
   private static final String REPLACED =
       "it stopped answering on one connection, and has another now";
 
@@ -69,7 +71,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private TlsTransport(Options options, Peers peers, Traffic traffic) {
     this.self = Certificates.office(options.identity().get().certificate());
     this.peers = peers;
-    this.station = TransportContext.of(options.shaper(), traffic, options.memoryBytes());
+    this.station = TransportContext.of(options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome));
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, station, acceptor.address());
@@ -99,9 +101,11 @@ public final class TlsTransport implements Transport, AutoCloseable {
     if (closed) {
       throw Failure.unreachable(peer, "this node is stopping");
     }
-    return peer.equals(self)
-        ? station.routes().answerOwn(self, route, request)
-        : connectionTo(peer, route, patience).call(route, request, patience);
+    if (peer.equals(self)) {
+      return station.routes().answerOwn(self, route, request);
+    }
+    station.isolation().await(peer, patience);
+    return connectionTo(peer, route, patience).call(route, request, patience);
   }
 
   @Override
@@ -161,6 +165,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     try {
       while (silent.getAsBoolean()) {
         try {
+          station.isolation().await(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
           Channel fresh = dial(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
           if (silent.getAsBoolean()) {
             adopt(fresh);
@@ -175,6 +180,15 @@ public final class TlsTransport implements Transport, AutoCloseable {
     } catch (InterruptedException _) {
       // The callers' own patience ends their wait.
     }
+  }
+
+  /** Those heard from last are the likeliest to be up. */
+  private void probeSome() {
+    connections()
+        .map(connection -> Map.entry(connection, heardNanos(connection)))
+        .sorted((one, other) -> Long.signum(other.getValue() - one.getValue()))
+        .limit(PROBED_AT_ONCE)
+        .forEach(heard -> heard.getKey().probe());
   }
 
   private Channel dial(String peer, Duration patience) throws InterruptedException {

@@ -11,16 +11,18 @@ record TransportContext(
     Shaper shaper,
     Traffic traffic,
     CongestionDetector crowding,
+    IsolationGuard isolation,
     SenderLimit senders,
     MemoryBudget requestRoom,
     MemoryBudget answerRoom) {
 
-  static TransportContext of(Shaper shaper, Traffic traffic, int memoryBytes) {
+  static TransportContext of(Shaper shaper, Traffic traffic, int memoryBytes, IsolationGuard isolation) {
     return new TransportContext(
         new Routes(),
         shaper,
         traffic,
         new CongestionDetector(System.nanoTime()),
+        isolation,
         new SenderLimit(),
         new MemoryBudget(memoryBytes),
         new MemoryBudget(memoryBytes));
