@@ -26,7 +26,7 @@ final class CellSession implements AutoCloseable {
   /** So many new signatures are joined while others are still on the link. */
   private static final long MANY_NEW = 2_000_000;
 
-  /** Saving the state may take one part in so many of the time. */
+  /** Saving answers may take one part in so many of the time. */
   private static final int TIME_PER_COMMIT = 5;
 
   private final SignatureContext node;
@@ -42,7 +42,9 @@ final class CellSession implements AutoCloseable {
   private Assignment assignment;
   private boolean dirty;
   private boolean idle;
-  private long nextCommitNanos = System.nanoTime();
+  private boolean unsavedBatches;
+  private long committedNanos = System.nanoTime();
+  private long commitNanos;
 
   CellSession(
       SignatureContext node,
@@ -92,10 +94,12 @@ final class CellSession implements AutoCloseable {
   }
 
   void step() throws InterruptedException {
-    dirty |= intake.addTo(state, assignment, cores);
+    boolean received = intake.addTo(state, assignment, cores);
+    dirty |= received;
+    unsavedBatches |= received;
     assignment.offices().forEach(this::fetchIfBehind);
     boolean quiet = calls.isQuiet();
-    if (dirty && System.nanoTime() - nextCommitNanos >= 0 && !quiet) {
+    if (dirty && !quiet && isCommitDue()) {
       commit();
     }
     SignatureTable all = state.steps.getFirst().table;
@@ -195,9 +199,16 @@ final class CellSession implements AutoCloseable {
   private void commit() {
     long start = System.nanoTime();
     state.commit();
-    long end = System.nanoTime();
-    nextCommitNanos = end + Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * (end - start));
+    committedNanos = System.nanoTime();
+    commitNanos = committedNanos - start;
     dirty = false;
+    unsavedBatches = false;
+  }
+
+  /** Batches are most of a night's bytes, and a crash has all unsaved ones sent again. */
+  private boolean isCommitDue() {
+    long gap = unsavedBatches ? commitNanos : Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * commitNanos);
+    return System.nanoTime() - committedNanos >= gap;
   }
 
   private long firstUndecidedRun() {
@@ -232,7 +243,7 @@ final class CellSession implements AutoCloseable {
             .count();
     if (idle) {
       return progress(CellProgress.Stage.WAITING, 0);
-    } else if (assignment.more() || state.steps.getFirst().hasNew()) {
+    } else if (assignment.more() || state.steps.getFirst().hasNew() || isFetching()) {
       return progress(
           CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
     } else {
@@ -250,6 +261,10 @@ final class CellSession implements AutoCloseable {
                 isBehind(office)
                     || state.sources.of(office).filter(state::hasQuestionsFor).isPresent());
     return new CellProgress(stage, percent, "", awaited, state.counts());
+  }
+
+  private boolean isFetching() {
+    return assignment.offices().keySet().stream().anyMatch(it -> isBehind(it) && !calls.isAway(it));
   }
 
   private boolean isBehind(String office) {
