@@ -24,6 +24,8 @@ final class Jvm {
 
   private static final String SHORT_PAUSES = "-XX:MaxGCPauseMillis=10";
 
+  private static final String VECTORS = "--add-modules=jdk.incubator.vector";
+
   private static final List<String> COMMON =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -122,7 +124,7 @@ final class Jvm {
     if (realSize && node.ownerFit()) {
       // As a deployed node has, for a large cell's join. The JVM then cannot use a class cache.
       options.removeIf(option -> option.startsWith("-XX:AOTCache="));
-      options.add("--add-modules=jdk.incubator.vector");
+      options.add(VECTORS);
     }
     int cores = Runtime.getRuntime().availableProcessors();
     if (node.ownerFit() && !node.head()) {
@@ -133,6 +135,10 @@ final class Jvm {
     int carriers = node.lean() ? 4 : Math.max(8, cores);
     options.add("-Djdk.virtualThreadScheduler.parallelism=" + carriers);
     options.addAll(extra);
+    if (extra.stream().anyMatch(option -> option.startsWith("-XX:AOTCacheOutput="))) {
+      // A cache fits only JVMs with the same modules, and is for the offices that own no cell.
+      options.remove(VECTORS);
+    }
     return options;
   }
 
