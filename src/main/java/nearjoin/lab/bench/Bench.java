@@ -1,6 +1,7 @@
 package nearjoin.lab.bench;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.lab.bench.BenchReport.Measured;
 import nearjoin.lab.bench.BenchReport.Night;
 import nearjoin.lab.bench.BenchReport.Restart;
@@ -96,6 +98,8 @@ public final class Bench {
     progress.accept(
         "Day %d: published after %d s and %d bytes. Reading the result."
             .formatted(day, Math.round(run.seconds()), bytes));
+    // A long benchmark that is stopped, or fails later, then still leaves its figures.
+    Files.write(plan.folder().resolve("day-" + day + ".json"), Json.bytes(run));
     checks.add(cluster.client(), run.run());
     return run;
   }

@@ -45,6 +45,9 @@ final class Checks {
       case OWN_CHECKSUM -> {
         JsonNode summary = client.voters().get(Target.of("summary").with("run", run));
         unchecked.add(new Total(summary.path("pairs").asLong(), summary.path("checksum").asText()));
+        Total total = unchecked.getLast();
+        progress.accept(
+            "It has %d pairs, with checksum %s.".formatted(total.pairs(), total.checksum()));
       }
     }
   }

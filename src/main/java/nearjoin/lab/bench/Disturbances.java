@@ -11,6 +11,7 @@ final class Disturbances {
   private final BenchPlan plan;
   private final Outages outages;
   private final List<Disturbance> always = new ArrayList<>();
+  private final List<Strike> strikes;
   private final List<Disturbance> faults = new ArrayList<>();
 
   Disturbances(BenchPlan plan, TestCluster cluster, @Nullable PacketFilter packets)
@@ -26,9 +27,7 @@ final class Disturbances {
     if (plan.probe()) {
       always.add(new SingleWrites(cluster.client(), plan.largestOffice()));
     }
-    if (wanted.strike() != null) {
-      faults.add(new Strike(outages, wanted.strike(), seed));
-    }
+    strikes = wanted.strikes().stream().map(it -> new Strike(outages, it, seed)).toList();
     if (wanted.dropOuts() != null) {
       faults.add(new Churn(outages, wanted.dropOuts(), seed));
     }
@@ -37,6 +36,9 @@ final class Disturbances {
   List<Disturbance> on(int day) {
     List<Disturbance> today = new ArrayList<>(always);
     if (day >= plan.faults().firstDay()) {
+      if (!strikes.isEmpty()) {
+        today.add(strikes.get((day - plan.faults().firstDay()) % strikes.size()));
+      }
       today.addAll(faults);
       if (plan.faults().awayOffices() > 0) {
         today.add(new InterimWatch(outages, plan.input(), day, plan.faults().awayOffices()));

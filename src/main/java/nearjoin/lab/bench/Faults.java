@@ -1,6 +1,7 @@
 package nearjoin.lab.bench;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -10,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * What goes wrong during a benchmark's runs.
  *
  * @param firstDay the runs of earlier days are left alone
+ * @param strikes one for each disturbed day, in turn
  * @param awayOffices so many offices that own nothing stay away until there is an interim result
  */
 public record Faults(
-    int firstDay, @Nullable StrikePlan strike, @Nullable DropOuts dropOuts, int awayOffices) {
-  public static final Faults NONE = new Faults(0, null, null, 0);
+    int firstDay, List<StrikePlan> strikes, @Nullable DropOuts dropOuts, int awayOffices) {
+  public static final Faults NONE = new Faults(0, List.of(), null, 0);
 
   /** What a node is to a run. An office is neither a voter nor an owner. */
   public enum Role {
@@ -51,7 +53,9 @@ public record Faults(
   }
 
   boolean dropsPackets() {
-    return dropOuts != null || awayOffices > 0 || (strike != null && strike.way() == Way.CUT);
+    return dropOuts != null
+        || awayOffices > 0
+        || strikes.stream().anyMatch(it -> it.way() == Way.CUT);
   }
 
   private static void requireShare(double share) {

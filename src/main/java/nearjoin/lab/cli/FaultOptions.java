@@ -1,7 +1,9 @@
 package nearjoin.lab.cli;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import nearjoin.lab.bench.Faults;
 import nearjoin.lab.bench.Faults.DropOuts;
 import nearjoin.lab.bench.Faults.Role;
@@ -28,14 +30,18 @@ final class FaultOptions {
   @Option(
       names = "--strike-by",
       paramLabel = "WAY",
-      description = "kill (the default), pause, or cut: drop the node's packets.")
-  Way way = Way.KILL;
+      split = ",",
+      description =
+          "kill (the default), pause, or cut: drop the node's packets. Days take several in turn.")
+  List<Way> ways = List.of(Way.KILL);
 
   @Option(
       names = "--strike-after",
       paramLabel = "TIME",
-      description = "How far into the run to strike, at the earliest. Default: 2s.")
-  Duration after = Duration.ofSeconds(2);
+      split = ",",
+      description =
+          "How far into the run to strike, at the earliest. Days take several in turn. Default: 2s.")
+  List<Duration> after = List.of(Duration.ofSeconds(2));
 
   @Option(
       names = "--strike-for",
@@ -70,13 +76,22 @@ final class FaultOptions {
   Faults faults() {
     return new Faults(
         firstDay,
-        share == null && roles.isEmpty() ? null : strike(),
+        share == null && roles.isEmpty() ? List.of() : strikes(),
         dropOutShare == null ? null : new DropOuts(dropOutShare, meanDropOut),
         away);
   }
 
-  private StrikePlan strike() {
+  private List<StrikePlan> strikes() {
     Set<Role> aimedAt = roles.isEmpty() ? Set.of(Role.LEADER, Role.OWNER) : roles;
-    return new StrikePlan(aimedAt, way, share == null ? 0 : share, after, downtime);
+    return IntStream.range(0, ways.size() * after.size())
+        .mapToObj(
+            day ->
+                new StrikePlan(
+                    aimedAt,
+                    ways.get(day % ways.size()),
+                    share == null ? 0 : share,
+                    after.get(day % after.size()),
+                    downtime))
+        .toList();
   }
 }

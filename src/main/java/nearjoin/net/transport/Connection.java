@@ -52,11 +52,7 @@ final class Connection {
     this.station = station;
     this.nextCall = new AtomicLong(channel.dialled() ? 2 : 1);
     this.liveness =
-        new Liveness(
-            channel.socket(),
-            station.crowding(),
-            this::probe,
-            () -> onDoubt.accept(this));
+        new Liveness(channel.socket(), station.crowding(), this::probe, () -> onDoubt.accept(this));
   }
 
   Channel channel() {

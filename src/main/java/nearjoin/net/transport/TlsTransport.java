@@ -71,7 +71,9 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private TlsTransport(Options options, Peers peers, Traffic traffic) {
     this.self = Certificates.office(options.identity().get().certificate());
     this.peers = peers;
-    this.station = TransportContext.of(options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome));
+    this.station =
+        TransportContext.of(
+            options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome));
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, station, acceptor.address());

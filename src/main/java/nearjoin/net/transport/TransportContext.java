@@ -16,7 +16,8 @@ record TransportContext(
     MemoryBudget requestRoom,
     MemoryBudget answerRoom) {
 
-  static TransportContext of(Shaper shaper, Traffic traffic, int memoryBytes, IsolationGuard isolation) {
+  static TransportContext of(
+      Shaper shaper, Traffic traffic, int memoryBytes, IsolationGuard isolation) {
     return new TransportContext(
         new Routes(),
         shaper,

@@ -207,7 +207,10 @@ final class CellSession implements AutoCloseable {
 
   /** Batches are most of a night's bytes, and a crash has all unsaved ones sent again. */
   private boolean isCommitDue() {
-    long gap = unsavedBatches ? commitNanos : Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * commitNanos);
+    long gap =
+        unsavedBatches
+            ? commitNanos
+            : Math.max(node.ticks(1).toNanos(), TIME_PER_COMMIT * commitNanos);
     return System.nanoTime() - committedNanos >= gap;
   }
 
