@@ -1,17 +1,21 @@
 package nearjoin.audit;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import nearjoin.audit.Sample.Drawn;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 
 /**
- * One audit, on the voter that was asked for it.
+ * One audit, on the voter that was asked for it. The seed draws the same records under each rule.
  *
  * @param bytes the voter's running count of what audits move
  */
@@ -21,11 +25,21 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
   AuditReport perform() throws InterruptedException {
     long startNanos = System.nanoTime();
     long bytesBefore = bytes.getAsLong();
-    var sample = new Sample(run, size, seed, offices);
-    Map<String, ScanAnswer> scans = scan(sample.records());
-    Comparison found = offices.compute(() -> new Comparison(run, sample, scans));
-    List<String> disagreements = found.disagreements();
-    int sampled = sample.records().size();
+    List<String> disagreements = new ArrayList<>();
+    Set<List<String>> withPartners = new HashSet<>();
+    long pairsFound = 0;
+    int rescored = 0;
+    int sampled = size;
+    for (PublishedRun rule : run.byRule()) {
+      var sample = new Sample(rule, size, seed, offices);
+      Map<String, ScanAnswer> scans = scan(sample.records(), rule.settings());
+      Comparison found = offices.compute(() -> new Comparison(rule, sample, scans));
+      disagreements.addAll(found.disagreements());
+      withPartners.addAll(found.withPartners());
+      pairsFound += found.pairsFound();
+      rescored += sample.pairs().size();
+      sampled = Math.min(sampled, sample.records().size());
+    }
     boolean drewAll = sampled == total(Position::records);
     return new AuditReport(
         run.run(),
@@ -33,11 +47,11 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
         seed,
         total(Position::records),
         sampled,
-        found.withPartners(),
-        found.pairsFound(),
-        sample.pairs().size(),
+        withPartners.size(),
+        pairsFound,
+        rescored,
         AuditReport.bound(sampled, drewAll),
-        AuditReport.bound(found.withPartners(), drewAll),
+        AuditReport.bound(withPartners.size(), drewAll),
         disagreements.size(),
         disagreements.stream().limit(MOST_DISAGREEMENTS_NAMED).toList(),
         bytes.getAsLong() - bytesBefore,
@@ -45,24 +59,27 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
         (System.nanoTime() - startNanos) / 1e9);
   }
 
-  private Map<String, ScanAnswer> scan(List<Drawn> drawn) throws InterruptedException {
+  private Map<String, ScanAnswer> scan(List<Drawn> drawn, MatchSettings rule)
+      throws InterruptedException {
     Probes probes =
         offices.compute(() -> Probes.of(drawn.stream().map(one -> one.record().tokens()).toList()));
     Map<String, ScanAnswer> scans = new TreeMap<>();
     offices
         .askEach(
-            run.cutoffs().keySet(), ScanRequest.ROUTE, to -> request(to, drawn, probes).encode())
+            run.cutoffs().keySet(),
+            ScanRequest.ROUTE,
+            to -> request(to, drawn, probes, rule).encode())
         .forEach((office, answer) -> scans.put(office, ScanAnswer.decode(answer)));
     return scans;
   }
 
-  private ScanRequest request(String office, List<Drawn> drawn, Probes probes) {
+  private ScanRequest request(String office, List<Drawn> drawn, Probes probes, MatchSettings rule) {
     Position cutoff = Objects.requireNonNull(run.cutoffs().get(office));
     long[] own =
         LongStream.range(0, drawn.size())
             .filter(probe -> drawn.get((int) probe).office().equals(office))
             .toArray();
-    return new ScanRequest(new Scope(cutoff, run.settings(), seed), own, probes);
+    return new ScanRequest(new Scope(cutoff, rule, seed), own, probes);
   }
 
   private long total(ToLongFunction<Position> part) {

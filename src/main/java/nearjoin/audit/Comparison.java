@@ -2,6 +2,7 @@ package nearjoin.audit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +17,7 @@ import nearjoin.audit.Sample.Drawn;
 final class Comparison {
   private final PublishedRun run;
   private final List<String> disagreements = new ArrayList<>();
-  private int withPartners;
+  private final Set<List<String>> withPartners = new HashSet<>();
   private long pairsFound;
 
   Comparison(PublishedRun run, Sample sample, Map<String, ScanAnswer> scans) {
@@ -37,10 +38,14 @@ final class Comparison {
   }
 
   List<String> disagreements() {
-    return disagreements;
+    String rule = run.settings().rule();
+    return disagreements.stream()
+        .map(it -> rule.isEmpty() ? it : it + " (rule " + rule + ")")
+        .toList();
   }
 
-  int withPartners() {
+  /** Each as its office and id. */
+  Set<List<String>> withPartners() {
     return withPartners;
   }
 
@@ -56,7 +61,9 @@ final class Comparison {
   }
 
   private void compare(Drawn drawn, Map<String, Partners> found) {
-    withPartners += found.isEmpty() ? 0 : 1;
+    if (!found.isEmpty()) {
+      withPartners.add(List.of(drawn.office(), drawn.record().id()));
+    }
     pairsFound += found.values().stream().mapToLong(Partners::count).sum();
     Map<String, Partners> published = new TreeMap<>();
     for (AuditedPair pair : run.pairs().of(drawn.office(), drawn.record().id())) {

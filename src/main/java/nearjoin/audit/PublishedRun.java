@@ -10,8 +10,17 @@ import nearjoin.records.tokens.MatchSettings;
 public record PublishedRun(
     long run, MatchSettings settings, SortedMap<String, Position> cutoffs, Pairs pairs) {
 
+  /** The run as if it had been under one rule alone, for each of them. */
+  List<PublishedRun> byRule() {
+    return settings.byRule().stream()
+        .map(rule -> new PublishedRun(run, rule, cutoffs, pairs.ofRule(rule.rule())))
+        .toList();
+  }
+
   /** The run's result. */
   public interface Pairs {
+    Pairs ofRule(String rule);
+
     /** All pairs of a record, with that record first. */
     List<AuditedPair> of(String office, String id);
 

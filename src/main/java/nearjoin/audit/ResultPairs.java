@@ -10,6 +10,11 @@ import nearjoin.results.query.Result.Partner;
 /** A stored result's pairs, read as for any other reader. */
 public record ResultPairs(Result result) implements PublishedRun.Pairs {
   @Override
+  public PublishedRun.Pairs ofRule(String rule) {
+    return new ResultPairs(result.ofRule(rule));
+  }
+
+  @Override
   public List<AuditedPair> of(String office, String id) {
     return result.records().withId(office, id).stream()
         .boxed()

@@ -48,7 +48,8 @@ final class ClustersCommand extends PagedCall {
           cluster.path("first").path("id").asText(),
           offices(cluster.path("offices")));
     }
-    return table;
+    return table.withColumn(
+        "RULE", clusters.valueStream().map(it -> it.path("rule").asText()).toList());
   }
 
   @Override
@@ -68,7 +69,13 @@ final class ClustersCommand extends PagedCall {
             member.path("id").asText());
       }
     }
-    return table;
+    return table.withColumn(
+        "RULE",
+        clusters
+            .valueStream()
+            .flatMap(it -> it.path("members").valueStream())
+            .map(it -> it.path("rule").asText())
+            .toList());
   }
 
   private static String scores(int lowest, int highest) {

@@ -19,12 +19,16 @@ final class InputText {
     List<String> lines = new ArrayList<>();
     for (JsonNode field : run.path("fields_in_no_record")) {
       lines.add(
-          "WARNING: no record has the field '%s'. Correct it with `nearjoin settings --fields`."
-              .formatted(field.asText()));
+          "WARNING: no record has the field '%s'. Correct it with `nearjoin %s`."
+              .formatted(field.asText(), run.has("rules") ? "rules FILE" : "settings --fields"));
     }
     JsonNode without = run.path("records_without_tokens");
     if (!without.isEmpty()) {
-      lines.add("Records with no tokens, which match nothing: " + largestCounts(without) + ".");
+      lines.add(
+          "Records with no tokens%s, which match nothing: "
+                  .formatted(run.has("rules") ? " under any rule" : "")
+              + largestCounts(without)
+              + ".");
     }
     run.path("sources")
         .propertyStream()

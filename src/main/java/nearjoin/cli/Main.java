@@ -43,6 +43,7 @@ public final class Main {
           AuditCommand.class,
           EraseCommand.class,
           SettingsCommand.class,
+          RulesCommand.class,
           OfficeCommand.class,
           VoterCommand.class,
           BackupCommand.class,

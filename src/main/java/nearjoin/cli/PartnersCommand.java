@@ -3,6 +3,7 @@ package nearjoin.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import nearjoin.client.Target;
 import nearjoin.results.Score;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,9 +20,12 @@ final class PartnersCommand extends PagedCall {
   @Option(names = "--limit", paramLabel = "N", description = "How many. Default, and most: 100000.")
   long limit = 100_000;
 
+  @Option(names = "--rule", paramLabel = "NAME", description = "Only under this rule.")
+  @Nullable String rule;
+
   @Override
   Target narrow(Target list) {
-    return list.with("office", office).with("id", id).with("limit", limit);
+    return list.with("office", office).with("id", id).with("rule", rule).with("limit", limit);
   }
 
   @Override
@@ -36,7 +40,8 @@ final class PartnersCommand extends PagedCall {
           partner.path("jaccard").decimalValue().setScale(Score.DECIMALS),
           partner.path("verdict").path("finding").asText("-"));
     }
-    return table;
+    return table.withColumn(
+        "RULE", partners.valueStream().map(it -> it.path("record").path("rule").asText()).toList());
   }
 
   @Override

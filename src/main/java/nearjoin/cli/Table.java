@@ -3,6 +3,7 @@ package nearjoin.cli;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Rows of text in aligned columns. */
 public final class Table {
@@ -14,6 +15,17 @@ public final class Table {
 
   public void row(Object... cells) {
     rows.add(Arrays.stream(cells).map(cell -> Terminal.inert(cell.toString())).toList());
+  }
+
+  /** Adds a last column, unless all its cells are empty. */
+  Table withColumn(String header, List<String> cells) {
+    if (!cells.stream().allMatch(String::isEmpty)) {
+      for (int at = 0; at < rows.size(); at++) {
+        String cell = Terminal.inert(at == 0 ? header : cells.get(at - 1));
+        rows.set(at, Stream.concat(rows.get(at).stream(), Stream.of(cell)).toList());
+      }
+    }
+    return this;
   }
 
   public void print(Terminal terminal) {

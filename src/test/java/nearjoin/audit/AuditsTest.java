@@ -45,6 +45,11 @@ class AuditsTest {
 
   private record Listed(List<AuditedPair> pairs) implements PublishedRun.Pairs {
     @Override
+    public PublishedRun.Pairs ofRule(String rule) {
+      return this;
+    }
+
+    @Override
     public List<AuditedPair> of(String office, String id) {
       return pairs.stream()
           .flatMap(pair -> Stream.of(pair, turned(pair)))

@@ -2,11 +2,13 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +38,17 @@ public record Settings(
   public Settings {
     // Settings that 0.3.0 stored name none.
     protocol = Objects.requireNonNullElse(protocol, Protocol.SIGNATURES);
+    if (protocol == Protocol.POSTINGS && !match.rules().isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "Rules need the protocol 'signatures'; 'postings' knows none.");
+    }
     // The run before the latest stays, for readers who are still paging through it.
     requireWithin("The number of runs to keep", keepRuns, 2, MOST_KEPT_RUNS);
     requireWithin("The deadline in seconds", deadlineSeconds, 1, LONGEST_DEADLINE.toSeconds());
+  }
+
+  public Settings withRules(List<Rule> rules) {
+    return new Settings(match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol);
   }
 
   private static void requireWithin(String what, long found, long least, long most) {

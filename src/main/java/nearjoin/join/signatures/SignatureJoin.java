@@ -1,23 +1,26 @@
 package nearjoin.join.signatures;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
 import nearjoin.join.signatures.leader.Leader;
 import nearjoin.join.signatures.messages.PrepareRequest;
-import nearjoin.join.signatures.office.OfficeService;
-import nearjoin.join.signatures.owner.OwnerService;
-import nearjoin.join.signatures.runtime.PlanCache;
+import nearjoin.join.signatures.runtime.LeaderFence;
 import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.join.signatures.runtime.SlotMultiplexer;
+import nearjoin.records.tokens.Rule;
 
-/** A node's whole part in the protocol: always as an office, and on request as owner or leader. */
+/**
+ * A node's whole part in the protocol: always as an office, and on request as owner or leader. The
+ * protocol runs once for each rule, in a {@link Slot}.
+ */
 public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
   private final ComputePool cores = new ComputePool();
-  private final String self;
-  private final OfficeService office;
-  private final OwnerService owner;
+  private final List<Slot> slots;
   private final Leader leader;
 
   /**
@@ -26,17 +29,20 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
    * @param onPrepare runs whenever a leader has this office prepare for a run
    */
   public SignatureJoin(SignatureContext node, Runnable onPrepare) {
-    PlanCache plans = new PlanCache(node);
-    owner = new OwnerService(node, plans, cores);
-    leader = new Leader(node, plans, cores);
+    SlotMultiplexer transports = new SlotMultiplexer(node.transport());
+    LeaderFence fence = new LeaderFence(node);
     Consumer<PrepareRequest> follow =
         request -> {
-          owner.follow(request);
+          fence.admit(request.newestRun(), 0);
+          keepOnly(request.liveSlots());
           onPrepare.run();
         };
-    self = node.transport().self();
-    office = new OfficeService(node, plans, cores, follow);
-    office.serve();
+    slots =
+        IntStream.range(0, Rule.MOST)
+            .mapToObj(number -> new Slot(number, node, transports, cores, follow))
+            .toList();
+    leader = new Leader(slots.stream().map(slot -> slot.leading).toList(), cores);
+    slots.forEach(Slot::serve);
   }
 
   @Override
@@ -46,16 +52,21 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
 
   @Override
   public void forget(String erasedAt) throws IOException, InterruptedException {
-    if (erasedAt.equals(self)) {
-      office.forget();
+    for (Slot slot : slots) {
+      slot.forget(erasedAt);
     }
-    owner.forget(erasedAt);
     leader.forgetAccounts();
   }
 
   @Override
   public void close() {
-    owner.close();
+    slots.forEach(Slot::close);
     cores.close();
+  }
+
+  private void keepOnly(long liveSlots) {
+    slots.stream()
+        .filter(slot -> (liveSlots >>> slot.leading.number() & 1) == 0)
+        .forEach(Slot::clear);
   }
 }

@@ -47,6 +47,9 @@ public final class Bench {
     List<Measured> runs = new ArrayList<>();
     Restart restart;
     try (var cluster = TestCluster.start(plan, upOptions(), progress)) {
+      if (!plan.rules().isEmpty()) {
+        var _ = cluster.client().runs().replaceRules(plan.rules());
+      }
       PacketFilter packets = namespace == null ? null : namespace.filterOn(cluster.ports());
       var meter = new RunMeter(cluster, packets, plan.deadline(), progress);
       var disturbances = new Disturbances(plan, cluster, packets);

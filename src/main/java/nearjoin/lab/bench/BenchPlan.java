@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param launcher the command that starts the build under test
  * @param folder where the cluster's files go; it exists and is empty
  * @param upOptions passed on to {@code cluster up}
+ * @param rules set before the first run
  * @param probe whether to time the largest office's single writes, and its restart
  * @param deadline for each run, and for the peer
  * @param rival null to measure no baselines
@@ -24,6 +26,7 @@ public record BenchPlan(
     List<String> launcher,
     Path folder,
     List<String> upOptions,
+    List<Rule> rules,
     boolean harsh,
     boolean probe,
     Faults faults,

@@ -10,14 +10,14 @@ import nearjoin.client.RunsClient;
 import nearjoin.client.Target;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.oracle.Exactness.Total;
-import nearjoin.lab.oracle.Oracle;
 import nearjoin.lab.oracle.PairTally;
 import nearjoin.lab.oracle.PublishedPairs;
+import nearjoin.lab.oracle.RuleOracles;
 import nearjoin.records.tokens.MatchSettings;
 
 /** Checks each day's published result against the oracle, at once or when the cluster is down. */
 final class Checks {
-  private record Answer(Oracle oracle, PairTally tally) {}
+  private record Answer(RuleOracles oracle, PairTally tally) {}
 
   private final BenchPlan plan;
   private final Consumer<String> progress;
@@ -73,7 +73,7 @@ final class Checks {
     int day = exactnessByDay.size();
     progress.accept("Day " + day + ": asking the oracle.");
     var clock = new JoinClock(plan.input(), day);
-    var oracle = new Oracle(clock.batches(), settings);
+    var oracle = RuleOracles.of(clock.batches(), settings);
     var answer = new Answer(oracle, oracle.tally());
     if (day == 0) {
       firstOracleSeconds = clock.seconds();

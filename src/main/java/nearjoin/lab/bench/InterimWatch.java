@@ -12,9 +12,9 @@ import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.lab.bench.Faults.Way;
-import nearjoin.lab.oracle.Oracle;
 import nearjoin.lab.oracle.PairTally;
 import nearjoin.lab.oracle.PublishedPairs;
+import nearjoin.lab.oracle.RuleOracles;
 
 /**
  * Cuts off some offices that own nothing until there is an interim result that lacks only them. Its
@@ -82,7 +82,7 @@ final class InterimWatch implements Disturbance {
     run.awaitEnd();
     var settings = RunsClient.settingsOf(client.runs().get(interim.path("run").asLong()));
     var present = input.live(day).stream().filter(batch -> !absent.contains(batch.office()));
-    PairTally right = new Oracle(present.toList(), settings).tally();
+    PairTally right = RuleOracles.of(present.toList(), settings).tally();
     if (!right.agreesWith(found)) {
       throw new NearjoinException(
           ErrorCode.DAMAGED,

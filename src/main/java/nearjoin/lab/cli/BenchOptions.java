@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import nearjoin.cli.FileOptionsMixin;
+import nearjoin.cli.RulesFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.lab.bench.BenchInput;
@@ -40,6 +41,9 @@ final class BenchOptions {
 
   @Option(names = "--protocol", paramLabel = "NAME", description = "signatures or postings.")
   @Nullable String protocol;
+
+  @Option(names = "--rules", paramLabel = "FILE", description = "Run under these rules.")
+  @Nullable Path rules;
 
   @Option(
       names = "--harsh",
@@ -118,11 +122,15 @@ final class BenchOptions {
     if (protocol != null) {
       up.add("--protocol=" + protocol);
     }
+    if (rules != null && peer != null) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "The peer knows no rules.");
+    }
     return new BenchPlan(
         input(),
         launcher == null ? thisProgram : List.of(executable(launcher).toString()),
         parent.resolve("nearjoin-bench-" + UUID.randomUUID().toString().substring(0, 8)),
         up,
+        rules == null ? List.of() : RulesFile.read(rules),
         harsh,
         probe,
         faults.faults(),

@@ -23,10 +23,11 @@ import nearjoin.common.json.Json;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.oracle.LoadedFolders;
-import nearjoin.lab.oracle.Oracle;
 import nearjoin.lab.oracle.PlantedPairs;
 import nearjoin.lab.oracle.PublishedPairs;
+import nearjoin.lab.oracle.RuleOracles;
 import nearjoin.lab.workload.Workload;
+import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -81,12 +82,17 @@ final class VerifyCommand extends ExtensionCommand {
           ErrorCode.BAD_INPUT, "--planted needs --records and --offices, and no folder.");
     }
     JsonNode run = completeRun(client);
-    var check = new PlantedPairs(generated.workload(), RunsClient.settingsOf(run));
-    Target pairs =
-        Target.of("pairs")
-            .with("run", run.path("run").asLong())
-            .with("max_size", check.largestCluster());
-    PlantedPairs.Report report = check.check(PublishedPairs.of(client, pairs, terminal::progress));
+    PlantedPairs.Report sum = new PlantedPairs.Report(0, 0, 0, List.of());
+    for (MatchSettings rule : RunsClient.settingsOf(run).byRule()) {
+      var check = new PlantedPairs(generated.workload(), rule);
+      Target pairs =
+          Target.of("pairs")
+              .with("run", run.path("run").asLong())
+              .with("rule", rule.rule().isEmpty() ? null : rule.rule())
+              .with("max_size", check.largestCluster());
+      sum = sum.plus(check.check(PublishedPairs.of(client, pairs, terminal::progress)));
+    }
+    PlantedPairs.Report report = sum;
     json.print(terminal, report, () -> ExactnessText.print(terminal, report));
     exitWith(report.missing() == 0 ? ExitCode.OK : ExitCode.CHECK_FAILED);
   }
@@ -96,7 +102,7 @@ final class VerifyCommand extends ExtensionCommand {
     List<Batch> input = input();
     JsonNode run = completeRun(client);
     terminal.progress("Reading the records.");
-    var oracle = new Oracle(input, RunsClient.settingsOf(run));
+    var oracle = RuleOracles.of(input, RunsClient.settingsOf(run));
     if (oracle.records() != run.path("records").asLong()) {
       terminal.progress(
           "The run has %s records, but this input has %s. Is it what was loaded?"

@@ -8,12 +8,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.PairChecksum;
 
-/** Every cross-office pair of some records that reaches the threshold, found on all cores. */
+/**
+ * Every cross-office pair of some records that reaches one rule's threshold, found on all cores.
+ */
 public final class Oracle implements PairSource {
   /** Lists go to the cores in this many interleaved stripes, since neighbours cost alike. */
   private static final int STRIPES = 1 << 14;
 
+  private final String rule;
+  private final long ruleFactor;
   private final Corpus corpus;
   private final Bounds bounds;
   private final Summaries summaries;
@@ -22,6 +27,8 @@ public final class Oracle implements PairSource {
 
   /** Reads and indexes the records. Batches are read again only to name pairs. */
   public Oracle(List<Batch> batches, MatchSettings settings) {
+    rule = settings.rule();
+    ruleFactor = PairChecksum.ofRule(rule);
     corpus = Corpus.read(batches, settings, TokenTable::spread);
     bounds = new Bounds(settings.threshold().p(), settings.threshold().q());
     summaries = new Summaries(corpus);
@@ -80,11 +87,12 @@ public final class Oracle implements PairSource {
   }
 
   private long hash(int first, int second, int overlap, int union) {
-    return Pair.hash(corpus.keys()[first], corpus.keys()[second], overlap, union);
+    return Pair.hash(corpus.keys()[first], corpus.keys()[second], overlap, union) * ruleFactor;
   }
 
   private Pair name(int first, int second, int overlap, int union) {
-    return new Pair(officeOf(first), idOf(first), officeOf(second), idOf(second), overlap, union);
+    return new Pair(
+        officeOf(first), idOf(first), officeOf(second), idOf(second), overlap, union, rule);
   }
 
   private String officeOf(int record) {

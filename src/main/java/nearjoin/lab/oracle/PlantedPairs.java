@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import nearjoin.lab.workload.RecordPlace;
 import nearjoin.lab.workload.Workload;
 import nearjoin.records.tokens.MatchSettings;
@@ -30,7 +31,18 @@ public final class PlantedPairs {
    * @param apart not published, and rightly: as they stand that day, they are below the threshold
    * @param missingPairs some of the {@code missing}
    */
-  public record Report(long found, long apart, long missing, List<Pair> missingPairs) {}
+  public record Report(long found, long apart, long missing, List<Pair> missingPairs) {
+    /** A copy counts once under each rule. */
+    public Report plus(Report other) {
+      return new Report(
+          found + other.found,
+          apart + other.apart,
+          missing + other.missing,
+          Stream.concat(missingPairs.stream(), other.missingPairs.stream())
+              .limit(MOST_NAMED)
+              .toList());
+    }
+  }
 
   private final Workload workload;
   private final MatchSettings settings;
@@ -128,7 +140,8 @@ public final class PlantedPairs {
             offices.get(copy.office()),
             Workload.idOf(copy.index()),
             overlap,
-            held.size() + tokens.size() - overlap));
+            held.size() + tokens.size() - overlap,
+            settings.rule()));
   }
 
   private boolean isLive(RecordPlace place) {

@@ -19,6 +19,7 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Rule;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -28,7 +29,8 @@ import org.apache.commons.csv.CSVRecord;
  * the cluster says about its own result is trusted.
  */
 public final class PublishedPairs implements PairSource {
-  private static final String HEADER = "office_a,id_a,office_b,id_b,overlap,union,jaccard\n";
+  private static final String HEADER = "office_a,id_a,office_b,id_b,overlap,union,jaccard";
+  private static final int CELLS = 7;
   private static final int CHUNK_BYTES = 1 << 18;
   private static final long PAIRS_PER_MESSAGE = 100_000_000;
 
@@ -100,19 +102,23 @@ public final class PublishedPairs implements PairSource {
   /** The cores take turns to read a chunk, and parse side by side. */
   private void read(Supplier<Consumer<Pair>> consumers) throws IOException, InterruptedException {
     try (var in = new BufferedInputStream(opener.open())) {
-      if (!new String(in.readNBytes(HEADER.length()), UTF_8).equals(HEADER)) {
-        throw malformed("do not start with the header " + HEADER.strip());
+      String header = new String(in.readNBytes(HEADER.length() + 1), UTF_8);
+      boolean withRule =
+          header.equals(HEADER + ",")
+              && new String(in.readNBytes("rule\n".length()), UTF_8).equals("rule\n");
+      if (!withRule && !header.equals(HEADER + "\n")) {
+        throw malformed("do not start with the header " + HEADER);
       }
-      Cores.forEach(Cores.count(), _ -> drain(in, consumers.get()));
+      Cores.forEach(Cores.count(), _ -> drain(in, withRule ? CELLS + 1 : CELLS, consumers.get()));
     }
   }
 
-  private void drain(InputStream in, Consumer<Pair> consumer) {
+  private void drain(InputStream in, int cells, Consumer<Pair> consumer) {
     try {
       var chunk = new ByteArrayOutputStream();
       while (readChunk(in, chunk)) {
         try (CSVParser rows = CSVParser.parse(chunk.toString(UTF_8), CSVFormat.RFC4180)) {
-          rows.forEach(row -> consumer.accept(pairOf(row)));
+          rows.forEach(row -> consumer.accept(pairOf(row, cells)));
           countRead(rows.getRecordNumber());
         }
       }
@@ -139,12 +145,22 @@ public final class PublishedPairs implements PairSource {
     return chunk.size() > 0;
   }
 
-  private static Pair pairOf(CSVRecord row) {
-    if (row.size() != 7 || row.get(0).compareTo(row.get(2)) >= 0) {
+  private static Pair pairOf(CSVRecord row, int cells) {
+    if (row.size() != cells || row.get(0).compareTo(row.get(2)) >= 0) {
       throw malformed(
-          "have a row without 7 cells, or with its offices out of order: " + row.toList());
+          "have a row without "
+              + cells
+              + " cells, or with its offices out of order: "
+              + row.toList());
     }
-    return new Pair(row.get(0), row.get(1), row.get(2), row.get(3), count(row, 4), count(row, 5));
+    return new Pair(
+        row.get(0),
+        row.get(1),
+        row.get(2),
+        row.get(3),
+        count(row, 4),
+        count(row, 5),
+        cells == CELLS ? Rule.NONE : row.get(CELLS));
   }
 
   private static int count(CSVRecord row, int cell) {

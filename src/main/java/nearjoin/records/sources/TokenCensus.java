@@ -18,8 +18,8 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 
 /**
- * Finds what would otherwise pass for "no duplicates": records without tokens, and fields that
- * count but that no record has. It reads only what was written since it last counted.
+ * Finds what would otherwise pass for "no duplicates": records without tokens under any rule, and
+ * named fields that no record has. It reads only what was written since it last counted.
  */
 public final class TokenCensus {
   public static final FileFormat FORMAT = new FileFormat("token-census", 1);
@@ -59,13 +59,17 @@ public final class TokenCensus {
 
   public synchronized InputReport at(
       Position cutoff, MatchSettings settings, Map<String, Long> sources) {
-    String rules = Tokeniser.version() + " " + settings.values() + " " + settings.fields();
+    String rules =
+        Tokeniser.version()
+            + settings.byRule().stream()
+                .map(it -> " " + it.values() + " " + it.fields() + " " + it.coverage())
+                .toList();
     Optional<Count> last =
         file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));
     long counted = last.map(count -> count.position.sequence()).orElse(0L);
     BitSet without = last.map(count -> BitSet.valueOf(count.withoutTokens)).orElse(new BitSet());
     List<String> missing =
-        new ArrayList<>(last.map(Count::missingFields).orElse(settings.fields()));
+        new ArrayList<>(last.map(Count::missingFields).orElse(settings.namedFields()));
 
     Snapshot records = store.at(cutoff);
     if (!without.isEmpty()) {
@@ -73,12 +77,12 @@ public final class TokenCensus {
         without.clear(Math.toIntExact(dead));
       }
     }
-    Tokeniser tokeniser = new Tokeniser(settings);
+    List<Tokeniser> tokenisers = settings.byRule().stream().map(Tokeniser::new).toList();
     records.scanAfter(
         counted,
         _ -> true,
         version -> {
-          if (!tokeniser.hasTokens(version.fields())) {
+          if (tokenisers.stream().noneMatch(it -> it.hasTokens(version.fields()))) {
             without.set(Math.toIntExact(version.sequence()));
           }
           missing.removeIf(field -> Fields.text(version.fields(), field).isPresent());

@@ -40,6 +40,10 @@ public record Coverage(
         && except.entrySet().stream().noneMatch(it -> hasAny(fields, it.getKey(), it.getValue()));
   }
 
+  Stream<String> fields() {
+    return Stream.concat(where.keySet().stream(), except.keySet().stream());
+  }
+
   void write(ByteWriter out) {
     for (Map<String, List<String>> values : List.of(where, except)) {
       out.list(values.entrySet(), it -> out.text(it.getKey()).list(it.getValue(), out::text));

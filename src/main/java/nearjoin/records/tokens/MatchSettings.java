@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,18 @@ public record MatchSettings(
   /** The one of {@link #byRule} that has this name. */
   public Optional<MatchSettings> ofRule(String name) {
     return byRule().stream().filter(it -> it.rule.equals(name)).findAny();
+  }
+
+  /** The fields that any rule counts, or chooses its records by. */
+  public List<String> namedFields() {
+    return byRule().stream()
+        .flatMap(
+            it ->
+                Stream.concat(
+                    it.fields.stream(),
+                    it.coverage == null ? Stream.empty() : it.coverage.fields()))
+        .distinct()
+        .toList();
   }
 
   /** Takes the fields of a {@link ValidRecord}. */

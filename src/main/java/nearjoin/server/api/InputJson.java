@@ -27,7 +27,9 @@ final class InputJson {
               }
             });
     List<String> unknown =
-        report.settings().fields().stream().filter(field -> noOfficeHas(field, report)).toList();
+        report.settings().namedFields().stream()
+            .filter(field -> noOfficeHas(field, report))
+            .toList();
     return unknown.isEmpty() ? json : json.putPOJO("fields_in_no_record", unknown);
   }
 

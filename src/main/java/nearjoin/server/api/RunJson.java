@@ -11,6 +11,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunTraffic;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.RulesJson;
 
 /** A run as the API shows it: flat, with ISO times, and without what is not known yet. */
 public final class RunJson {
@@ -75,7 +76,8 @@ public final class RunJson {
     ObjectNode json = Json.object();
     json.put("threshold", settings.threshold().toString()).put("tokeniser", settings.tokeniser());
     json.put("values", settings.values().toString());
-    return json.putPOJO("fields", settings.fields());
+    json.putPOJO("fields", settings.fields());
+    return settings.rules().isEmpty() ? json : json.set("rules", RulesJson.of(settings.rules()));
   }
 
   private static void addFindings(ObjectNode json, RunReport.Published found) {

@@ -1,5 +1,6 @@
 package nearjoin.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
@@ -8,12 +9,14 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.RulesJson;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.Values;
 import nearjoin.server.node.Control;
 import org.jspecify.annotations.Nullable;
 
-/** Reading and changing the cluster's settings. */
+/** Reading and changing the cluster's settings and rules. */
 final class SettingsEndpoints {
   /** The threshold is text, so that it stays an exact decimal. */
   private record Flat(
@@ -39,12 +42,15 @@ final class SettingsEndpoints {
           settings.deadlineSeconds());
     }
 
-    Settings toSettings() {
+    Settings toSettings(List<Rule> rules) {
       MatchSettings match =
           new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
-      return new Settings(match, nightly, keepRuns, deadlineSeconds, Protocol.parse(protocol));
+      return new Settings(
+          match.withRules(rules), nightly, keepRuns, deadlineSeconds, Protocol.parse(protocol));
     }
   }
+
+  private record Rules(JsonNode rules) {}
 
   private final Control control;
 
@@ -55,6 +61,17 @@ final class SettingsEndpoints {
   void addTo(Router router) {
     router.get("/v1/settings", Access.ANY_ROLE, _ -> Response.json(Flat.of(control.settings())));
     router.patch("/v1/settings", Access.ADMIN, this::change);
+    router.get("/v1/rules", Access.ANY_ROLE, _ -> rulesOf(control.settings()));
+    router.put("/v1/rules", Access.ADMIN, this::replaceRules);
+  }
+
+  private Response replaceRules(Request request) throws IOException, InterruptedException {
+    List<Rule> rules = RulesJson.parse(request.json(Rules.class).rules());
+    return rulesOf(control.changeSettings(before -> before.withRules(rules)));
+  }
+
+  private static Response rulesOf(Settings settings) {
+    return Response.json(new Rules(RulesJson.of(settings.match().rules())));
   }
 
   private Response change(Request request) throws IOException, InterruptedException {
@@ -65,6 +82,6 @@ final class SettingsEndpoints {
   private static Settings merge(Settings before, ObjectNode changes) {
     ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
     merged.setAll(changes);
-    return JsonBinding.bind(merged, Flat.class).toSettings();
+    return JsonBinding.bind(merged, Flat.class).toSettings(before.match().rules());
   }
 }

@@ -12,6 +12,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.signatures.SignatureJoin;
+import nearjoin.join.signatures.runtime.HeapTurns;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Rate;
 import nearjoin.net.transport.Transport;
@@ -54,7 +55,8 @@ public interface JoinFactory {
                     node.workFolder().resolve(SIGNATURES_FOLDER),
                     node.timing(),
                     link.kilobitsPerSecond() * 1000,
-                    leastCells),
+                    leastCells,
+                    new HeapTurns()),
                 () -> dropPostingFiles(node.workFolder())));
   }
 

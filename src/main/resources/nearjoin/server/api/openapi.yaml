@@ -459,6 +459,31 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Settings"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rules:
+    get:
+      summary: The rules that say what a duplicate is
+      x-access: ANY_ROLE
+      responses:
+        "200":
+          description: The rules, as they were written.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rules"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Replace all rules, from the next run on
+      x-access: ADMIN
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Rules"}
+      responses:
+        "200":
+          description: The new rules.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rules"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/members:
     get:
       summary: List the offices
@@ -1277,6 +1302,25 @@ components:
               warnings: {type: array, items: {type: string}}
               release: {type: [string, "null"]}
               told: {type: boolean, description: "False while it may not know of a revocation, a retirement or a voter's new address."}
+    Rules:
+      type: object
+      required: [rules]
+      properties:
+        rules:
+          type: array
+          maxItems: 16
+          items:
+            type: object
+            description: What a rule leaves out comes from the cluster's settings.
+            required: [name]
+            properties:
+              name: {type: string}
+              where: {type: object, description: "A covered record has one of the values in each of these fields.", additionalProperties: {type: array, items: {type: string}}}
+              except: {type: object, description: "And none of the values in any of these.", additionalProperties: {type: array, items: {type: string}}}
+              fields: {type: array, items: {type: string}}
+              tokeniser: {type: string}
+              threshold: {type: string}
+              values: {type: string}
     Settings:
       type: object
       properties:

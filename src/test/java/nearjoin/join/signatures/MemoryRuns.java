@@ -29,7 +29,11 @@ final class MemoryRuns implements OpenRuns {
   record Published(Run run, MatchSettings settings, Result result, Map<String, String> notes) {}
 
   /** The cutoffs are those of each run that was open, and of the base. */
-  record Offered(Interim interim, Result result, Map<Long, Map<String, Position>> cutoffs) {}
+  record Offered(
+      Interim interim,
+      MatchSettings settings,
+      Result result,
+      Map<Long, Map<String, Position>> cutoffs) {}
 
   final List<Published> published = new CopyOnWriteArrayList<>();
   final List<Offered> offered = new CopyOnWriteArrayList<>();
@@ -127,7 +131,7 @@ final class MemoryRuns implements OpenRuns {
     Map<Long, Map<String, Position>> cutoffs = new TreeMap<>();
     published.forEach(it -> cutoffs.put(it.run().number(), it.run().cutoffs()));
     open.forEach(run -> cutoffs.put(run.number(), run.cutoffs()));
-    offered.add(new Offered(interim, apply(interim.deltas()), cutoffs));
+    offered.add(new Offered(interim, settings, apply(interim.deltas()), cutoffs));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import nearjoin.join.OpenRuns;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.simulation.InMemoryIfRoomy;
 import nearjoin.simulation.QuietLogs;
@@ -39,15 +41,24 @@ class OverlappingRunsTest {
   @Test
   void everyCompleteRunIsExactAndEveryInterimResultIsSound(
       @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    playAll(folder, SCHEDULES, false);
+  }
+
+  @Test
+  void soUnderRulesThatComeChangeAndGo(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    playAll(folder, Math.ceilDiv(SCHEDULES, 3), true);
+  }
+
+  private static void playAll(Path folder, int schedules, boolean withRules) {
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     AtomicInteger interims = new AtomicInteger();
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
-      for (long next = FIRST; next < FIRST + SCHEDULES; next++) {
+      for (long next = FIRST; next < FIRST + schedules; next++) {
         long seed = next;
         threads.execute(
             () -> {
               try {
-                interims.addAndGet(play(seed, folder.resolve("seed-" + seed)));
+                interims.addAndGet(play(seed, folder.resolve("seed-" + seed), withRules));
               } catch (RuntimeException | Error e) {
                 new AssertionError("Seed " + seed, e).printStackTrace();
                 failures.put(seed, e);
@@ -58,10 +69,10 @@ class OverlappingRunsTest {
     assertThat(failures).isEmpty();
     assertThat(interims.get())
         .as("interim results that were checked")
-        .isGreaterThanOrEqualTo(SCHEDULES / 2);
+        .isGreaterThanOrEqualTo(schedules / 2);
   }
 
-  private static int play(long seed, Path folder) {
+  private static int play(long seed, Path folder, boolean withRules) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     List<String> offices = List.of("a", "b", "c", "d", "e", "f").subList(0, random.nextInt(3, 7));
     try (SignatureRig rig = new SignatureRig(folder, offices, random.nextInt(1, 4), seed)) {
@@ -74,8 +85,12 @@ class OverlappingRunsTest {
           random.nextInt(3) == 0
               ? new MemoryNetwork.Faults(0.01, 0.01, 0.03, 5)
               : MemoryNetwork.Faults.NONE);
+      rig.registry.forRules = withRules;
       rig.registry.randomDay(random.nextInt(400), 100);
       for (int night = 0; night < 8; night++) {
+        if (withRules) {
+          rig.settings = rig.settings.withRules(nextRules(rig.settings.rules(), random));
+        }
         rig.begin(random.nextBoolean());
         for (int events = random.nextInt(4); events > 0; events--) {
           pause(random);
@@ -92,6 +107,25 @@ class OverlappingRunsTest {
     } finally {
       Folders.wipe(folder);
     }
+  }
+
+  /** They overlap, and leave some records out. On most nights they stay as they are. */
+  private static List<Rule> nextRules(List<Rule> before, Random random) {
+    List<Rule> rules = new ArrayList<>(before);
+    for (int changes = rules.isEmpty() ? 4 : random.nextInt(3) / 2; changes > 0; changes--) {
+      String name = "rule " + random.nextInt(5);
+      rules.removeIf(rule -> rule.name().equals(name));
+      if (rules.isEmpty() || random.nextInt(3) > 0) {
+        rules.add(
+            random.nextInt(rules.size() + 1),
+            Registry.rule(
+                name,
+                List.of("x", "y", "xy", "yz", "xyz").get(random.nextInt(5)),
+                random.nextBoolean() ? "text" : "part",
+                THRESHOLDS.get(random.nextInt(THRESHOLDS.size()))));
+      }
+    }
+    return rules;
   }
 
   private static void strike(SignatureRig rig, String office, Path copies, Random random) {
@@ -127,7 +161,7 @@ class OverlappingRunsTest {
 
   private static void requireSound(MemoryRuns.Offered offered, SignatureRig rig) {
     OpenRuns.Interim interim = offered.interim();
-    Threshold threshold = rig.settings.threshold();
+    MatchSettings settings = offered.settings();
     List<String> found = Registry.pairsOf(offered.result());
     Map<String, Position> latest = new TreeMap<>();
     for (String office : rig.stores.keySet()) {
@@ -137,15 +171,15 @@ class OverlappingRunsTest {
               .getOrDefault(interim.behind().getOrDefault(office, interim.run()), Map.of());
       Optional.ofNullable(cutoffs.get(office)).ifPresent(cutoff -> latest.put(office, cutoff));
     }
-    Set<String> everTrue = rig.registry.pairs(latest, threshold);
+    Set<String> everTrue = rig.registry.pairs(latest, settings);
     interim.behind().values().stream()
         .distinct()
         .filter(run -> run > 0)
-        .forEach(run -> everTrue.addAll(rig.registry.pairs(offered.cutoffs().get(run), threshold)));
+        .forEach(run -> everTrue.addAll(rig.registry.pairs(offered.cutoffs().get(run), settings)));
     assertThat(SignatureRig.difference(found, everTrue)).as("false pairs in %s", interim).isEmpty();
     if (interim.lackingCells().isEmpty()) {
       latest.keySet().removeAll(interim.lackingOffices());
-      assertThat(SignatureRig.difference(rig.registry.pairs(latest, threshold), found))
+      assertThat(SignatureRig.difference(rig.registry.pairs(latest, settings), found))
           .as("pairs missing from %s", interim)
           .isEmpty();
     }

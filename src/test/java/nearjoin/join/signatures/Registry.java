@@ -1,7 +1,5 @@
 package nearjoin.join.signatures;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,9 +16,13 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.json.Json;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.query.Result;
@@ -37,6 +39,9 @@ final class Registry {
   private final List<List<String>> templates = new ArrayList<>();
   private int stamps;
 
+  /** Whether records have the fields that {@link #rule}s need. */
+  boolean forRules;
+
   Registry(Map<String, RecordStore> stores, long seed) {
     this.stores = stores;
     random = new Random(seed);
@@ -45,7 +50,12 @@ final class Registry {
   /** The order of the words is part of the content, but not of the token set. */
   void put(String office, String id, List<String> words) {
     recordsOf(office).put(id, new HashSet<>(words));
-    byte[] fields = ("{\"text\":\"" + String.join(" ", words) + "\"}").getBytes(UTF_8);
+    Map<String, String> values = new TreeMap<>(Map.of("text", String.join(" ", words)));
+    if (forRules) {
+      values.put("sort", sortOf(words));
+      values.put("part", String.join(" ", partOf(words)));
+    }
+    byte[] fields = Json.bytes(values);
     change(office, Change.put(new ValidRecord(id, fields)));
   }
 
@@ -100,7 +110,50 @@ final class Registry {
   }
 
   /** As {@link #pairsOf} spells them. */
-  Set<String> pairs(Map<String, Position> cutoffs, Threshold threshold) {
+  Set<String> pairs(Map<String, Position> cutoffs, MatchSettings settings) {
+    Set<String> pairs = new TreeSet<>();
+    settings.byRule().forEach(rule -> pairs.addAll(pairsUnder(rule, cutoffs)));
+    return pairs;
+  }
+
+  /**
+   * @param sorts those of x, y and z that it covers
+   * @param field {@code text}, or {@code part} for about half of the words
+   */
+  static Rule rule(String name, String sorts, String field, String threshold) {
+    return new Rule(
+        name,
+        Map.of("sort", List.of(sorts.split(""))),
+        Map.of(),
+        List.of(field),
+        null,
+        Threshold.parse(threshold),
+        null);
+  }
+
+  /** An edit seldom changes it, so near-copies are mostly of one sort. */
+  private static String sortOf(Collection<String> words) {
+    return Character.toString(
+        'x'
+            + Math.floorMod(
+                words.stream().mapToLong(it -> Hashes.mix(it.hashCode())).min().orElse(0), 3));
+  }
+
+  private static Set<String> partOf(Collection<String> words) {
+    return words.stream()
+        .filter(it -> it.hashCode() % 2 == 0)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static Set<String> tokensUnder(MatchSettings rule, Set<String> words) {
+    if (rule.coverage() != null && !rule.coverage().where().get("sort").contains(sortOf(words))) {
+      return Set.of();
+    }
+    return rule.fields().contains("part") ? partOf(words) : words;
+  }
+
+  private Set<String> pairsUnder(MatchSettings rule, Map<String, Position> cutoffs) {
+    Threshold threshold = rule.threshold();
     List<String> names = new ArrayList<>();
     List<Set<String>> sets = new ArrayList<>();
     List<String> homes = new ArrayList<>();
@@ -113,7 +166,7 @@ final class Registry {
                         (id, words) -> {
                           names.add(office + " " + id);
                           homes.add(office);
-                          sets.add(words);
+                          sets.add(tokensUnder(rule, words));
                         }));
     Set<String> pairs = new TreeSet<>();
     for (int a = 0; a < sets.size(); a++) {
@@ -124,7 +177,15 @@ final class Registry {
         }
         int union = sets.get(a).size() + sets.get(b).size() - overlap;
         if (overlap > 0 && threshold.q() * overlap >= threshold.p() * union) {
-          pairs.add(names.get(a) + ", " + names.get(b) + ": " + overlap + "/" + union);
+          pairs.add(
+              names.get(a)
+                  + ", "
+                  + names.get(b)
+                  + ": "
+                  + overlap
+                  + "/"
+                  + union
+                  + suffix(rule.rule()));
         }
       }
     }
@@ -138,7 +199,13 @@ final class Registry {
     result.forEachPair(
         (a, b, overlap, union) -> {
           List<String> ends = Stream.of(name.apply(a), name.apply(b)).sorted().toList();
-          pairs.add(String.join(", ", ends) + ": " + overlap + "/" + union);
+          pairs.add(
+              String.join(", ", ends)
+                  + ": "
+                  + overlap
+                  + "/"
+                  + union
+                  + suffix(result.records().rule(a)));
         });
     return pairs.stream().sorted().toList();
   }
@@ -154,6 +221,10 @@ final class Registry {
             .chars()
             .mapToObj(digit -> Character.toString(digit - '0' + 'a'))
             .collect(Collectors.joining());
+  }
+
+  private static String suffix(String rule) {
+    return rule.isEmpty() ? "" : " under " + rule;
   }
 
   private List<String> original() {

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
+import nearjoin.join.signatures.runtime.HeapTurns;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Traffic;
@@ -100,7 +101,8 @@ final class SignatureRig implements AutoCloseable {
             work(office),
             TIMING,
             10_000_000,
-            cells);
+            cells,
+            new HeapTurns());
     counters.add(network.traffic(office));
     joins.put(office, new SignatureJoin(node, () -> {}));
     cut(office);
@@ -163,7 +165,7 @@ final class SignatureRig implements AutoCloseable {
   }
 
   void requireExact(MemoryRuns.Published published) {
-    Set<String> right = registry.pairs(published.run().cutoffs(), published.settings().threshold());
+    Set<String> right = registry.pairs(published.run().cutoffs(), published.settings());
     List<String> found = Registry.pairsOf(published.result());
     assertThat(difference(right, found))
         .as("pairs missing from run %d", published.run().number())

@@ -37,6 +37,7 @@ class PeerJoinTest {
             List.of(),
             folder,
             List.of(),
+            List.of(),
             false,
             false,
             Faults.NONE,

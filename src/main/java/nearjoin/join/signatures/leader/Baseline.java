@@ -19,10 +19,16 @@ record Baseline(long run, Result result, PublishedState state, String whyNothing
     if (base == null) {
       return nothing("there is no earlier run to build on");
     }
-    return PublishedState.decode(base.carry())
+    return PublishedState.decode(base.carry()).stream()
         .filter(state -> state.settings() == SampleRequest.digestOf(settings))
         .map(state -> new Baseline(base.run(), base.result(), state, ""))
-        .orElseGet(() -> nothing("the settings or the tokeniser's rules have changed"));
+        .findAny()
+        .orElseGet(
+            () ->
+                nothing(
+                    settings.rule().isEmpty()
+                        ? "the settings or the tokeniser's rules have changed"
+                        : "the rule is new or has changed"));
   }
 
   long cutOf(String office) {

@@ -1,30 +1,33 @@
 package nearjoin.join.signatures.leader;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.OverlappingJoin;
-import nearjoin.join.signatures.runtime.PlanCache;
-import nearjoin.join.signatures.runtime.SignatureContext;
-import org.jspecify.annotations.Nullable;
+import nearjoin.join.signatures.runtime.Mailbox;
+import nearjoin.records.tokens.MatchSettings;
 
-/** Settles the plan, and then works on the open runs. */
+/** Settles each rule's plan, and then works on the open runs. */
 public final class Leader {
-  private final SignatureContext node;
-  private final PlanCache plans;
+  private final List<RuleSlot> slots;
   private final ComputePool cores;
 
   /** An attempt that was told to stop may still be on its way out. */
   private final ReentrantLock attempt = new ReentrantLock();
 
   private final AtomicBoolean accountsOutdated = new AtomicBoolean();
-  private @Nullable Accounts accounts;
 
-  public Leader(SignatureContext node, PlanCache plans, ComputePool cores) {
-    this.node = node;
-    this.plans = plans;
+  /** By slot. */
+  private final Map<Integer, Accounts> accounts = new HashMap<>();
+
+  public Leader(List<RuleSlot> slots, ComputePool cores) {
+    this.slots = slots;
     this.cores = cores;
   }
 
@@ -39,7 +42,7 @@ public final class Leader {
       return completed.get();
     } catch (RuntimeException e) {
       // They may be the cause.
-      accounts = null;
+      accounts.clear();
       throw e;
     } finally {
       attempt.unlock();
@@ -53,22 +56,61 @@ public final class Leader {
 
   private Optional<OverlappingJoin.Completed> runSession(OpenRuns runs, Timeline timeline)
       throws InterruptedException {
-    Layout layout = Layout.logged(runs).filter(it -> Planner.fits(it, runs.window())).orElse(null);
-    if (layout == null) {
-      timeline.reach(Timeline.Phase.PLAN);
-      layout = new Planner(node, runs).learn();
+    MatchSettings settings = runs.window().settings();
+    List<RuleRuns> rules = RuleRuns.allOf(runs, settings);
+    long startNanos = System.nanoTime();
+    List<Layout> layouts = new ArrayList<>();
+    for (RuleRuns rule : rules) {
+      layouts.add(settle(rule, timeline, startNanos));
     }
-    plans.offer(layout.plan());
+    long liveSlots = rules.stream().mapToLong(rule -> 1L << rule.slot()).sum();
+    boolean outdated = accountsOutdated.getAndSet(false);
+    if (accounts.keySet().removeIf(slot -> outdated || (liveSlots >>> slot & 1) == 0)) {
+      // An office drops a removed rule's files when it prepares, which one without writes is
+      // spared.
+      accounts.values().forEach(left -> left.offices.forEach(office -> office.outdated = true));
+    }
+
     OpenRuns.Window window = runs.window();
-    Baseline base = Baseline.of(runs, window.settings());
-    Accounts known = accountsOutdated.getAndSet(false) ? null : accounts;
-    if (known == null || !known.carryOver(layout, window, base.run())) {
-      known = new Accounts(layout, window, base.run());
-      accounts = known;
+    if (!window.settings().equals(settings)) {
+      return Optional.empty();
+    }
+    Mailbox mailbox = new Mailbox();
+    List<RuleSession> sessions = new ArrayList<>();
+    for (int at = 0; at < rules.size(); at++) {
+      RuleRuns rule = rules.get(at);
+      Baseline base = Baseline.of(rule, rule.rule());
+      Accounts known = accounts.get(rule.slot());
+      if (known == null || !known.carryOver(layouts.get(at), window, base.run())) {
+        known = new Accounts(layouts.get(at), window, base.run());
+        accounts.put(rule.slot(), known);
+      }
+      sessions.add(
+          new RuleSession(
+              slots.get(rule.slot()).node(),
+              rule,
+              mailbox,
+              base,
+              layouts.get(at),
+              known,
+              liveSlots));
     }
     try (LeaderSession session =
-        new LeaderSession(node, runs, cores, base, layout, known, timeline, window)) {
+        new LeaderSession(
+            slots.getFirst().node(), runs, cores, mailbox, sessions, timeline, window)) {
       return session.run();
     }
+  }
+
+  private Layout settle(RuleRuns rule, Timeline timeline, long startNanos)
+      throws InterruptedException {
+    RuleSlot slot = slots.get(rule.slot());
+    Layout layout = Layout.logged(rule).filter(it -> Planner.fits(it, rule.window())).orElse(null);
+    if (layout == null) {
+      timeline.reach(Timeline.Phase.PLAN);
+      layout = new Planner(slot.node(), rule).learn(startNanos);
+    }
+    slot.plans().offer(layout.plan());
+    return layout;
   }
 }

@@ -44,13 +44,12 @@ record Planner(SignatureContext node, OpenRuns runs) {
         && records(window) <= OUTGROWN * layout.plan().records();
   }
 
-  /** Logs the new layout. */
-  Layout learn() throws InterruptedException {
-    long start = System.nanoTime();
+  /** Logs the new layout. Patience with absent offices counts from the given moment. */
+  Layout learn(long startNanos) throws InterruptedException {
     while (true) {
       OpenRuns.Window window = runs.window();
       NavigableMap<String, Position> cutoffs = new TreeMap<>(window.runs().getFirst().cutoffs());
-      boolean patient = System.nanoTime() - start < node.timing().patience().toNanos();
+      boolean patient = System.nanoTime() - startNanos < node.timing().patience().toNanos();
       if (cutoffs.size() >= (patient ? ENOUGH_OFFICES * window.offices().size() : 1)) {
         runs.report(new OpenRuns.Standing("plan", "", List.of(), Map.of()));
         List<OwnerCapacity> candidates =

@@ -17,12 +17,19 @@ final class Statements implements AutoCloseable {
   private final SignatureContext node;
   private final Accounts accounts;
   private final Baseline base;
+  private final long liveSlots;
   private final PeerCalls calls;
   private final Runnable onChange;
   private final Map<String, Duration> times = new HashMap<>();
 
   Statements(
-      SignatureContext node, Mailbox mailbox, Accounts accounts, Baseline base, Runnable onChange) {
+      SignatureContext node,
+      Mailbox mailbox,
+      Accounts accounts,
+      Baseline base,
+      long liveSlots,
+      Runnable onChange) {
+    this.liveSlots = liveSlots;
     this.node = node;
     this.accounts = accounts;
     this.base = base;
@@ -77,7 +84,8 @@ final class Statements implements AutoCloseable {
             base.run(),
             base.cutOf(office),
             account.last().map(CutStatement::mark).orElse(0L),
-            account.cutsIn(window));
+            account.cutsIn(window),
+            liveSlots);
     long start = System.nanoTime();
     calls.start(
         office,

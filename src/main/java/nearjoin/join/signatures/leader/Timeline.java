@@ -2,6 +2,7 @@ package nearjoin.join.signatures.leader;
 
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -54,12 +55,16 @@ final class Timeline {
     };
   }
 
-  static String detail(Layout layout, Accounts accounts, OpenRuns.Window window, boolean first) {
+  static String detail(List<RuleSession> rules, OpenRuns.Window window) {
     String working =
-        IntStream.range(0, accounts.cells.size())
-            .mapToObj(cell -> describe(cell, layout.owner(cell), accounts.cells.get(cell).progress))
+        rules.stream()
+            .flatMap(
+                rule ->
+                    IntStream.range(0, rule.accounts.cells.size())
+                        .mapToObj(cell -> describe(rule, cell)))
             .collect(Collectors.joining());
-    Estimate estimate = layout.estimate(Planner.records(window));
+    Estimate estimate = estimate(rules, window);
+    boolean first = rules.stream().anyMatch(rule -> rule.base.run() == 0);
     boolean late = first && estimate.firstRun().compareTo(window.deadline()) > 0;
     return working
         + describe(estimate)
@@ -67,6 +72,13 @@ final class Timeline {
             ? " That is past the deadline, but the work carries over to the next run. "
                 + estimate.bottleneck()
             : "");
+  }
+
+  static Estimate estimate(List<RuleSession> rules, OpenRuns.Window window) {
+    return rules.stream()
+        .map(rule -> rule.cells.layout().estimate(Planner.records(window)))
+        .reduce(Estimate::plus)
+        .orElseThrow();
   }
 
   static String describe(Estimate estimate) {
@@ -85,7 +97,9 @@ final class Timeline {
             .limit(SLOWEST_NAMED));
   }
 
-  private static String describe(int cell, String owner, CellProgress progress) {
+  private static String describe(RuleSession rule, int cell) {
+    CellProgress progress = rule.accounts.cells.get(cell).progress;
+    String name = cell + (rule.rule.isEmpty() ? "" : " of " + rule.rule);
     String doing =
         switch (progress.stage()) {
           case SIGNATURES -> "is receiving";
@@ -95,7 +109,8 @@ final class Timeline {
         };
     return doing.isEmpty()
         ? ""
-        : "%s %s cell %d: %d%%. ".formatted(owner, doing, cell, progress.percent());
+        : "%s %s cell %s: %d%%. "
+            .formatted(rule.cells.layout().owner(cell), doing, name, progress.percent());
   }
 
   private static String list(Stream<? extends Map.Entry<?, Duration>> times) {

@@ -15,6 +15,8 @@ import nearjoin.records.store.Position;
  * @param baseHash the {@link CutStatement#hash} under which that run has this office's records
  * @param known the {@link CutStatement#mark} of the last cut that the leader has, or 0
  * @param cuts one for each open run that the office has cut for, oldest first
+ * @param liveSlots a bit for each slot that has a rule; the office drops the state of any other. It
+ *     is left out if it is 1
  */
 public record PrepareRequest(
     long newestRun,
@@ -24,13 +26,15 @@ public record PrepareRequest(
     long baseRun,
     long baseHash,
     long known,
-    List<Cut> cuts) {
+    List<Cut> cuts,
+    long liveSlots) {
 
   public byte[] encode() {
     ByteWriter out =
         Versioned.writer(1).number(newestRun).fixed(planDigest, Long.BYTES).text(planSource);
     out.number(ownedCells).number(baseRun).fixed(baseHash, Long.BYTES).fixed(known, Long.BYTES);
-    return out.list(cuts, cut -> cut.position().write(out.number(cut.run()))).toBytes();
+    out.list(cuts, cut -> cut.position().write(out.number(cut.run())));
+    return (liveSlots == 1 ? out : out.number(liveSlots)).toBytes();
   }
 
   public static PrepareRequest decode(byte[] message) {
@@ -44,7 +48,8 @@ public record PrepareRequest(
             in.number(),
             in.fixed(Long.BYTES),
             in.fixed(Long.BYTES),
-            in.list(() -> new Cut(in.number(), Position.read(in))));
+            in.list(() -> new Cut(in.number(), Position.read(in))),
+            in.remaining() == 0 ? 1 : in.number());
     if (request.cuts.isEmpty()) {
       throw ByteReader.malformed("a request to prepare for no run");
     }

@@ -26,7 +26,18 @@ import nearjoin.records.store.Position;
  */
 record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries, Blob aliases) {
 
-  /** One cut. Its {@code deaths} are ascending names, as {@link Gaps}. */
+  /**
+   * The versions that ended at a cut.
+   *
+   * @param names ascending, of those with tokens. No other node has heard of the rest, which a rule
+   *     may not cover
+   * @param count of all
+   */
+  record Deaths(long[] names, long count) {
+    static final Deaths NONE = new Deaths(new long[0], 0);
+  }
+
+  /** One cut, with its encoded {@link Deaths}. */
   record Entry(Cut cut, long hash, Blob deaths) {
     long run() {
       return cut.run();
@@ -35,7 +46,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
 
   static Lineage begin(long settings, long baseRun, Cut first, ManifestFolder files) {
     long id = Nonce.next();
-    Entry entry = new Entry(first, hash(id, first), putDeaths(new long[0], files));
+    Entry entry = new Entry(first, hash(id, first), putDeaths(Deaths.NONE, files));
     return new Lineage(id, settings, baseRun, List.of(entry), files.put(Aliases.NONE.encode()));
   }
 
@@ -63,15 +74,15 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
   Lineage rebased(long run, ManifestFolder files) {
     List<Entry> kept = new ArrayList<>();
     inForceAt(run)
-        .ifPresent(it -> kept.add(new Entry(it.cut(), it.hash(), putDeaths(new long[0], files))));
+        .ifPresent(it -> kept.add(new Entry(it.cut(), it.hash(), putDeaths(Deaths.NONE, files))));
     entries.stream().filter(entry -> entry.run() > run).forEach(kept::add);
     return new Lineage(
         id, settings, run, kept, files.put(aliases(files).withoutDeadBy(run).encode()));
   }
 
-  Lineage with(Cut cut, long[] deadNames, Aliases now, ManifestFolder files) {
+  Lineage with(Cut cut, Deaths deaths, Aliases now, ManifestFolder files) {
     List<Entry> all = new ArrayList<>(entries);
-    all.add(new Entry(cut, hash(entries.getLast().hash(), cut), putDeaths(deadNames, files)));
+    all.add(new Entry(cut, hash(entries.getLast().hash(), cut), putDeaths(deaths, files)));
     return new Lineage(id, settings, baseRun, all, files.put(now.encode()));
   }
 
@@ -79,8 +90,9 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
     return Aliases.decode(files.get(aliases));
   }
 
-  static long[] deaths(Entry entry, ManifestFolder files) {
-    return Gaps.read(new ByteReader(files.get(entry.deaths())));
+  static Deaths deaths(Entry entry, ManifestFolder files) {
+    ByteReader in = new ByteReader(files.get(entry.deaths()));
+    return new Deaths(Gaps.read(in), in.number());
   }
 
   Stream<Blob> blobs() {
@@ -118,7 +130,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
         cut.position().write(new ByteWriter().number(before).number(cut.run())).toBytes());
   }
 
-  private static Blob putDeaths(long[] names, ManifestFolder files) {
-    return files.put(Gaps.write(new ByteWriter(), names).toBytes());
+  private static Blob putDeaths(Deaths deaths, ManifestFolder files) {
+    return files.put(Gaps.write(new ByteWriter(), deaths.names()).number(deaths.count()).toBytes());
   }
 }

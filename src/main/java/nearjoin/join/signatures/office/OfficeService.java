@@ -24,6 +24,7 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Sampler;
+import nearjoin.join.signatures.runtime.HeapTurns;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -111,7 +112,9 @@ public final class OfficeService {
   private OfficeStatement prepare(PrepareRequest request, String leader)
       throws InterruptedException {
     Plan plan = plans.get(request.planDigest(), request.planSource(), leader);
-    return state.prepare(new Preparation(node, files, plan, request), cores);
+    return HeapTurns.take(
+        node.turns().preparing(),
+        () -> state.prepare(new Preparation(node, files, plan, request), cores));
   }
 
   private BatchPage batches(BatchRequest request) throws InterruptedException {

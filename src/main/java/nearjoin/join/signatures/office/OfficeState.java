@@ -38,7 +38,8 @@ record OfficeState(Lineage lineage, long planDigest, Map<Integer, Chain> chains)
     for (Lineage.Entry entry : lineage.entries()) {
       long[] heads =
           chains.values().stream().mapToLong(chain -> chain.headAt(entry.run())).toArray();
-      cuts.add(new CutStatement(entry.run(), entry.hash(), heads, Lineage.deaths(entry, files)));
+      cuts.add(
+          new CutStatement(entry.run(), entry.hash(), heads, Lineage.deaths(entry, files).names()));
       if (cuts.getLast().mark() == known) {
         appends = true;
         cuts.clear();

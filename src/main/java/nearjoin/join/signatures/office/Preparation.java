@@ -80,11 +80,11 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
         live = batches.addBirths(records, 0, _ -> true, aliases);
       } else {
         Position before = lineage.entries().get(i - 1).cut().position();
-        long[] deaths = Lineage.deaths(entry, files);
-        batches.addDeaths(deaths);
+        Lineage.Deaths deaths = Lineage.deaths(entry, files);
+        batches.addDeaths(deaths.names());
         long births =
             batches.addBirths(records, before.sequence(), it -> !aliases.contains(it), aliases);
-        live = before.records() - deaths.length + births;
+        live = before.records() - deaths.count() + births;
       }
       requireAll(live, now);
     }

@@ -23,7 +23,7 @@ import nearjoin.records.tokens.Tokeniser;
  * Takes a lineage to its next cut. A write that kept a record's tokens is no death and no birth.
  */
 record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
-  private record Content(long sequence, long idHash, long hash) {}
+  private record Content(long sequence, long idHash, long hash, boolean hasTokens) {}
 
   Lineage advance(Lineage lineage, Cut cut) {
     Position before = lineage.entries().getLast().cut().position();
@@ -33,11 +33,13 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
 
     LongIntHashMap diedById = new LongIntHashMap(died.length);
     LongArrayList contents = new LongArrayList(died.length);
+    BitSet signed = new BitSet();
     new TokenisingScan<>(
             settings,
             Rewrites::contentOf,
             content -> {
               diedById.put(content.idHash(), contents.size());
+              signed.set(contents.size(), content.hasTokens());
               contents.add(content.hash());
             })
         .over(versions -> store.at(before).read(died, versions));
@@ -72,13 +74,13 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
 
     long[] deadNames =
         IntStream.range(0, died.length)
-            .filter(i -> !rewritten.get(i))
+            .filter(i -> signed.get(i) && !rewritten.get(i))
             .mapToLong(i -> aliases.nameOf(died[i]))
             .sorted()
             .toArray();
     return lineage.with(
         cut,
-        deadNames,
+        new Lineage.Deaths(deadNames, died.length - rewritten.cardinality()),
         aliases.after(cut.run(), died, sequences.toArray(), names.toArray()),
         files);
   }
@@ -94,7 +96,7 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
             .putString(Ids.kindOf(version))
             .putLongArray(hashes)
             .getAsLong();
-    return new Content(version.sequence(), hashOf(version.id()), hash);
+    return new Content(version.sequence(), hashOf(version.id()), hash, tokens.size() > 0);
   }
 
   private static long hashOf(String id) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleConsumer;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -12,6 +13,7 @@ import nearjoin.join.signatures.cell.SignatureTable;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.plan.Plan;
+import nearjoin.join.signatures.runtime.HeapTurns;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PeerCalls;
@@ -184,7 +186,7 @@ final class CellSession implements AutoCloseable {
     }
     report(0, progress(CellProgress.Stage.JOIN, 0));
     CellProgress.Counts counts = state.counts();
-    state.join(
+    DoubleConsumer progress =
         done ->
             board.post(
                 new CellProgress(
@@ -192,8 +194,14 @@ final class CellSession implements AutoCloseable {
                     Math.clamp((long) (100 * done), 0, 100),
                     "",
                     Map.of(),
-                    counts)));
-    dirty = true;
+                    counts));
+    dirty =
+        HeapTurns.take(
+            node.turns().joining(),
+            () -> {
+              state.join(progress);
+              return true;
+            });
   }
 
   private void commit() {

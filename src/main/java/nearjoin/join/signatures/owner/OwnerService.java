@@ -69,6 +69,16 @@ public final class OwnerService implements AutoCloseable {
     }
   }
 
+  /** Gives up every cell. */
+  public void clear() {
+    changing.lock();
+    try {
+      keepOnly(0, _ -> false);
+    } finally {
+      changing.unlock();
+    }
+  }
+
   /** Takes an office out of every cell's files. To a leader, it looks like a restart. */
   public void forget(String office) throws IOException, InterruptedException {
     changing.lockInterruptibly();

@@ -27,6 +27,14 @@ public record Estimate(Duration firstRun, Duration night, String bottleneck) {
         model.diskUse(fullest) > 1 ? diskLimit(model, fullest) : timeLimit(model, slowest));
   }
 
+  /** For two rules, which mostly share their owners. */
+  public Estimate plus(Estimate other) {
+    return new Estimate(
+        firstRun.plus(other.firstRun).minus(duration(0)),
+        night.plus(other.night).minus(duration(0)),
+        firstRun.compareTo(other.firstRun) < 0 ? other.bottleneck : bottleneck);
+  }
+
   private static Duration duration(double seconds) {
     return Duration.ofSeconds(Math.round(seconds + CostModel.FIXED_SECONDS));
   }

@@ -24,7 +24,14 @@ public record SignatureContext(
     Path folder,
     Timing timing,
     long linkBitsPerSecond,
-    int leastCells) {
+    int leastCells,
+    HeapTurns turns) {
+
+  /** The same node, for the work under one rule. */
+  public SignatureContext with(Transport ofSlot, Path slotFolder) {
+    return new SignatureContext(
+        ofSlot, snapshots, disk, stamp, slotFolder, timing, linkBitsPerSecond, leastCells, turns);
+  }
 
   /** The unit of the protocol's waits: a second by default. No answer rests on a wait. */
   public Duration ticks(int count) {

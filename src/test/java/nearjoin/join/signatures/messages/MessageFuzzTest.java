@@ -69,7 +69,7 @@ class MessageFuzzTest {
     Differences query = new Differences();
     return Stream.of(
         Message.of(
-            new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new Cut(3, POSITION))),
+            new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new Cut(3, POSITION)), 5),
             PrepareRequest::encode,
             PrepareRequest::decode),
         Message.of(

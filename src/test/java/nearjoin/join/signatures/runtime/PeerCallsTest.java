@@ -20,7 +20,9 @@ class PeerCallsTest {
     CountDownLatch never = new CountDownLatch(1);
     try (PeerCalls calls =
         new PeerCalls(
-            new SignatureContext(null, null, null, null, Path.of(""), TIMING, 0, 1), mailbox)) {
+            new SignatureContext(
+                null, null, null, null, Path.of(""), TIMING, 0, 1, new HeapTurns()),
+            mailbox)) {
       for (int peer = 0; peer < 20; peer++) {
         calls.start(
             "silent " + peer,

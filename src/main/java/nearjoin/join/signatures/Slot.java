@@ -1,0 +1,83 @@
+package nearjoin.join.signatures;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.join.signatures.leader.RuleSlot;
+import nearjoin.join.signatures.messages.PrepareRequest;
+import nearjoin.join.signatures.office.OfficeService;
+import nearjoin.join.signatures.owner.OwnerService;
+import nearjoin.join.signatures.runtime.PlanCache;
+import nearjoin.join.signatures.runtime.SignatureContext;
+import nearjoin.join.signatures.runtime.SlotMultiplexer;
+
+/** A node's part as office and owner under one rule. It knows nothing of the other rules. */
+final class Slot {
+  final RuleSlot leading;
+  private final SignatureContext node;
+  private final OfficeService office;
+  private final OwnerService owner;
+
+  /** Whether it may hold anything. Most slots never do. */
+  private final AtomicBoolean used = new AtomicBoolean();
+
+  Slot(
+      int number,
+      SignatureContext whole,
+      SlotMultiplexer transports,
+      ComputePool cores,
+      Consumer<PrepareRequest> onPrepare) {
+    Path folder = number == 0 ? whole.folder() : whole.folder().resolve("rule-" + number);
+    used.set(Files.exists(folder));
+    node = whole.with(transports.slot(number, () -> used.set(true)), folder);
+    PlanCache plans = new PlanCache(node);
+    leading = new RuleSlot(number, node, plans);
+    owner = new OwnerService(node, plans, cores);
+    office =
+        new OfficeService(
+            node,
+            plans,
+            cores,
+            request -> {
+              owner.follow(request);
+              onPrepare.accept(request);
+            });
+  }
+
+  void serve() {
+    office.serve();
+  }
+
+  /** See {@link SignatureJoin#forget}. */
+  void forget(String erasedAt) throws IOException, InterruptedException {
+    if (used.get() || Files.exists(node.folder())) {
+      if (erasedAt.equals(node.transport().self())) {
+        office.forget();
+      }
+      owner.forget(erasedAt);
+    }
+  }
+
+  /** Its rule has been removed. */
+  void clear() {
+    if (used.getAndSet(false)) {
+      owner.clear();
+      try {
+        office.forget();
+      } catch (IOException e) {
+        throw Parallel.explain(e);
+      } catch (InterruptedException e) {
+        used.set(true);
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  void close() {
+    owner.close();
+  }
+}

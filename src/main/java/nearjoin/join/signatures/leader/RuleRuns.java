@@ -1,0 +1,84 @@
+package nearjoin.join.signatures.leader;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import nearjoin.cluster.resultstore.Publisher.Base;
+import nearjoin.join.OpenRuns;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
+import nearjoin.server.review.Window;
+
+/** The open runs as if one rule were the cluster's only setting. Each slot keeps its own values. */
+record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns {
+
+  /** In the rules' order. A rule stays in the slot whose plan has its name, where its files are. */
+  static List<RuleRuns> allOf(OpenRuns runs, MatchSettings settings) {
+    List<MatchSettings> rules = settings.byRule();
+    Map<String, Integer> slots = new HashMap<>();
+    for (int slot = 0; slot < Rule.MOST && !settings.rules().isEmpty(); slot++) {
+      Optional<String> name =
+          Layout.logged(new RuleRuns(runs, settings, slot)).map(it -> it.plan().settings().rule());
+      if (name.flatMap(settings::ofRule).isPresent()) {
+        slots.putIfAbsent(name.get(), slot);
+      }
+    }
+    Iterator<Integer> free =
+        IntStream.range(0, Rule.MOST).filter(slot -> !slots.containsValue(slot)).iterator();
+    return rules.stream()
+        .map(
+            rule ->
+                new RuleRuns(
+                    runs, rule, Objects.requireNonNullElseGet(slots.get(rule.rule()), free::next)))
+        .toList();
+  }
+
+  @Override
+  public Optional<Base> base() {
+    return all.base()
+        .map(base -> new Base(base.run(), base.result().ofRule(rule.rule()), base.carry()));
+  }
+
+  @Override
+  public Window window() {
+    return narrow(all.window());
+  }
+
+  Window narrow(Window window) {
+    return new Window(
+        window.newestBegun(),
+        rule,
+        window.offices(),
+        window.owners(),
+        window.deadline(),
+        window.runs());
+  }
+
+  @Override
+  public Optional<byte[]> kept(String key) {
+    return all.kept(own(key));
+  }
+
+  @Override
+  public void keep(String key, byte[] value) throws InterruptedException {
+    all.keep(own(key), value);
+  }
+
+  @Override
+  public void publishInterim(Interim interim) throws InterruptedException {
+    all.publishInterim(interim);
+  }
+
+  @Override
+  public void report(Standing standing) {
+    all.report(standing);
+  }
+
+  private String own(String key) {
+    return slot == 0 ? key : key + "-" + slot;
+  }
+}

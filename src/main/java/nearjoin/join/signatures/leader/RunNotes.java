@@ -1,0 +1,78 @@
+package nearjoin.join.signatures.leader;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.signatures.messages.CellProgress;
+
+/** The facts about a complete run's work that go into its report, summed over the rules. */
+final class RunNotes {
+  private RunNotes() {}
+
+  static Map<String, String> of(
+      List<RuleSession> rules, long run, OpenRuns.Window window, Timeline timeline) {
+    Map<String, String> notes = new TreeMap<>();
+    Set<String> modes = rules.stream().map(rule -> mode(rule, run)).collect(Collectors.toSet());
+    notes.put(
+        "mode",
+        modes.size() == 1
+            ? modes.iterator().next()
+            : rules.stream()
+                .map(rule -> rule.rule + ": " + mode(rule, run))
+                .collect(Collectors.joining("; ")));
+    long afresh =
+        rules.stream()
+            .filter(rule -> rule.base.run() != 0)
+            .flatMap(rule -> rule.accounts.offices.stream().filter(it -> it.isAfresh(rule.base)))
+            .map(it -> it.office)
+            .distinct()
+            .count();
+    if (afresh > 0) {
+      notes.put("offices_afresh", String.valueOf(afresh));
+    }
+    List<CellProgress.Counts> counts =
+        rules.stream()
+            .flatMap(rule -> rule.accounts.cells.stream())
+            .map(cell -> cell.progress.counts())
+            .toList();
+    LongSummaryStatistics signatures =
+        counts.stream().mapToLong(CellProgress.Counts::signatures).summaryStatistics();
+    notes.put("cells", String.valueOf(counts.size()));
+    notes.put("signatures", String.valueOf(signatures.getSum()));
+    notes.put("largest_cell", String.valueOf(signatures.getMax()));
+    notes.put(
+        "candidates",
+        String.valueOf(counts.stream().mapToLong(CellProgress.Counts::candidates).sum()));
+    notes.put(
+        "crowded", String.valueOf(counts.stream().mapToLong(CellProgress.Counts::crowded).sum()));
+    notes.put("estimate", Timeline.describe(Timeline.estimate(rules, window)));
+    timeline.reach(Timeline.Phase.RESULT);
+    notes.put("phase_times", timeline.phaseTimes());
+    Map<String, Duration> times = new HashMap<>();
+    rules.forEach(
+        rule ->
+            rule.statements
+                .times()
+                .forEach(
+                    (office, time) ->
+                        times.merge(office, time, BinaryOperator.maxBy(Duration::compareTo))));
+    notes.put("slowest_offices", Timeline.slowest(times));
+    return notes;
+  }
+
+  private static String mode(RuleSession rule, long run) {
+    if (rule.base.run() == 0) {
+      return "from nothing: " + rule.base.whyNothing();
+    }
+    return rule.stateAt(run).cuts().equals(rule.base.state().cuts())
+        ? "nothing changed"
+        : "changes only";
+  }
+}
