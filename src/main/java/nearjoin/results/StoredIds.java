@@ -45,12 +45,16 @@ public final class StoredIds {
     return text;
   }
 
+  public static boolean isUuid(byte[] stored) {
+    return stored.length == PACKED_BYTES && (stored[0] == LOWER_CASE || stored[0] == UPPER_CASE);
+  }
+
   public static String text(byte[] stored) {
     return new String(utf8(stored), UTF_8);
   }
 
   public static byte[] utf8(byte[] stored) {
-    if (stored.length != PACKED_BYTES || (stored[0] != LOWER_CASE && stored[0] != UPPER_CASE)) {
+    if (!isUuid(stored)) {
       return stored;
     }
     byte[] digits = stored[0] == LOWER_CASE ? LOWER_DIGITS : UPPER_DIGITS;

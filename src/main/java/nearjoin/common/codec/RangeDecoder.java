@@ -17,9 +17,14 @@ public final class RangeDecoder {
   }
 
   public boolean bit(BitModel model, int context) {
-    long split = (range >>> BitModel.PRECISION_BITS) * model.chanceOfZero(context);
-    boolean bit = offset >= split;
+    boolean bit = bit(model.chanceOfZero(context));
     model.learn(context, bit);
+    return bit;
+  }
+
+  boolean bit(int chanceOfZero) {
+    long split = (range >>> BitModel.PRECISION_BITS) * chanceOfZero;
+    boolean bit = offset >= split;
     if (bit) {
       narrow(split, range - split);
     } else {

@@ -14,8 +14,12 @@ public final class RangeEncoder {
   private long range = FULL_RANGE;
 
   public void bit(BitModel model, int context, boolean bit) {
-    long split = (range >>> BitModel.PRECISION_BITS) * model.chanceOfZero(context);
+    bit(model.chanceOfZero(context), bit);
     model.learn(context, bit);
+  }
+
+  void bit(int chanceOfZero, boolean bit) {
+    long split = (range >>> BitModel.PRECISION_BITS) * chanceOfZero;
     if (bit) {
       narrow(split, range - split);
     } else {

@@ -60,6 +60,18 @@ public final class TokenSets {
     return Arrays.copyOfRange(differences, starts[member], starts[member + 1]);
   }
 
+  /** The ascending places of the pivot's tokens that the member lacks. */
+  public int[] missing(int member) {
+    return Arrays.copyOfRange(differences, starts[member], starts[member] + missingCounts[member]);
+  }
+
+  /** The tokens that it adds. With these, {@link Builder#add(int[], List)} numbers tokens alike. */
+  public List<String> extra(int member) {
+    return Arrays.stream(differences, starts[member] + missingCounts[member], starts[member + 1])
+        .mapToObj(tokens::get)
+        .toList();
+  }
+
   /** The same sets with no token that none of them has: a dead member's words must not stay. */
   public TokenSets withoutUnusedTokens() {
     int[] counts = new int[tokens.size()];

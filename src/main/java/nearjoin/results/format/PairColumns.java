@@ -6,20 +6,12 @@ import nearjoin.results.RecordTable;
 import nearjoin.results.format.Columns.Name;
 
 /**
- * A {@link PairTable} as {@link Columns}. A pair's first record is a gap from the last first one.
- * Its second is a gap from the last second one if both share their first, and else from its first.
+ * A {@link PairTable} as releases up to 0.3.0 stored it. A pair's first record is a gap from the
+ * last first one. Its second is a gap from the last second one if both share their first, and else
+ * from its first.
  */
 public final class PairColumns {
-  private int lastA;
-  private int lastB;
-
   private PairColumns() {}
-
-  public static void write(PairTable pairs, Columns.Writer out) {
-    out.column(Name.STRUCTURE).number(pairs.size());
-    PairColumns columns = new PairColumns();
-    pairs.forEach((a, b, overlap, union) -> columns.write(a, b, overlap, union, out));
-  }
 
   public static PairTable read(Columns.Reader in, RecordTable records, Threshold threshold) {
     PairTable.Builder read = new PairTable.Builder();
@@ -36,14 +28,5 @@ public final class PairColumns {
     PairTable table = read.build();
     table.requireMatches(records, threshold);
     return table;
-  }
-
-  private void write(int a, int b, int overlap, int union, Columns.Writer out) {
-    out.column(Name.FIRST_RECORDS).number(a - lastA);
-    out.column(Name.SECOND_RECORDS).number(b - (a == lastA ? lastB : a));
-    out.column(Name.UNIONS).number(union);
-    out.column(Name.DISTANCES).number(union - overlap);
-    lastA = a;
-    lastB = b;
   }
 }

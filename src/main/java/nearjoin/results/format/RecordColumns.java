@@ -6,33 +6,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
-import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordTable;
-import nearjoin.results.Vocabulary;
 import nearjoin.results.format.Columns.Name;
 
 /**
- * A {@link RecordTable} as {@link Columns}: the kinds, the offices, each office's ascending
- * sequence numbers, and each id as the bytes that it shares with the one before, and the rest.
+ * A {@link RecordTable} as releases up to 0.3.0 stored it: the kinds, the offices, each office's
+ * ascending sequence numbers, and each id as the bytes that it shares with the one before, and the
+ * rest.
  */
 public final class RecordColumns {
   private static final int MAX_SHARED_ID_BYTES = 127;
 
-  /** The id that was last written or read. */
+  /** The id that was last read. */
   private byte[] id = new byte[MAX_SHARED_ID_BYTES];
 
   private int idLength;
 
   private RecordColumns() {}
-
-  public static void write(RecordTable table, Columns.Writer out) {
-    ByteWriter structure = out.column(Name.STRUCTURE);
-    structure.list(table.kinds(), structure::text).list(table.offices(), structure::text);
-    RecordColumns columns = new RecordColumns();
-    Vocabulary kinds = new Vocabulary();
-    table.offices().forEach(office -> columns.writeOffice(table.part(office), kinds, out));
-  }
 
   public static RecordTable read(Columns.Reader in) {
     ByteReader structure = in.column(Name.STRUCTURE);
@@ -46,27 +37,6 @@ public final class RecordColumns {
       parts.add(columns.readOffice(office, kinds, in));
     }
     return RecordTable.of(parts);
-  }
-
-  private void writeOffice(OfficeRecords part, Vocabulary kinds, Columns.Writer out) {
-    int[] kindNumbers = part.kinds().stream().mapToInt(kinds::numberOf).toArray();
-    long[] sequences = new long[part.size()];
-    Arrays.setAll(sequences, part::sequence);
-    out.column(Name.SEQUENCES).ascending(sequences);
-    for (int place = 0; place < part.size(); place++) {
-      writeId(part.idBytes(), part.idStart(place), part.idStart(place + 1), out);
-      out.column(Name.KINDS).number(kindNumbers[part.kindNumber(place)]);
-    }
-  }
-
-  private void writeId(byte[] bytes, int from, int to, Columns.Writer out) {
-    int most = Math.min(MAX_SHARED_ID_BYTES, Math.min(idLength, to - from));
-    int mismatch = Arrays.mismatch(id, 0, most, bytes, from, from + most);
-    int shared = mismatch < 0 ? most : mismatch;
-    byte[] rest = Arrays.copyOfRange(bytes, from + shared, to);
-    out.column(Name.ID_LENGTHS).number(shared).number(rest.length);
-    out.column(Name.ID_TEXT).raw(rest);
-    replaceEnd(shared, rest);
   }
 
   private OfficeRecords readOffice(String office, List<String> kinds, Columns.Reader in) {

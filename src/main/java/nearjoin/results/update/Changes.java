@@ -13,8 +13,6 @@ import nearjoin.results.RecordTable;
 import nearjoin.results.blocks.Block;
 import nearjoin.results.format.Columns;
 import nearjoin.results.format.Columns.Name;
-import nearjoin.results.format.PairColumns;
-import nearjoin.results.format.RecordColumns;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 
@@ -43,14 +41,7 @@ record Changes(
   void write(Columns.Writer out, Result base) {
     ByteWriter structure = out.column(Name.STRUCTURE);
     out.recordSet(removed);
-    RecordColumns.write(records, out);
-    PairColumns.write(pairs, out);
-    structure.list(
-        merges,
-        merge -> {
-          structure.list(merge.baseBlocks(), block -> structure.number(block));
-          merge.added().write(out, knownPivot(base, merge.baseBlocks()));
-        });
+    new Additions(records, pairs, merges).write(structure, base);
     int[] said = IntStream.range(0, births.length).filter(it -> births[it] != UNSAID).toArray();
     out.recordSet(said);
     Arrays.stream(said).forEach(it -> out.column(Name.STRUCTURE).number(births[it]));
@@ -59,18 +50,12 @@ record Changes(
   static Changes read(Columns.Reader in, Result base, Threshold threshold) {
     ByteReader structure = in.column(Name.STRUCTURE);
     int[] removed = in.recordSet(base.segments().recordLimit());
-    RecordTable records = RecordColumns.read(in);
-    PairTable pairs = PairColumns.read(in, records, threshold);
-    List<Merge> merges =
-        structure.list(
-            () -> {
-              List<Integer> blocks =
-                  structure.list(() -> requireLive(base, structure.smallNumber()));
-              return new Merge(blocks, Block.read(in, records.size(), knownPivot(base, blocks)));
-            });
+    Additions added = Additions.read(structure, base);
+    RecordTable records = added.records();
+    added.pairs().requireMatches(records, threshold);
     int[] births = unsaidBirths(records);
     Arrays.stream(in.recordSet(records.size())).forEach(it -> births[it] = structure.smallNumber());
-    return new Changes(removed, records, pairs, merges, births);
+    return new Changes(removed, records, added.pairs(), added.merges(), births);
   }
 
   static int requireLive(Result base, int block) {
@@ -81,9 +66,5 @@ record Changes(
       }
     }
     throw malformed("an unknown block");
-  }
-
-  private static List<String> knownPivot(Result base, List<Integer> baseBlocks) {
-    return baseBlocks.isEmpty() ? List.of() : base.blocks().pivot(baseBlocks.getFirst());
   }
 }

@@ -1,0 +1,96 @@
+package nearjoin.results.coding;
+
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.common.codec.MixingCoder;
+import nearjoin.results.StoredIds;
+import nearjoin.results.Vocabulary;
+
+/**
+ * Codes records' ids and kinds. Each byte of an id is first guessed to be that of the id before it,
+ * and then that of a partner's id, which a copied record may have kept.
+ */
+public final class IdModel {
+  public static final byte[] NO_ID = {};
+
+  private static final int ABSENT = -1;
+
+  private final MixingCoder coder;
+  private final WordModel words;
+  private final Vocabulary kindNumbers = new Vocabulary();
+  private final List<String> kinds = new ArrayList<>();
+  private byte[] previous = NO_ID;
+  private byte[] beforePrevious = NO_ID;
+  private int lastKind;
+
+  public IdModel(MixingCoder coder) {
+    this.coder = coder;
+    words = new WordModel(coder);
+  }
+
+  /** Ids are in the form of {@link StoredIds}. A reader gives {@link #NO_ID} as the first. */
+  public byte[] codeId(byte[] given, byte[] partner) {
+    coder.field(Fields.ID_LENGTH).given(previous.length).given(partner.length, previous.length);
+    boolean asLong = coder.bit(given.length == previous.length);
+    int length =
+        asLong
+            ? previous.length
+            : coder.field(Fields.COUNT).given(partner.length).count(given.length);
+    byte[] id = coder.isWriter() ? given : new byte[length];
+    // Two bits for each byte so far: whether it was the previous id's, and the partner's.
+    long history = 1;
+    int firstChange = 0;
+    for (int at = 0; at < length; at++) {
+      int guess = byteOf(previous, at);
+      int partners = byteOf(partner, at);
+      int truth = id[at] & 0xff;
+      if ((history & 3) == 0 && at > 1 && StoredIds.isUuid(id)) {
+        id[at] = (byte) coder.raw(truth, Byte.SIZE);
+        continue;
+      }
+      int last = byteOf(id, at - 1);
+      int agree = partners == ABSENT ? 2 : partners == guess ? 1 : 0;
+      int steady = byteOf(beforePrevious, at) == guess ? 1 : 0;
+      int found = ABSENT;
+      if (guess != ABSENT) {
+        coder.field(Fields.AS_PREVIOUS_ID).given(at, agree, history & 0xfff, steady);
+        coder.given(at, guess, last, byteOf(previous, at - 1)).given(at, guess, firstChange);
+        coder.given(agree, history & 0xff).given(at, guess, partners, history & 3);
+        found = coder.bit(truth == guess) ? guess : ABSENT;
+      }
+      if (found == ABSENT && agree == 0) {
+        coder.field(Fields.AS_PARTNERS_ID).given(at, history & 0xfff).given(at, partners, guess);
+        coder.given(at, partners, last).given(at, partners - guess, firstChange);
+        found = coder.given(history & 0xff).bit(truth == partners) ? partners : ABSENT;
+      }
+      if (found == ABSENT) {
+        coder.field(Fields.ID_BYTE).given(at, length).given(at, guess, history & 3);
+        coder.given(at, last, guess).given(at, guess, firstChange).given(at, partners);
+        found = coder.given(at, last, byteOf(id, at - 2)).oneByte(truth);
+      }
+      id[at] = (byte) found;
+      // A check digit, or a serial number that occurs twice, follows from the first change.
+      firstChange =
+          firstChange == 0 && found != guess ? at << 16 | guess << 8 | found : firstChange;
+      history = history << 2 | (found == guess ? 1 : 0) | (found == partners ? 2 : 0);
+    }
+    beforePrevious = previous;
+    previous = id;
+    return id;
+  }
+
+  /** The kind of the record whose id came last. A reader gives any as the first. */
+  public String codeKind(String given, String partners) {
+    int number = coder.isWriter() ? kindNumbers.numberOf(given) : 0;
+    coder.field(Fields.KIND).given(lastKind).given(partners.hashCode()).given(byteOf(previous, 0));
+    lastKind = coder.below(kinds.size() + 1, number);
+    if (lastKind == kinds.size()) {
+      kinds.add(words.code(given, ""));
+    }
+    return kinds.get(lastKind);
+  }
+
+  private static int byteOf(byte[] id, int at) {
+    return at >= 0 && at < id.length ? id[at] & 0xff : ABSENT;
+  }
+}

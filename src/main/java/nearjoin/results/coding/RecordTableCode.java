@@ -1,0 +1,80 @@
+package nearjoin.results.coding;
+
+import static nearjoin.results.coding.IdModel.NO_ID;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.MixingCoder;
+import nearjoin.results.OfficeRecords;
+import nearjoin.results.PairTable;
+import nearjoin.results.RecordTable;
+
+/** The offices, ids and kinds of versions whose pairs and groups the reader has already. */
+public final class RecordTableCode {
+  private static final int NONE = -1;
+
+  private final Versions versions;
+
+  /** For each version, an earlier one of its cluster. */
+  private final int[] partners;
+
+  public RecordTableCode(Versions versions, PairTable pairs, List<int[]> groups) {
+    this.versions = versions;
+    partners = new int[versions.size()];
+    Arrays.fill(partners, NONE);
+    for (int[] group : groups) {
+      IntStream.range(1, group.length).forEach(at -> partners[group[at]] = group[at - 1]);
+    }
+    pairs.forEach((a, b, _, _) -> partners[b] = isNearer(a, partners[b], b) ? a : partners[b]);
+  }
+
+  public static Versions versionsOf(RecordTable table) {
+    IntStream starts = table.offices().stream().mapToInt(table::start);
+    return new Versions(
+        IntStream.concat(starts, IntStream.of(table.size())).toArray(),
+        IntStream.range(0, table.size()).mapToLong(table::sequence).toArray());
+  }
+
+  public void write(RecordTable table, MixingCoder out) {
+    new WordModel(out).code(table.offices());
+    IdModel ids = new IdModel(out);
+    for (int record = 0; record < table.size(); record++) {
+      int partner = partners[record];
+      ids.codeId(table.storedId(record), partner == NONE ? NO_ID : table.storedId(partner));
+      ids.codeKind(table.kind(record), partner == NONE ? "" : table.kind(partner));
+    }
+  }
+
+  public RecordTable read(MixingCoder in) {
+    List<String> offices = new WordModel(in).code(List.of());
+    if (offices.size() != versions.offices()
+        || !offices.equals(offices.stream().sorted(RecordTable.BYTEWISE).toList())) {
+      throw ByteReader.malformed("offices that are out of order, or not those of the versions");
+    }
+    IdModel model = new IdModel(in);
+    byte[][] ids = new byte[versions.size()][];
+    String[] kinds = new String[versions.size()];
+    List<OfficeRecords> parts = new ArrayList<>();
+    for (int office = 0, record = 0; office < offices.size(); office++) {
+      OfficeRecords.Builder part = new OfficeRecords.Builder(offices.get(office));
+      for (; record < versions.starts()[office + 1]; record++) {
+        int partner = partners[record];
+        ids[record] = model.codeId(NO_ID, partner == NONE ? NO_ID : ids[partner]);
+        kinds[record] = model.codeKind("", partner == NONE ? "" : kinds[partner]);
+        part.add(versions.sequences()[record], ids[record], 0, ids[record].length, kinds[record]);
+      }
+      parts.add(part.build());
+    }
+    return RecordTable.of(parts);
+  }
+
+  private boolean isNearer(int one, int other, int record) {
+    long[] sequences = versions.sequences();
+    return other == NONE
+        || Math.abs(sequences[one] - sequences[record])
+            <= Math.abs(sequences[other] - sequences[record]);
+  }
+}
