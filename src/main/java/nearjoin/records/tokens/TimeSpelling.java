@@ -33,11 +33,11 @@ final class TimeSpelling {
     if (to - from < 10) {
       return false;
     }
-    if (text[to - 5] == ' ' && text[to - 4] <= '2' && text[to - 4] >= '1' && to - from <= 20) {
+    if (text[to - 5] == ' ' && text[to - 4] <= '2' && text[to - 4] >= '1' && to - from <= 21) {
       return true;
     }
     boolean colon = false;
-    for (int at = from + 8; text[from] <= '9' && at < Math.min(to, from + 15); at++) {
+    for (int at = from + 7; text[from] <= '9' && at < Math.min(to, from + 17); at++) {
       colon |= text[at] == ':';
     }
     return colon;
