@@ -94,7 +94,8 @@ public final class PrefixJoin implements Join, AutoCloseable {
 
   @Override
   public void forgetOwnRecords() throws IOException, InterruptedException {
-    office.forget();
+    // Work that went on would write the erased record's postings again.
+    node.gate().runAlone(tasks::dropAll, () -> { office.forget(); node.workspace().clear(); });
   }
 
   @Override

@@ -46,7 +46,7 @@ final class TaskServer implements AutoCloseable {
 
     Task(String leader, TaskRequest request) {
       output =
-          threads.submit(() -> worker.run(leader, request, offices, outcome -> shard = outcome));
+          threads.submit(() -> node.gate().run(() -> worker.run(leader, request, offices, outcome -> shard = outcome)));
     }
   }
 
@@ -67,6 +67,11 @@ final class TaskServer implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     threads.close();
+  }
+
+  /** A leader that still wants one has it run again. */
+  void dropAll() {
+    tasks.keySet().forEach(this::drop);
   }
 
   private byte[] answer(String leader, byte[] bytes) throws IOException, InterruptedException {

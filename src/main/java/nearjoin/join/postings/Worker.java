@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.join.postings.messages.JoinContext;
+import nearjoin.join.postings.messages.WorkGate;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
 import nearjoin.join.postings.order.Layout;
@@ -22,10 +23,6 @@ final class Worker {
   private static final long HEAP_PER_TASK = 384 << 20;
   private static final int TASKS_AT_ONCE =
       Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_TASK, 1, 16);
-
-  private interface Work<T> {
-    T run() throws IOException, InterruptedException;
-  }
 
   private final JoinContext node;
   private final Semaphore room = new Semaphore(TASKS_AT_ONCE);
@@ -66,7 +63,7 @@ final class Worker {
   }
 
   /** A large shard counts as several tasks, so that those under way fit the heap together. */
-  private <T> T withRoom(long weight, Work<T> work) throws IOException, InterruptedException {
+  private <T> T withRoom(long weight, WorkGate.Work<T> work) throws IOException, InterruptedException {
     int permits = Math.clamp(weight, 1, TASKS_AT_ONCE);
     room.acquire(permits);
     try {

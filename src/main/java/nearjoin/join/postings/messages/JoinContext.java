@@ -11,6 +11,7 @@ public record JoinContext(
     Snapshots snapshots,
     Tuning tuning,
     Workspace workspace,
+    WorkGate gate,
     TokenOrderCache orders,
     ComputePool cores) {
 
@@ -20,6 +21,7 @@ public record JoinContext(
         snapshots,
         tuning,
         new Workspace(folder),
+        new WorkGate(),
         new TokenOrderCache(transport, tuning, folder),
         new ComputePool());
   }

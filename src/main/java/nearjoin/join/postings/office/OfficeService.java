@@ -39,15 +39,9 @@ public final class OfficeService implements AutoCloseable {
     serve(JoinRoutes.STATEMENT, (run, _, _, answer) -> run.statement().write(answer));
   }
 
-  /** Deletes the working files of every generation, as if the disk had lost them. */
-  public void forget() throws IOException, InterruptedException {
-    preparing.lockInterruptibly();
-    try {
-      become(null);
-      node.workspace().clear();
-    } finally {
-      preparing.unlock();
-    }
+  /** Lets go of the index, whose files are about to be deleted. No answer may be under way. */
+  public void forget() {
+    become(null);
   }
 
   @Override
@@ -60,7 +54,7 @@ public final class OfficeService implements AutoCloseable {
   }
 
   private void serve(Route route, Step step) {
-    node.transport().serve(route, (caller, bytes) -> answer(step, caller, new ByteReader(bytes)));
+    node.transport().serve(route, (caller, bytes) -> node.gate().run(() -> answer(step, caller, new ByteReader(bytes))));
   }
 
   private byte[] answer(Step step, String caller, ByteReader request)
