@@ -95,7 +95,13 @@ public final class PrefixJoin implements Join, AutoCloseable {
   @Override
   public void forgetOwnRecords() throws IOException, InterruptedException {
     // Work that went on would write the erased record's postings again.
-    node.gate().runAlone(tasks::dropAll, () -> { office.forget(); node.workspace().clear(); });
+    node.gate()
+        .runAlone(
+            tasks::dropAll,
+            () -> {
+              office.forget();
+              node.workspace().clear();
+            });
   }
 
   @Override

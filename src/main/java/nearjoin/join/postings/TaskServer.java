@@ -46,7 +46,10 @@ final class TaskServer implements AutoCloseable {
 
     Task(String leader, TaskRequest request) {
       output =
-          threads.submit(() -> node.gate().run(() -> worker.run(leader, request, offices, outcome -> shard = outcome)));
+          threads.submit(
+              () ->
+                  node.gate()
+                      .run(() -> worker.run(leader, request, offices, outcome -> shard = outcome)));
     }
   }
 

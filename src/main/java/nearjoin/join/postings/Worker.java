@@ -6,9 +6,9 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.join.postings.messages.JoinContext;
-import nearjoin.join.postings.messages.WorkGate;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
+import nearjoin.join.postings.messages.WorkGate;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.postings.owner.CountTask;
@@ -63,7 +63,8 @@ final class Worker {
   }
 
   /** A large shard counts as several tasks, so that those under way fit the heap together. */
-  private <T> T withRoom(long weight, WorkGate.Work<T> work) throws IOException, InterruptedException {
+  private <T> T withRoom(long weight, WorkGate.Work<T> work)
+      throws IOException, InterruptedException {
     int permits = Math.clamp(weight, 1, TASKS_AT_ONCE);
     room.acquire(permits);
     try {

@@ -9,7 +9,8 @@ import com.ibm.icu.util.ULocale;
 /** Step 4 of the {@link NaiveTokeniser}. */
 final class NaiveFolding {
   static final UnicodeSet UNSPACED =
-      set("[:Han:][:Hiragana:][:Katakana:][:Thai:][:Lao:][:Khmer:][:Myanmar:]\\u3099\\u309A\\u30FC");
+      set(
+          "[:Han:][:Hiragana:][:Katakana:][:Thai:][:Lao:][:Khmer:][:Myanmar:]\\u3099\\u309A\\u30FC");
 
   private static final UnicodeSet APOSTROPHE =
       set("\\u00B4\\u02B9\\u02BB-\\u02BF\\u05F3\\u2018\\u2019\\u201B\\u2032\\uA78B\\uA78C");

@@ -10,7 +10,8 @@ import org.jsoup.parser.Parser;
 /** Step 3 of the {@link NaiveTokeniser}. */
 final class NaiveMarkup {
   private static final Pattern REFERENCE =
-      Pattern.compile("(?i)&(?:amp;){0,3}(#\\d{1,7}|#x\\p{XDigit}{1,6}|[a-z]\\p{Alnum}{1,31});|_x(\\p{XDigit}{4})_");
+      Pattern.compile(
+          "(?i)&(?:amp;){0,3}(#\\d{1,7}|#x\\p{XDigit}{1,6}|[a-z]\\p{Alnum}{1,31});|_x(\\p{XDigit}{4})_");
   private static final String INLINE = "a|b|big|em|font|i|small|span|strong|sub|sup|u";
   private static final String BLOCK =
       "blockquote|body|br|center|div|h[1-6]|hr|html|img|li|ol|p|pre|table|tbody|td|th|thead|tr|ul";

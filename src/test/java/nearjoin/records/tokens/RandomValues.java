@@ -54,7 +54,8 @@ final class RandomValues {
     String mark = one(",|,|.|.| |'|’|\u00A0|\u202F");
     return one("||-")
         + one("1|12|123|0|012|1234")
-        + several(4, () -> (random.nextInt(9) > 0 ? mark : one(MARKS)) + one("000|250|999|045|20|1"))
+        + several(
+            4, () -> (random.nextInt(9) > 0 ? mark : one(MARKS)) + one("000|250|999|045|20|1"))
         + maybe(one(".|,") + digits(4));
   }
 
@@ -73,7 +74,9 @@ final class RandomValues {
   }
 
   private String timestamp() {
-    return (random.nextBoolean() ? date() : one("1.2.3|2019-03-14|2020-02-29|1999-12-31|2021-02-30"))
+    return (random.nextBoolean()
+            ? date()
+            : one("1.2.3|2019-03-14|2020-02-29|1999-12-31|2021-02-30"))
         + one(" |T|t")
         + one("0|00|00|1|09|12|13|23|24")
         + one(":00|:00|:30|:59|:60")

@@ -50,6 +50,10 @@ class TokeniserDuelTest {
             found.add("%n«%s» gives %s, by the manual %s".formatted(text, actual, expected));
           }
         });
-    return found.stream().distinct().sorted(Comparator.comparingInt(String::length)).limit(40).toList();
+    return found.stream()
+        .distinct()
+        .sorted(Comparator.comparingInt(String::length))
+        .limit(40)
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
@@ -27,6 +28,7 @@ import nearjoin.net.transport.Transport;
 public final class RatisRunLog implements RunLog {
   private final Transport transport;
   private final Timing timing;
+  private final ToIntFunction<Entry> sinceVersion;
   private final LogFolder folder;
   private final RecoveryProtocol recovery = new RecoveryProtocol();
   private final LogStateMachine machine = new LogStateMachine(Disk.REAL);
@@ -41,6 +43,18 @@ public final class RatisRunLog implements RunLog {
    * @param roster the newest that this node knows
    */
   public RatisRunLog(LogSetup setup, Transport transport, Supplier<Roster> roster) {
+    this(setup, transport, roster, Entry::sinceVersion);
+  }
+
+  /**
+   * @param sinceVersion lets a test stand in for a later release, whose entries this one lacks
+   */
+  RatisRunLog(
+      LogSetup setup,
+      Transport transport,
+      Supplier<Roster> roster,
+      ToIntFunction<Entry> sinceVersion) {
+    this.sinceVersion = sinceVersion;
     this.transport = transport;
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
@@ -168,7 +182,7 @@ public final class RatisRunLog implements RunLog {
   }
 
   private void requireVersionFor(Entry entry) {
-    if (entry.sinceVersion() > read(state -> state.roster().clusterVersion())) {
+    if (sinceVersion.applyAsInt(entry) > read(state -> state.roster().clusterVersion())) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION, "This needs a later release on every node first.");
     }

@@ -54,7 +54,10 @@ public final class OfficeService implements AutoCloseable {
   }
 
   private void serve(Route route, Step step) {
-    node.transport().serve(route, (caller, bytes) -> node.gate().run(() -> answer(step, caller, new ByteReader(bytes))));
+    node.transport()
+        .serve(
+            route,
+            (caller, bytes) -> node.gate().run(() -> answer(step, caller, new ByteReader(bytes))));
   }
 
   private byte[] answer(Step step, String caller, ByteReader request)

@@ -56,6 +56,10 @@ abstract class RealVoters {
     return network.join(voter);
   }
 
+  int sinceVersion(String voter, Entry entry) {
+    return entry.sinceVersion();
+  }
+
   void start(String voter, String disk) {
     logs.put(
         voter,
@@ -68,7 +72,8 @@ abstract class RealVoters {
                 LogSizes.DEFAULT,
                 System.currentTimeMillis()),
             connect(voter),
-            () -> Roster.founding(members())));
+            () -> Roster.founding(members()),
+            entry -> sinceVersion(voter, entry)));
   }
 
   void stop(String voter) {
