@@ -51,3 +51,10 @@ A bit that flips and flips back between two checks is not seen.
 
 That keeps a clone's records out of runs, which is itself a wrong run if the clone acknowledges writes. So a starting node has
 another call its address, and stands aside if someone else answers.
+
+That left a clone that starts while nobody answers at the office's address. It took writes after the same grace as an office that is cut off, and runs lacked them.
+
+- **Take no writes until a witness has confirmed this start.** Every office that restarts while its link is down would stop work.
+- **Compare `/etc/machine-id` or the host name.** A clone usually keeps both.
+- **Remember the first network card's address and the data folder at the last confirmation (chosen).** Only a node for which either has changed must wait for a witness.
+  A copy that keeps both, or that was cloned while it ran, still passes for the office until it lodges a position.

@@ -13,6 +13,7 @@ import nearjoin.faults.Clones;
 import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.server.node.Node;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,25 @@ class ClonedOfficeTest {
         await("the clone is named", () -> cluster.run("status").out().contains(copy.toString()));
         assertThat(cluster.run("status", "--check").exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
       }
+    }
+  }
+
+  @Test
+  void aCloneThatCanAskNobodyTakesNoWritesWhereTheOriginalDoes(
+      @TempDir Path folder, @TempDir Path copy) throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(folder)) {
+      cluster.run("record", "put", SOUTH, "a", DEED).succeeded();
+    }
+    NodeConfig real = NodeConfig.read(LocalCluster.open(folder).configFile(SOUTH));
+    NodeConfig cloned = Clones.configure(real, copy);
+    Folders.replace(cloned.data(), real.data());
+    Folders.replace(cloned.mirror(), real.mirror());
+
+    try (Node clone = Node.start(cloned)) {
+      assertFails(ErrorCode.NOT_READY, "another machine or folder", clone::requireWritable);
+    }
+    try (Node original = Node.start(real)) {
+      original.requireWritable();
     }
   }
 }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * start a node has another, the witness, call that address. If someone else answers, this node is
  * the duplicate. It then takes no writes, which no run would see, and does not vote. It goes on
  * asking, so that the real office can name it in its status, and in case the address changes.
+ * While no witness can tell, a node takes writes only on its {@link HomeMachine}.
  */
 final class DuplicateGuard implements AutoCloseable {
   /** Asks the witness. Both answer whether the claimant is the process at the office's address. */
@@ -40,6 +41,7 @@ final class DuplicateGuard implements AutoCloseable {
 
   private final NodeContext parts;
   private final KnownRoster roster;
+  private final HomeMachine home;
   private final long process = ThreadLocalRandom.current().nextLong();
   private final CountDownLatch firstTry = new CountDownLatch(1);
   private final BackgroundTask task;
@@ -57,7 +59,8 @@ final class DuplicateGuard implements AutoCloseable {
 
   private record Sighting(String whereabouts, long atNanos) {}
 
-  DuplicateGuard(NodeContext parts, KnownRoster roster, Transport forMembers) {
+  DuplicateGuard(NodeContext parts, KnownRoster roster, HomeMachine home, Transport forMembers) {
+    this.home = home;
     this.parts = parts;
     this.roster = roster;
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
@@ -91,6 +94,20 @@ final class DuplicateGuard implements AutoCloseable {
             ErrorCode.NOT_ALLOWED,
             ("Another process answers as %s at the office's address, so no run would see this one's"
                     + " records. Stop this one. If the office has moved here, stop the other and give"
+                    + " 'nearjoin office join' the new address.")
+                .formatted(parts.office())));
+  }
+
+  /** Why this process may be a duplicate, although no other has answered. */
+  Optional<NearjoinException> doubt() {
+    if (home.isHere()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new NearjoinException(
+            ErrorCode.NOT_READY,
+            ("%s's records may be a copy from another machine or folder. It takes writes once"
+                    + " another node has reached it at the office's address. If it has moved, give"
                     + " 'nearjoin office join' the new address.")
                 .formatted(parts.office())));
   }
@@ -149,12 +166,17 @@ final class DuplicateGuard implements AutoCloseable {
     if (failure != null) {
       throw failure;
     }
+    // An only office has nobody to disagree with.
+    home.confirm();
   }
 
   private void ask(String witness) throws InterruptedException {
     Claim claim = new Claim(process, duplicate ? whereabouts() : null);
     duplicate = !WITNESS.ask(parts.transport(), witness, claim, parts.timing().briefPatience());
     known = true;
+    if (!duplicate) {
+      home.confirm();
+    }
   }
 
   /** The other voters, from the one that a check-in asks first. A lone voter takes any member. */

@@ -63,10 +63,14 @@ public final class Node implements AutoCloseable {
           roster.requireMember(office());
           roster.requireMember(caller);
         };
+    boolean knownDisk = store.position().sequence() > 0 || roster.isSaved();
     duplicates =
         own(
             new DuplicateGuard(
-                parts, roster, new AuthorizingTransport(parts.transport(), membersOnly)));
+                parts,
+                roster,
+                new HomeMachine(parts, !knownDisk),
+                new AuthorizingTransport(parts.transport(), membersOnly)));
     Transport guarded = new GuardedTransport(parts.transport(), duplicates);
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
@@ -77,7 +81,7 @@ public final class Node implements AutoCloseable {
       throw e;
     }
     voterRole = own(new VoterLifecycle(parts, guarded, roster, meter, joins));
-    gate = own(new WriteGate(parts, store, roster, voters, duplicates));
+    gate = own(new WriteGate(parts, store, roster, voters, duplicates, knownDisk));
     own(new PositionLodger(parts, store, gate, voters));
     credentials = new ClusterCredentials(parts, roster, voters, voterRole);
     control = new NodeControl(parts, roster, voters, voterRole);

@@ -65,6 +65,10 @@ public record NodeContext(
     return data.resolve("roster");
   }
 
+  Path homeFile() {
+    return data.resolve("home");
+  }
+
   Path cutoffFile() {
     return data.resolve("last-cutoff");
   }

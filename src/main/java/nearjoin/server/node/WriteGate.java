@@ -37,13 +37,14 @@ final class WriteGate implements AutoCloseable {
       RecordStore store,
       KnownRoster roster,
       AnyVoter voters,
-      DuplicateGuard duplicates) {
+      DuplicateGuard duplicates,
+      boolean knownDisk) {
     this.duplicates = duplicates;
     this.parts = parts;
     this.store = store;
     this.roster = roster;
     this.voters = voters;
-    knownDisk = store.position().sequence() > 0 || roster.isSaved();
+    this.knownDisk = knownDisk;
     checkingIn =
         new BackgroundTask(parts.office() + " checks in", parts.timing(), this::checkInOnce);
     checkingIn.start();
@@ -70,7 +71,7 @@ final class WriteGate implements AutoCloseable {
               ErrorCode.NOT_READY,
               parts.office() + " has not yet checked its records against the run log."));
     }
-    return Optional.ofNullable(refusal);
+    return Optional.ofNullable(refusal).or(duplicates::doubt);
   }
 
   /** This office's position in the run log, as far as it knows. */
