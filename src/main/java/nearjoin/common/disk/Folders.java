@@ -1,6 +1,7 @@
 package nearjoin.common.disk;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -29,9 +30,16 @@ public final class Folders {
   }
 
   public static void delete(Path path) throws IOException {
-    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-      empty(path);
+    while (true) {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        empty(path);
+      }
+      try {
+        Files.deleteIfExists(path);
+        return;
+      } catch (DirectoryNotEmptyException _) {
+        // A task that is being ended has added a file meanwhile.
+      }
     }
-    Files.deleteIfExists(path);
   }
 }
