@@ -174,8 +174,17 @@ public final class PagedStore {
     try (FileChannel channel = disk.open(path, StandardOpenOption.READ)) {
       return channel.size() < LEAST_MAPPED_BYTES
           ? ByteBuffer.wrap(Channels.newInputStream(channel).readAllBytes())
-          : channel.map(
-              FileChannel.MapMode.READ_ONLY, 0, Math.min(channel.size(), Integer.MAX_VALUE));
+          : map(path, channel);
+    }
+  }
+
+  /** Mapping reads nothing, so its failure says nothing of the content either. */
+  private static ByteBuffer map(Path path, FileChannel channel) {
+    try {
+      return channel.map(
+          FileChannel.MapMode.READ_ONLY, 0, Math.min(channel.size(), Integer.MAX_VALUE));
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(path, e);
     }
   }
 
