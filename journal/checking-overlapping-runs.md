@@ -27,8 +27,12 @@ No complete run was wrong. One more seed failed by the scenario's own fault: it 
 After the repairs 300 seeds were played, and 285 passed: 1,224 complete runs, 185,796 reads of them, 114,644 reads of 2,076 interim results, 1,385 absences and 560 restarts.
 No seed broke a promise. Three found no leader within a minute on an overloaded machine, before any fault. Eleven failed while the machine had no threads left.
 
-**Still open.** One seed in each of the two batches never ended. Both logs show Ratis's leader committing to a log that was closed, and the JVM then gained about 18 threads a
-second. That is what used up the threads. No thread dump was taken.
+One seed in each of the two batches never ended, and the JVM then gained about 18 threads a second. Both logs show Ratis's leader committing to a log that was closed, so we blamed Ratis's close.
+Two seeds of the other simulation hung too. Played 36 times with a thread dump at the timeout, they hung 13 times, and the dump showed a deadlock in the tests' own disk:
+it announced a new folder's sync under its lock, while the nemesis cut the power under its own. Elections then piled up threads behind that lock.
+
+The leader on a closed log was a second, real fault, which no seed had failed on. Ratis's close does not wait for a candidate that has just won. Closing a log at the moment of its election
+showed it 23 times in 150, and never in 80 once the candidacy was withdrawn first.
 
 ## A hundred processes
 

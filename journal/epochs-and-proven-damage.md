@@ -30,4 +30,5 @@ The price is by arithmetic: a term takes nine bytes instead of one, so about 30 
 - **A gate at the leader alone let an entry through** in a trial with two builds: the leader ran the older one, which did not know that the entry had to wait. The sender checks too.
 - **Silence passed for agreement.** A voter learnt the members from its log once no voter that answered disputed it. One that started alone with a foreign log so spread the foreign members, and runs failed.
   Four of 100 fresh seeds had that symptom. We guessed that the foreign log had won the founding, and made the fault wait for the first write. Then 2 of 400 scenarios failed alike, one of them well after founding.
-  A voter now waits until most voters hold its history, or it has caught up. Waiting for the catch-up alone was not tried, since a voter may need its log's addresses to reach the others. 140 seeds then passed once.
+  A voter now waits until most voters hold its history, or it has caught up. Waiting for the catch-up alone was not tried, since a voter may need its log's addresses to reach the others. `DivergedLogTest` fails without that rule.
+  The fault still waits for the first write: until then, two empty voters beside a full one are just what a lawful recovery looks like.

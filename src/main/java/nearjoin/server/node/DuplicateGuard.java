@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An office is the process at its address in the roster, since that is where runs ask. At its
  * start a node has another, the witness, call that address. If someone else answers, this node is
  * the duplicate. It then takes no writes, which no run would see, and does not vote. It goes on
- * asking, so that the real office can name it in its status, and in case the address changes.
- * While no witness can tell, a node takes writes only on its {@link HomeMachine}.
+ * asking, so that the real office can name it in its status, and in case the address changes. While
+ * no witness can tell, a node takes writes only on its {@link HomeMachine}.
  */
 final class DuplicateGuard implements AutoCloseable {
   /** Asks the witness. Both answer whether the claimant is the process at the office's address. */
