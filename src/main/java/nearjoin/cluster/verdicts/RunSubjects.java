@@ -55,9 +55,11 @@ public record RunSubjects(RunReport report, Result result) {
   Optional<Subject> find(VerdictHistory history, RecordFinder finder) {
     Subject.Name name = history.names().getFirst();
     int first = finder.ofRule(history.rule()).withId(name.office(), StoredIds.of(name.id()));
-    if (first == RecordTable.ABSENT) {
-      return Optional.empty();
-    }
+    return first == RecordTable.ABSENT ? Optional.empty() : findFrom(first, history);
+  }
+
+  /** Takes the run's record for the history's first name. */
+  Optional<Subject> findFrom(int first, VerdictHistory history) {
     LiveSegment home = result.segments().ofRecord(first);
     int cluster = home.clusters().of(first - home.firstRecord());
     if (home.clusters().size(cluster) == history.size()) {

@@ -29,8 +29,15 @@ public record Subject(Key key, int[] records, long versions) {
   public record Name(String office, String id) {}
 
   static long hash(String office, byte[] storedId) {
-    return Hashes.mix(
-        HASHER.hashBytesToLong(storedId) + Hashes.mix(HASHER.hashCharsToLong(office)));
+    return hash(hashOfOffice(office), storedId);
+  }
+
+  static long hash(long officeHash, byte[] storedId) {
+    return Hashes.mix(HASHER.hashBytesToLong(storedId) + officeHash);
+  }
+
+  static long hashOfOffice(String office) {
+    return Hashes.mix(HASHER.hashCharsToLong(office));
   }
 
   static long hash(LiveSegment segment, int record) {

@@ -1,8 +1,6 @@
 package nearjoin.cluster.verdicts;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -10,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.TokenDigests;
-import nearjoin.results.segment.Segments;
+import nearjoin.results.query.Result;
 
 /**
  * The leader's pass after a publication. For each verdict whose versions the new run does not name,
@@ -48,48 +46,36 @@ final class VerdictCarrier {
   /** Returns the offices that did not answer. Their verdicts are left for another pass. */
   Set<String> carry(VerdictView view) throws InterruptedException {
     Set<String> absent = new TreeSet<>();
-    Set<Subject.Key> batch = new HashSet<>();
-    for (Stream<VerdictHistory> part : affected(view)) {
-      for (Subject.Key key :
-          part.filter(it -> !casesOf(it).isEmpty()).map(VerdictHistory::key).toList()) {
-        batch.add(key);
-        if (batch.size() == HISTORIES_IN_A_BATCH) {
-          settle(batch, absent);
-          batch.clear();
-        }
-      }
+    long[] anchors = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
+    for (int from = 0; from < anchors.length; from += HISTORIES_IN_A_BATCH) {
+      settle(
+          Arrays.copyOfRange(anchors, from, Math.min(anchors.length, from + HISTORIES_IN_A_BATCH)),
+          absent);
     }
-    settle(batch, absent);
     return absent;
   }
 
-  /** The histories filed under clusters that have come or gone since all were last carried. */
-  private List<Stream<VerdictHistory>> affected(VerdictView view) {
-    RunSubjects before =
-        kept.stream()
-            .filter(it -> it.report().run() == view.head().carriedRun())
-            .findAny()
-            .orElse(null);
-    if (before == null
-        || !before.report().facts().losses().equals(latest.report().facts().losses())) {
-      return List.of(view.changedAfter(0));
-    }
-    List<Stream<VerdictHistory>> parts = new ArrayList<>();
-    for (List<RunSubjects> runs : List.of(List.of(before, latest), List.of(latest, before))) {
-      Segments segments = runs.getFirst().result().segments();
-      List<BitSet> changed = segments.clustersNotIn(runs.getLast().result().segments());
-      segments.all().stream()
-          .filter(it -> !changed.get(it.place()).isEmpty())
-          .forEach(it -> parts.add(view.within(it, changed.get(it.place()))));
-    }
-    return parts;
+  /** Empty if that run is gone, or an office has accepted a loss since. */
+  private Result lastCarriedTo(VerdictView view) {
+    return kept.stream()
+        .filter(it -> it.report().run() == view.head().carriedRun())
+        .filter(it -> it.report().facts().losses().equals(latest.report().facts().losses()))
+        .map(RunSubjects::result)
+        .findAny()
+        .orElse(Result.EMPTY);
   }
 
-  private void settle(Set<Subject.Key> keys, Set<String> absent) throws InterruptedException {
+  private void settle(long[] anchors, Set<String> absent) throws InterruptedException {
     while (true) {
       VerdictView view = store.view();
       List<Case> cases =
-          keys.stream().map(view::history).flatMap(it -> casesOf(it).stream()).toList();
+          Arrays.stream(anchors)
+              .parallel()
+              .boxed()
+              .flatMap(anchor -> view.anchoredAt(anchor).stream())
+              .flatMap(it -> casesOf(it).stream())
+              .toList();
+
       SubjectDigests digests = new SubjectDigests(store.context(), latest.report().settings());
       cases.forEach(
           it -> Stream.of(it.then(), it.now()).flatMap(Optional::stream).forEach(digests::want));
@@ -107,9 +93,7 @@ final class VerdictCarrier {
         history.standing().isEmpty() ? Optional.empty() : latest.find(history);
     Optional<Sighting> unjudged =
         found.filter(it -> history.on(it) == null).map(it -> new Sighting(latest, it));
-    return history.standing().stream()
-        .filter(it -> found.isEmpty() || !it.versions().contains(found.get().versions()))
-        .filter(it -> it.lapse() == null || unjudged.isPresent())
+    return history.uncarried(found).stream()
         .map(it -> new Case(history, it, lastSeen(history, it), unjudged))
         .toList();
   }

@@ -2,6 +2,7 @@ package nearjoin.cluster.verdicts;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -89,8 +90,12 @@ final class VerdictFile {
 
   /** Those of the events after this one. */
   LongStream anchorsAfter(long serial) {
-    return IntStream.range(0, lastSerial > serial ? size() : 0)
-        .filter(at -> serials.get(at) > serial)
+    return lastSerial > serial ? anchorsOf(other -> other > serial) : LongStream.empty();
+  }
+
+  LongStream anchorsOf(LongPredicate wanted) {
+    return IntStream.range(0, size())
+        .filter(at -> wanted.test(serials.get(at)))
         .mapToLong(anchors::get);
   }
 

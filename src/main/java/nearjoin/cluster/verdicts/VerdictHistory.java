@@ -77,6 +77,10 @@ public final class VerdictHistory {
     return events.getFirst().event().rule();
   }
 
+  boolean hasEverLapsed() {
+    return events.stream().anyMatch(it -> it.event().kind() == VerdictEvent.Kind.LAPSED);
+  }
+
   boolean hasNotes() {
     return events.stream()
         .map(it -> it.event().verdict())
@@ -93,6 +97,15 @@ public final class VerdictHistory {
 
   List<Standing> standing() {
     return standing;
+  }
+
+  /** The verdicts that may have to be carried or lapse, given the subject as a run has it. */
+  List<Standing> uncarried(Optional<Subject> found) {
+    boolean unjudged = found.filter(it -> on(it) == null).isPresent();
+    return standing.stream()
+        .filter(it -> found.isEmpty() || !it.versions().contains(found.get().versions()))
+        .filter(it -> it.lapse() == null || unjudged)
+        .toList();
   }
 
   /** An event of the voters' own. */

@@ -5,7 +5,6 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
@@ -28,9 +27,10 @@ public final class VerdictKeeper implements AutoCloseable {
   private final RunLog log;
   private final BackgroundTask filing;
   private final BackgroundTask carrying;
+  private final VerdictIndexer indexer;
   private volatile long securedVersion = -1;
   private long filedSerial = -1;
-  private long preparedRun;
+
   private long importedRun;
 
   public VerdictKeeper(VerdictStore store, ResultStore results) {
@@ -41,6 +41,7 @@ public final class VerdictKeeper implements AutoCloseable {
     filing = new BackgroundTask(context.self() + " keeps verdicts", context.timing(), this::file);
     carrying =
         new BackgroundTask(context.self() + " carries verdicts", context.timing(), this::carry);
+    indexer = new VerdictIndexer(store, results);
     filing.start();
     carrying.start();
   }
@@ -48,13 +49,14 @@ public final class VerdictKeeper implements AutoCloseable {
   /** Why this voter may lack verdicts, if it may. */
   public Optional<String> obstacle() {
     return securedVersion >= 0 && securedVersion == head().filesVersion()
-        ? Optional.empty()
+        ? indexer.obstacle()
         : Optional.ofNullable(filing.trouble())
             .or(() -> Optional.of("It is checking its verdicts.").filter(_ -> securedVersion < 0));
   }
 
   @Override
   public void close() {
+    indexer.close();
     carrying.close();
     filing.close();
   }
@@ -94,9 +96,8 @@ public final class VerdictKeeper implements AutoCloseable {
     if (latest == 0 || log.obstacle().isPresent()) {
       return false;
     }
-    boolean due = log.leads() && (head().carriedRun() < latest || importedRun < latest);
-    if (due || (preparedRun < latest && head().triedRun() >= latest)) {
-      Parallel.onPlatformThread(() -> due ? carryTo(latest) : prepareForReaders(latest));
+    if (log.leads() && (head().carriedRun() < latest || importedRun < latest)) {
+      Parallel.onPlatformThread(() -> carryTo(latest));
     }
     return false;
   }
@@ -122,26 +123,6 @@ public final class VerdictKeeper implements AutoCloseable {
             ErrorCode.UNREACHABLE, "Some verdicts wait for " + String.join(", ", absent) + ".");
       }
     }
-    return NOTHING;
-  }
-
-  /** Finding a large result's judged clusters takes seconds, which no reader should wait for. */
-  private Nothing prepareForReaders(long latest) throws InterruptedException {
-    List<RunSubjects> kept = keptRuns();
-    store
-        .marks()
-        .forgetAllBut(
-            kept.stream()
-                .flatMap(it -> it.result().segments().files().keySet().stream())
-                .collect(Collectors.toSet()));
-    if (!kept.isEmpty()) {
-      var _ =
-          kept.getFirst()
-              .result()
-              .clusters()
-              .select(new VerdictReader(store, store.view(), kept.getFirst()).unreviewed());
-    }
-    preparedRun = latest;
     return NOTHING;
   }
 

@@ -2,9 +2,7 @@ package nearjoin.cluster.verdicts;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +34,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   }
 
   /** Those on some of a segment's clusters, or on their pairs. */
-  public Stream<Applied> within(LiveSegment segment, BitSet clusters) {
+  Stream<Applied> within(LiveSegment segment, BitSet clusters) {
     RecordFinder finder = new RecordFinder(List.of(segment));
     return view.within(segment, clusters)
         .flatMap(
@@ -61,15 +59,13 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
                     .stream());
   }
 
-  /** The clusters that have such a verdict on the whole. */
-  public ClusterFilter having(Predicate<Mark> wanted) {
-    return (_, segment, clusters) -> clusters.and(store.marks().having(this, segment, wanted));
+  /** For lists and counts by verdict. */
+  public RunVerdicts index() throws InterruptedException {
+    return store.index().verdicts(this);
   }
 
-  /** The clusters with no finding on the whole. */
-  public ClusterFilter unreviewed() {
-    return (_, segment, clusters) ->
-        clusters.andNot(store.marks().having(this, segment, it -> it.finding() != null));
+  public FixedRecords fixed() throws InterruptedException {
+    return store.index().fixed(this);
   }
 
   Stream<Applied> within(LiveSegment segment) {

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
@@ -16,6 +18,7 @@ import nearjoin.cluster.resultstore.Turns;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.format.PagedFile;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,8 @@ public final class VerdictStore {
 
   private final StoreContext context;
   private final VerdictFiles files;
-  private final ClusterMarks marks = new ClusterMarks();
+  private final VerdictIndex index = new VerdictIndex();
+  private final Map<Long, MatchSettings> settingsByRun = new ConcurrentHashMap<>();
   private final Turns viewing = new Turns();
   private @Nullable VerdictView view;
   private List<Long> awaitedPass = List.of();
@@ -151,8 +155,14 @@ public final class VerdictStore {
     return files;
   }
 
-  ClusterMarks marks() {
-    return marks;
+  VerdictIndex index() {
+    return index;
+  }
+
+  /** Those of a run that has begun. They are remembered, as millions of verdicts may ask. */
+  MatchSettings settingsOf(long run) {
+    return settingsByRun.computeIfAbsent(
+        run, _ -> context.log().read(state -> state.runs().report(run).settings()));
   }
 
   /** All readers wait for one pass together, so a long pass does not slow each of them. */

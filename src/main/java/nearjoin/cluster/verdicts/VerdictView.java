@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -67,18 +68,19 @@ public final class VerdictView {
     if (serial() == 0) {
       return Stream.empty();
     }
-    // Reading all ids in their order is quicker than jumping to many.
-    IntStream records =
-        clusters.cardinality() > segment.clusters().count() / 4
-            ? IntStream.range(0, segment.records().size())
-                .filter(record -> clusters.get(segment.clusters().of(record)))
-            : clusters.stream()
-                .flatMap(cluster -> Arrays.stream(segment.clusters().members(cluster)));
-    return records
-        .mapToLong(record -> Subject.hash(segment, record))
-        .filter(filter::mayHave)
+    return Arrays.stream(AnchorScan.of(segment, clusters, filter))
         .boxed()
         .flatMap(anchor -> anchoredAt(anchor).stream());
+  }
+
+  /** The histories that have one of these events, and others with their anchors. */
+  Stream<VerdictHistory> withEvents(LongPredicate serials) {
+    return histories(
+        LongStream.concat(
+            files.stream().flatMapToLong(file -> file.anchorsOf(serials)),
+            recentRows()
+                .filter(row -> serials.test(row.serial()))
+                .mapToLong(VerdictFile.Row::anchor)));
   }
 
   VerdictLog.Head head() {
@@ -100,15 +102,21 @@ public final class VerdictView {
         recentRows().filter(row -> row.serial() > serial).mapToLong(VerdictFile.Row::anchor));
   }
 
-  private Stream<VerdictHistory> histories(LongStream anchors) {
-    long[] sorted = anchors.sorted().toArray();
+  /** Ascending. A stream's own {@code distinct} would box them all. */
+  static long[] distinct(LongStream anchors) {
+    long[] sorted = anchors.toArray();
+    Arrays.parallelSort(sorted);
     return IntStream.range(0, sorted.length)
         .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
-        .boxed()
-        .flatMap(at -> anchoredAt(sorted[at]).stream());
+        .mapToLong(at -> sorted[at])
+        .toArray();
   }
 
-  private List<VerdictHistory> anchoredAt(long anchor) {
+  private Stream<VerdictHistory> histories(LongStream anchors) {
+    return Arrays.stream(distinct(anchors)).boxed().flatMap(anchor -> anchoredAt(anchor).stream());
+  }
+
+  List<VerdictHistory> anchoredAt(long anchor) {
     if (!filter.mayHave(anchor)) {
       return List.of();
     }

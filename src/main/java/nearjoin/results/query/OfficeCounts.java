@@ -1,57 +1,46 @@
 package nearjoin.results.query;
 
 import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.SegmentRecords;
 
 /**
- * Counts the records of some clusters by office. Each segment remembers its last set of clusters
- * for each purpose, so a count costs only what has changed since.
+ * The records of some of a segment's clusters, counted by office. It never changes.
+ *
+ * @param byOffice by the segment's numbers for the offices
  */
-public final class OfficeCounts {
-  private final int[] byOffice;
-  private BitSet counted = new BitSet();
+public record OfficeCounts(BitSet clusters, int[] byOffice) {
+  /** Jumping to one cluster's records takes as long as passing this many in their order. */
+  private static final int RECORDS_FOR_A_JUMP = 16;
 
-  private OfficeCounts(int offices) {
-    byOffice = new int[offices];
+  public static OfficeCounts none(LiveSegment segment) {
+    return new OfficeCounts(new BitSet(), new int[segment.records().offices().size()]);
   }
 
-  /**
-   * Adds to the counts.
-   *
-   * @param purpose one of a few constants, each for sets that change little from call to call
-   */
-  public static void add(
-      String purpose, LiveSegment segment, BitSet clusters, Map<String, Long> counts) {
-    List<String> offices = segment.records().offices();
-    int[] found =
-        segment
-            .segment()
-            .file()
-            .memo()
-            .get(
-                List.of(OfficeCounts.class, purpose),
-                OfficeCounts.class,
-                () -> new OfficeCounts(offices.size()))
-            .moveTo(segment, clusters);
-    for (int office = 0; office < found.length; office++) {
-      counts.merge(offices.get(office), (long) found[office], Long::sum);
+  /** The counts of other clusters, at the cost of the difference. */
+  public OfficeCounts movedTo(LiveSegment segment, BitSet others) {
+    BitSet changed = (BitSet) others.clone();
+    changed.xor(clusters);
+    if (changed.cardinality() > segment.records().size() / RECORDS_FOR_A_JUMP) {
+      return countAll(segment, others);
     }
-  }
-
-  /** Changes nothing until all is read, since a read may meet a damaged page. */
-  private synchronized int[] moveTo(LiveSegment segment, BitSet clusters) {
-    BitSet changed = (BitSet) clusters.clone();
-    changed.xor(counted);
     int[] counts = byOffice.clone();
     for (int at = changed.nextSetBit(0); at >= 0; at = changed.nextSetBit(at + 1)) {
       for (int record : segment.clusters().members(at)) {
-        counts[segment.records().officeNumber(record)] += clusters.get(at) ? 1 : -1;
+        counts[segment.records().officeNumber(record)] += others.get(at) ? 1 : -1;
       }
     }
-    counted = (BitSet) clusters.clone();
-    System.arraycopy(counts, 0, byOffice, 0, counts.length);
-    return counts;
+    return changed.isEmpty() ? this : new OfficeCounts(others, counts);
+  }
+
+  private static OfficeCounts countAll(LiveSegment segment, BitSet clusters) {
+    SegmentRecords records = segment.records();
+    int[] counts = new int[records.offices().size()];
+    for (int office = 0, record = 0; office < counts.length; office++) {
+      for (int end = records.end(records.offices().get(office)); record < end; record++) {
+        counts[office] += clusters.get(segment.clusters().of(record)) ? 1 : 0;
+      }
+    }
+    return new OfficeCounts(clusters, counts);
   }
 }

@@ -73,6 +73,11 @@ public final class SegmentRecords implements RecordOffices {
     return found >= 0 ? found : -found - 2;
   }
 
+  /** An office's place in {@link #offices}, or {@link RecordTable#ABSENT}. */
+  public int numberOf(String office) {
+    return officeNumbers.getOrDefault(office, RecordTable.ABSENT);
+  }
+
   public String office(int record) {
     return offices.get(officeNumber(record));
   }

@@ -1,72 +1,36 @@
 package nearjoin.server.review;
 
-import java.util.AbstractList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import nearjoin.cluster.verdicts.RunVerdicts;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictReader;
-import nearjoin.results.query.OfficeCounts;
 import nearjoin.results.segment.LiveSegment;
-import nearjoin.results.segment.Segments;
 import nearjoin.server.review.Findings.Finding;
 
-/**
- * The records of some offices that a verdict calls duplicates, by office. It counts them, and makes
- * a finding only when one is read: a page needs twelve of perhaps millions.
- */
-final class ConfirmedFindings extends AbstractList<Finding> {
+/** The records that a verdict calls duplicates. */
+final class ConfirmedFindings implements FindingsByOffice.Source {
   private final Review review;
-  private final List<BitSet> clustersBySegment;
-  private final BitSet inConfirmedPairs = new BitSet();
-  private final Map<String, Long> countByOffice = new HashMap<>();
-  private final NavigableMap<Integer, String> officeByFirstIndex = new TreeMap<>();
-  private int size;
+  private final RunVerdicts verdicts;
 
-  /** The office that was last read, and its records. */
-  private String openOffice = "";
-
-  private int[] openRecords = {};
-
-  /** For records of large clusters, a verdict on one of their pairs. */
-  private final Map<Integer, VerdictReader.Applied> byPairVerdict = new HashMap<>();
+  /** The records that were last read: those of one office in one segment, from some index on. */
+  private Stretch open = new Stretch("", 0, new int[0]);
 
   /** Hashing a large cluster to find its verdict is not worth doing for each of its records. */
   private final Map<Integer, VerdictReader.Applied> byCluster = new HashMap<>();
 
-  ConfirmedFindings(Review review, List<String> offices) {
+  private record Stretch(String office, int firstIndex, int[] records) {
+    boolean has(String wanted, int index) {
+      return office.equals(wanted) && index >= firstIndex && index - firstIndex < records.length;
+    }
+  }
+
+  ConfirmedFindings(Review review) {
     this.review = review;
-    clustersBySegment =
-        review.result().segments().all().stream()
-            .map(it -> confirmedClusters(it, offices))
-            .toList();
-    byPairVerdict.keySet().forEach(inConfirmedPairs::set);
-    Segments segments = review.result().segments();
-    for (LiveSegment segment : segments.all()) {
-      OfficeCounts.add("confirmed", segment, clustersBySegment.get(segment.place()), countByOffice);
-    }
-    for (int record : byPairVerdict.keySet()) {
-      LiveSegment home = segments.ofRecord(record);
-      if (!clustersBySegment
-          .get(home.place())
-          .get(home.clusters().of(record - home.firstRecord()))) {
-        countByOffice.merge(review.records().office(record), 1L, Long::sum);
-      }
-    }
-    countByOffice.keySet().retainAll(Set.copyOf(offices));
-    for (String office : offices) {
-      long count = countByOffice.getOrDefault(office, 0L);
-      // An office with none gives way to the next.
-      officeByFirstIndex.put(size, office);
-      size += (int) count;
-    }
+    verdicts = review.verdicts().index();
   }
 
   /** A verdict on the pair itself comes before one on its cluster. */
@@ -79,26 +43,19 @@ final class ConfirmedFindings extends AbstractList<Finding> {
         .is(Verdict.Finding.DUPLICATE);
   }
 
-  Map<String, Long> countByOffice() {
-    return countByOffice;
+  @Override
+  public int count(String office) {
+    return review.result().segments().all().stream()
+        .mapToInt(it -> verdicts.of(it).confirmed(it, office))
+        .sum();
   }
 
   @Override
-  public int size() {
-    return size;
-  }
+  public Finding get(String office, int index) {
+    open = open.has(office, index) ? open : stretchWith(office, index);
+    int record = open.records()[index - open.firstIndex()];
+    VerdictReader.Applied applied = onPairOf(record).orElseGet(() -> onClusterOf(record));
 
-  @Override
-  public Finding get(int index) {
-    Map.Entry<Integer, String> office =
-        Objects.requireNonNull(officeByFirstIndex.floorEntry(index));
-    if (!office.getValue().equals(openOffice)) {
-      openOffice = office.getValue();
-      openRecords = recordsOf(openOffice).toArray();
-    }
-    int record = openRecords[index - office.getKey()];
-    VerdictReader.Applied applied =
-        Objects.requireNonNullElseGet(byPairVerdict.get(record), () -> onClusterOf(record));
     int other =
         Arrays.stream(applied.records())
             .filter(it -> it != record && review.result().score(record, it).isPresent())
@@ -115,18 +72,23 @@ final class ConfirmedFindings extends AbstractList<Finding> {
         applied.verdict());
   }
 
-  private IntStream recordsOf(String office) {
-    return review.result().segments().all().stream()
-        .flatMapToInt(
-            segment -> {
-              BitSet clusters = clustersBySegment.get(segment.place());
-              return IntStream.range(segment.records().start(office), segment.records().end(office))
-                  .filter(
-                      it ->
-                          clusters.get(segment.clusters().of(it))
-                              || inConfirmedPairs.get(segment.firstRecord() + it))
-                  .map(it -> segment.firstRecord() + it);
-            });
+  private Stretch stretchWith(String office, int index) {
+    int before = 0;
+    for (LiveSegment segment : review.result().segments().all()) {
+      int count = verdicts.of(segment).confirmed(segment, office);
+      if (index < before + count) {
+        return new Stretch(office, before, verdicts.of(segment).confirmedRecords(segment, office));
+      }
+      before += count;
+    }
+    throw new IndexOutOfBoundsException(index);
+  }
+
+  private Optional<VerdictReader.Applied> onPairOf(int record) {
+    LiveSegment home = review.result().segments().ofRecord(record);
+    return verdicts.of(home).confirmedPartner(home, record).stream()
+        .mapToObj(partner -> on(Math.min(record, partner), Math.max(record, partner)))
+        .findFirst();
   }
 
   private VerdictReader.Applied onClusterOf(int record) {
@@ -137,29 +99,11 @@ final class ConfirmedFindings extends AbstractList<Finding> {
   }
 
   private VerdictReader.Applied onCluster(int number) {
-    int[] members = review.clusters().get(number).records();
-    return new VerdictReader.Applied(
-        members, Objects.requireNonNull(review.verdicts().on(members)));
+    return on(review.clusters().get(number).records());
   }
 
-  /** Verdicts on whole clusters are indexed. Only larger clusters can have others, on pairs. */
-  private BitSet confirmedClusters(LiveSegment segment, List<String> offices) {
-    Segments result = review.result().segments();
-    BitSet large = segment.live().toBitSet();
-    ClusterFilters.sized(3, Long.MAX_VALUE).narrow(result, segment, large);
-    if (offices.size() < review.pinned().report().cutoffs().size()) {
-      ClusterFilters.withAnyOffice(offices).narrow(result, segment, large);
-    }
-    review
-        .verdicts()
-        .within(segment, large)
-        .filter(
-            it -> it.records().length == 2 && it.verdict().finding() == Verdict.Finding.DUPLICATE)
-        .forEach(
-            it -> Arrays.stream(it.records()).forEach(record -> byPairVerdict.put(record, it)));
-    BitSet whole = segment.live().toBitSet();
-    ClusterFilters.standing(Selection.Standing.DUPLICATE, review.verdicts())
-        .narrow(result, segment, whole);
-    return whole;
+  private VerdictReader.Applied on(int... subject) {
+    return new VerdictReader.Applied(
+        subject, Objects.requireNonNull(review.verdicts().on(subject)));
   }
 }

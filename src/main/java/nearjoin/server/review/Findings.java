@@ -44,8 +44,8 @@ public record Findings(Review review, Optional<String> office) {
   /** By office, each record once. */
   List<Finding> list(State state) throws InterruptedException {
     List<String> offices = office.map(List::of).orElseGet(review::visibleOffices);
-    return state == State.CONFIRMED
-        ? new ConfirmedFindings(review, offices)
-        : new FixedFindings(review).of(offices);
+    return new FindingsByOffice(
+        state == State.CONFIRMED ? new ConfirmedFindings(review) : FixedFindings.of(review),
+        offices);
   }
 }

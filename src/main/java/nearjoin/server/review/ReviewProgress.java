@@ -1,17 +1,8 @@
 package nearjoin.server.review;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import nearjoin.cluster.verdicts.Verdict;
-import nearjoin.results.query.ClusterFilter;
-import nearjoin.results.query.OfficeCounts;
-import nearjoin.results.segment.LiveSegment;
-import nearjoin.results.segment.Segments;
+import nearjoin.cluster.verdicts.RunVerdicts;
 
 /** How far the review has come, in records of each office. */
 public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
@@ -23,45 +14,17 @@ public record ReviewProgress(long run, SortedMap<String, Counts> offices) {
   public record Counts(long open, long confirmed, long fixed) {}
 
   public static ReviewProgress of(Review review) throws InterruptedException {
-    List<String> offices = review.visibleOffices();
-    Map<String, Long> fixed =
-        new FixedFindings(review)
-            .of(offices).stream()
-                .collect(Collectors.groupingBy(Findings.Finding::office, Collectors.counting()));
-    Map<String, Long> open = openRecords(review);
-    Map<String, Long> confirmed = new ConfirmedFindings(review, offices).countByOffice();
+    FixedFindings fixed = FixedFindings.of(review);
+    ConfirmedFindings confirmed = new ConfirmedFindings(review);
+    RunVerdicts verdicts = review.verdicts().index();
     SortedMap<String, Counts> counts = new TreeMap<>();
-    for (String office : offices) {
-      counts.put(
-          office,
-          new Counts(
-              open.getOrDefault(office, 0L),
-              confirmed.getOrDefault(office, 0L),
-              fixed.getOrDefault(office, 0L)));
+    for (String office : review.visibleOffices()) {
+      long open =
+          review.result().segments().all().stream()
+              .mapToLong(it -> verdicts.of(it).open(it, office))
+              .sum();
+      counts.put(office, new Counts(open, confirmed.count(office), fixed.count(office)));
     }
     return new ReviewProgress(review.run(), counts);
-  }
-
-  private static Map<String, Long> openRecords(Review review) {
-    Segments segments = review.result().segments();
-    ClusterFilter decided =
-        review
-            .verdicts()
-            .having(
-                mark ->
-                    mark.finding() == Verdict.Finding.DUPLICATE
-                        || mark.finding() == Verdict.Finding.DISTINCT);
-    Map<String, Long> counts = new HashMap<>();
-    for (LiveSegment segment : segments.all()) {
-      BitSet open = segment.live().toBitSet();
-      BitSet closed = (BitSet) open.clone();
-      decided.narrow(segments, segment, closed);
-      open.andNot(closed);
-      segment.clusters().ranges().stream()
-          .filter(range -> range.size() < 2)
-          .forEach(range -> open.clear(range.from(), range.to()));
-      OfficeCounts.add("open", segment, open, counts);
-    }
-    return counts;
   }
 }

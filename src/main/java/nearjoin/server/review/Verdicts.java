@@ -1,13 +1,13 @@
 package nearjoin.server.review;
 
 import java.time.Instant;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Mark;
 import nearjoin.cluster.verdicts.RunSubjects;
+import nearjoin.cluster.verdicts.RunVerdicts;
 import nearjoin.cluster.verdicts.Subject;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictEvent;
@@ -15,10 +15,10 @@ import nearjoin.cluster.verdicts.VerdictHistory;
 import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.cluster.verdicts.VerdictWriter;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.ClusterFilter;
-import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
@@ -82,20 +82,20 @@ public final class Verdicts {
     return reader().all();
   }
 
-  public Stream<VerdictReader.Applied> within(LiveSegment segment, BitSet clusters) {
-    return reader().within(segment, clusters);
-  }
-
   public Stream<VerdictReader.Lapsed> lapsed() {
     return reader().lapsed();
   }
 
   public ClusterFilter having(Predicate<Mark> wanted) {
-    return reader().having(wanted);
+    return index().having(wanted);
   }
 
   public ClusterFilter unreviewed() {
-    return reader().unreviewed();
+    return index().unreviewed();
+  }
+
+  RunVerdicts index() {
+    return uninterrupted(reader()::index);
   }
 
   /** See {@link VerdictWriter#put}. */
@@ -152,13 +152,18 @@ public final class Verdicts {
     return new VerdictWriter(store, run);
   }
 
-  private synchronized VerdictReader reader() {
-    try {
+  synchronized VerdictReader reader() {
+    if (reader == null) {
       reader =
-          reader == null
-              ? new VerdictReader(store, store.viewFor(run.report().run()), run)
-              : reader;
-      return reader;
+          new VerdictReader(store, uninterrupted(() -> store.viewFor(run.report().run())), run);
+    }
+    return reader;
+  }
+
+  private static <T> T uninterrupted(Parallel.Single<T> step) {
+    try {
+      return step.run();
+
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new NearjoinException(ErrorCode.NOT_READY, "The node is stopping.", e);

@@ -1,0 +1,72 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.results.RecordTable;
+import nearjoin.results.StoredIds;
+import nearjoin.results.query.Result;
+
+/**
+ * A record that was confirmed as a duplicate, and has since been corrected or deleted.
+ *
+ * @param other one that it duplicated
+ * @param records how many the verdict was about
+ */
+public record Fix(Subject.Name record, Subject.Name other, int records, Verdict verdict, String rule) {
+/** A record that was edited and still matches is open again, not fixed. */
+  static List<Fix> allIn(VerdictHistory history, VerdictReader reader) {
+    RunSubjects run = reader.run();
+    Verdict verdict =
+        history
+            .lapsedBy(run.report().run())
+            .filter(
+                it ->
+                    it.finding() == Verdict.Finding.DUPLICATE && isComparable(history, it, reader))
+            .orElse(null);
+    if (verdict == null) {
+      return List.of();
+    }
+    List<Subject.Name> names = history.names();
+    int[] now =
+        names.stream()
+            .mapToInt(
+                it ->
+                    run.result().records().withId(history.rule(), it.office(), it.id()).orElse(RecordTable.ABSENT))
+            .toArray();
+    if (now[0] != RecordTable.ABSENT
+        && run.findFrom(now[0], history).map(history::on).isPresent()) {
+      return List.of();
+    }
+    return IntStream.range(0, now.length)
+        .filter(at -> Arrays.stream(now).noneMatch(other -> match(run.result(), now[at], other)))
+        .mapToObj(
+            at -> new Fix(names.get(at), otherThan(names.get(at), names), history.size(), verdict, history.rule()))
+        .toList();
+  }
+
+  long hash() {
+    return Subject.hash(record.office(), StoredIds.of(record.id())) + rule.hashCode();
+  }
+
+  /** Other settings of its rule, or an office's retirement, end a pair without anyone correcting it. */
+  private static boolean isComparable(
+      VerdictHistory history, Verdict verdict, VerdictReader reader) {
+    RunReport now = reader.run().report();
+    return verdict.run() < now.run()
+        && history.names().stream().allMatch(name -> now.cutoffs().containsKey(name.office()))
+        && reader.store().settingsOf(verdict.run()).ofRule(history.rule()).equals(now.settings().ofRule(history.rule()));
+  }
+
+  private static Subject.Name otherThan(Subject.Name own, List<Subject.Name> names) {
+    return names.stream().filter(it -> !it.office().equals(own.office())).findFirst().orElse(own);
+  }
+
+  private static boolean match(Result result, int a, int b) {
+    return a != b
+        && a != RecordTable.ABSENT
+        && b != RecordTable.ABSENT
+        && result.score(a, b).isPresent();
+  }
+}

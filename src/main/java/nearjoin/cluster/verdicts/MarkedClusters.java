@@ -1,0 +1,47 @@
+package nearjoin.cluster.verdicts;
+
+import com.carrotsearch.hppc.IntHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Which of a segment's clusters have which {@link Mark}. */
+final class MarkedClusters {
+  /** Marks with no assignee are few and common. The others may be many, so they have no bits. */
+  private final Map<Mark, BitSet> unassigned = new HashMap<>();
+
+  private final Map<Mark, IntHashSet> assigned = new HashMap<>();
+
+  /** A copy in which these clusters have no mark. */
+  MarkedClusters without(BitSet clusters) {
+    MarkedClusters copy = new MarkedClusters();
+    unassigned.forEach((mark, marked) -> copy.unassigned.put(mark, (BitSet) marked.clone()));
+    copy.unassigned.values().forEach(marked -> marked.andNot(clusters));
+    assigned.forEach((mark, marked) -> copy.assigned.put(mark, marked.clone()));
+    copy.assigned.values().forEach(marked -> marked.removeAll(clusters::get));
+    return copy;
+  }
+
+  /** The cluster has no mark yet. */
+  void add(int cluster, Verdict verdict) {
+    Mark mark = new Mark(verdict.finding(), verdict.assignee());
+    if (mark.assignee() == null) {
+      unassigned.computeIfAbsent(mark, _ -> new BitSet()).set(cluster);
+    } else {
+      assigned.computeIfAbsent(mark, _ -> new IntHashSet()).add(cluster);
+    }
+  }
+
+  BitSet having(Predicate<Mark> wanted) {
+    BitSet chosen = new BitSet();
+    unassigned.keySet().stream().filter(wanted).map(unassigned::get).forEach(chosen::or);
+    assigned.keySet().stream()
+        .filter(wanted)
+        .map(assigned::get)
+        .flatMapToInt(it -> Arrays.stream(it.toArray()))
+        .forEach(chosen::set);
+    return chosen;
+  }
+}

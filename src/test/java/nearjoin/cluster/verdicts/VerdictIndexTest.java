@@ -1,0 +1,138 @@
+package nearjoin.cluster.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.resultstore.LoneVoter;
+import nearjoin.common.disk.Disk;
+import nearjoin.results.ListedPair;
+import nearjoin.results.RecordRef;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VerdictIndexTest {
+  private static final List<String> OFFICES = List.of("bern", "chur", "zug");
+  private final Random random = new Random(3);
+  private long sequence;
+
+  /** Readers of older runs and older views come between, as an export that takes long does. */
+  @Test
+  void followsVerdictsAndNightsAsAPassOverAllVerdictsWould(@TempDir Path folder) throws Exception {
+    LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, folder);
+    List<VerdictReader> readers = new ArrayList<>();
+    for (int night = 0; night < 6; night++) {
+      voter.publish(night(night == 0 ? Result.EMPTY : voter.latest().result()));
+      RunSubjects run = voter.latest();
+      for (int round = 0; round < 4; round++) {
+        judge(new VerdictWriter(voter.verdicts, run));
+        voter.log.append(
+            new Entry.CarriedVerdicts(run.report().run(), voter.verdicts.view().serial(), true));
+        readers.add(new VerdictReader(voter.verdicts, voter.verdicts.view(), run));
+        check(readers.getLast());
+        check(readers.get(random.nextInt(readers.size())));
+      }
+      voter.log.append(
+          new Entry.CarriedVerdicts(run.report().run() + 1, voter.verdicts.view().serial(), true));
+    }
+  }
+
+  private static void check(VerdictReader reader) throws InterruptedException {
+    Result result = reader.run().result();
+    Set<Integer> confirmed = new HashSet<>();
+    reader
+        .all()
+        .filter(it -> it.verdict().finding() == Verdict.Finding.DUPLICATE)
+        .forEach(it -> Arrays.stream(it.records()).forEach(confirmed::add));
+    List<Integer> assigned = new ArrayList<>();
+    List<String> open = new ArrayList<>();
+    for (int number = 1; number <= result.clusters().count(); number++) {
+      int[] records = result.clusters().get(number).records();
+      Verdict verdict = reader.on(records);
+      if (verdict != null && verdict.assignee() != null) {
+        assigned.add(number);
+      }
+      if (verdict == null || verdict.finding() == Verdict.Finding.UNSURE) {
+        Arrays.stream(records).mapToObj(result.records()::office).forEach(open::add);
+      }
+    }
+
+    RunVerdicts index = reader.index();
+    assertThat(result.clusters().select(index.having(it -> it.assignee() != null)).numbers())
+        .containsExactlyElementsOf(assigned);
+    List<LiveSegment> segments = result.segments().all();
+    for (String office : OFFICES) {
+      List<Integer> own =
+          confirmed.stream()
+              .filter(it -> result.records().office(it).equals(office))
+              .sorted()
+              .toList();
+      assertThat(
+              segments.stream()
+                  .flatMapToInt(it -> Arrays.stream(index.of(it).confirmedRecords(it, office))))
+          .containsExactlyElementsOf(own);
+      assertThat(segments.stream().mapToInt(it -> index.of(it).confirmed(it, office)).sum())
+          .isEqualTo(own.size());
+      assertThat(segments.stream().mapToInt(it -> index.of(it).open(it, office)).sum())
+          .isEqualTo(Collections.frequency(open, office));
+    }
+  }
+
+  private void judge(VerdictWriter writer) throws InterruptedException {
+    Result result = writer.run().result();
+    for (int given = 0; given < 25; given++) {
+      int[] subject =
+          result.clusters().get(1 + random.nextInt(result.clusters().count())).records();
+      if (random.nextBoolean()) {
+        int partner = result.partners(subject[0]).getFirst().record();
+        subject = new int[] {subject[0], partner};
+      }
+      Verdict verdict =
+          new Verdict(
+              Verdict.Finding.values()[random.nextInt(3)],
+              "",
+              "ada",
+              Instant.EPOCH,
+              writer.run().report().run(),
+              random.nextInt(4) == 0 ? "bob" : null);
+      writer.put(subject, random.nextInt(5) == 0 ? null : verdict, VerdictWriter.ANY, "ada");
+    }
+  }
+
+  /** Adds chains of two and three records, and deletes a few of bern's. */
+  private ResultDelta night(Result base) {
+    List<ListedPair> pairs = new ArrayList<>();
+    for (int chain = 0; chain < 20; chain++) {
+      RecordRef middle = record("chur");
+      pairs.add(new ListedPair(record("bern"), middle, 9, 10));
+      if (random.nextBoolean()) {
+        pairs.add(new ListedPair(middle, record("zug"), 9, 10));
+      }
+    }
+    long[] dead =
+        base.records()
+            .ofOffice("bern")
+            .filter(_ -> random.nextInt(6) == 0)
+            .mapToLong(base.records()::sequence)
+            .sorted()
+            .toArray();
+    return new ResultDelta(
+        false, Set.of(), Map.of("bern", dead), ListedPair.inColumns(pairs), List.of());
+  }
+
+  private RecordRef record(String office) {
+    return new RecordRef(office, ++sequence, "r" + sequence, "");
+  }
+}
