@@ -5,7 +5,7 @@ package nearjoin.results.query;
  *
  * @param number its place in the run's list of clusters, from 1
  * @param records the result's numbers for them, ascending
- * @param fresh whether it has a record that is new or changed since the night before
+ * @param fresh whether it has gained, lost or changed a record since the night before
  * @param lowestPercent the score of its weakest pair, rounded down
  */
 public record Cluster(

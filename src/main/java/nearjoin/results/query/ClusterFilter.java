@@ -23,7 +23,7 @@ public interface ClusterFilter {
     };
   }
 
-  /** Those with a record that is new since the night before. */
+  /** Those that have gained, lost or changed a record since the night before. */
   static ClusterFilter fresh() {
     return (_, segment, clusters) ->
         segment.clusters().ranges().stream()

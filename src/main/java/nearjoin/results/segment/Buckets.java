@@ -7,8 +7,8 @@ import java.util.function.IntUnaryOperator;
  *
  * @param starts where each key's items begin, and then their count
  */
-record Buckets(int[] starts, int[] items) {
-  static Buckets of(int count, int keys, IntUnaryOperator keyOf) {
+public record Buckets(int[] starts, int[] items) {
+  public static Buckets of(int count, int keys, IntUnaryOperator keyOf) {
     int[] starts = new int[keys + 1];
     for (int item = 0; item < count; item++) {
       starts[keyOf.applyAsInt(item) + 1]++;

@@ -39,9 +39,11 @@ public final class GraphLoader {
     indexes = new int[records.length];
     RecordTable table = readRecords();
     int[] births = new int[records.length];
+int[] clusterBirths = new int[records.length];
     for (int at = 0; at < records.length; at++) {
       LiveSegment home = segments.ofRecord(records[at]);
       births[indexes[at]] = home.segment().birth(records[at] - home.firstRecord());
+clusterBirths[indexes[at]] = home.clusterRangeOf(records[at]).birth();
     }
     PairTable.Builder pairs = new PairTable.Builder();
     for (LiveSegment segment : all) {
@@ -52,8 +54,7 @@ public final class GraphLoader {
     graph =
         new Graph(
             segments.manifest().threshold(),
-            table,
-            births,
+            table, births, clusterBirths,
             pairs.buildSorted(table.size()),
             Arrays.stream(blocks).parallel().mapToObj(this::readBlock).toList());
   }
@@ -65,6 +66,13 @@ public final class GraphLoader {
   /** The graph's index for one of the result's records. */
   public int indexOf(int record) {
     return indexes[placeIn(records, record)];
+  }
+
+  /** For each of the graph's records, the result's number for it. */
+  public int[] numbersInResult() {
+    int[] numbers = new int[records.length];
+    IntStream.range(0, records.length).forEach(at -> numbers[indexes[at]] = records[at]);
+    return numbers;
   }
 
   /** The graph's number for one of the result's blocks. */

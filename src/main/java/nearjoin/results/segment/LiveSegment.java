@@ -48,6 +48,11 @@ public record LiveSegment(
     return record >= firstRecord && record - firstRecord < records().size();
   }
 
+  /** The size and birth of a record's cluster. Takes the result's number for the record. */
+  public SegmentClusters.Range clusterRangeOf(int record) {
+    return clusters().rangeOf(clusters().of(record - firstRecord));
+  }
+
   public boolean isLive(int record) {
     return live.contains(clusters().of(record));
   }

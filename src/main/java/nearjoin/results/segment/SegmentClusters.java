@@ -1,5 +1,7 @@
 package nearjoin.results.segment;
 
+import nearjoin.results.NumberColumn;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +31,7 @@ public final class SegmentClusters {
    * The clusters from one number up to another.
    *
    * @param size how many records each has
-   * @param birth that of each one's youngest record
+   * @param birth the generation in which each last gained or lost a record
    */
   public record Range(int from, int to, int size, int birth) {}
 
@@ -59,7 +61,8 @@ public final class SegmentClusters {
     int[] births = new int[roots.length];
     for (int record = 0; record < roots.length; record++) {
       sizes[roots[record]]++;
-      births[roots[record]] = Math.max(births[roots[record]], graph.births()[record]);
+      int latest = Math.max(graph.births()[record], graph.clusterBirths()[record]);
+      births[roots[record]] = Math.max(births[roots[record]], latest);
     }
     int[] order = inOrder(sizes, births);
     int[] clusters = new int[roots.length];
@@ -96,6 +99,10 @@ public final class SegmentClusters {
 
   public List<Range> ranges() {
     return ranges;
+  }
+
+  public Range rangeOf(int cluster) {
+    return ranges.get(NumberColumn.firstAtLeast(cluster + 1L, ranges.size(), at -> ranges.get(at).to()));
   }
 
   public int of(int record) {

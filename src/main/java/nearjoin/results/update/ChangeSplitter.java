@@ -13,6 +13,7 @@ import nearjoin.results.DisjointSets;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
+import nearjoin.results.segment.Buckets;
 import nearjoin.results.blocks.Block;
 
 /** Cuts changes into parts that share no cluster, so that a voter needs the heap for only one. */
@@ -54,11 +55,12 @@ final class ChangeSplitter {
         <= options.segmentRecords();
   }
 
-  static List<Changes> split(Changes changes, Footprint footprint, UpdateOptions options) {
-    return new ChangeSplitter(changes, footprint, options).split();
+  /** Each part is cut when it is read, so that the leader never holds all records twice. */
+  static Iterable<Changes> split(Changes changes, Footprint footprint, UpdateOptions options) {
+    return new ChangeSplitter(changes, footprint, options).split()::iterator;
   }
 
-  private int[] connect(int groups, boolean fromNothing) {
+private int[] connect(int groups, boolean fromNothing) {
     DisjointSets sets = new DisjointSets(named + groups);
     changes.pairs().forEach(sets::parent, (a, b, _, _) -> sets.join(a, b));
     for (int record = 0; record < named && !fromNothing; record++) {
@@ -79,8 +81,12 @@ final class ChangeSplitter {
         merge.baseBlocks().stream().mapToInt(block -> named + footprint.groupOfBlock(block)));
   }
 
-  private List<Changes> split() {
-    List<List<OfficeRecords>> records = splitRecords();
+  private Stream<Changes> split() {
+    Buckets records = Buckets.of(named, parts, record -> partOf[record]);
+    for (int at = 0; at < named; at++) {
+      int record = records.items()[at];
+      indexInPart[record] = at - records.starts()[partOf[record]];
+    }
     List<PairTable.Builder> pairs = each(PairTable.Builder::new);
     changes
         .pairs()
@@ -97,39 +103,35 @@ final class ChangeSplitter {
           .get(partOf[nodesOf(merge).findFirst().orElseThrow()])
           .add(new Changes.Merge(merge.baseBlocks(), new Block(members, merge.added().sets())));
     }
-    List<IntArrayList> births = each(IntArrayList::new);
-    IntStream.range(0, named).forEach(it -> births.get(partOf[it]).add(changes.births()[it]));
     return IntStream.range(0, parts)
         .mapToObj(
-            part ->
-                new Changes(
-                    removed.get(part).toArray(),
-                    RecordTable.of(records.get(part)),
-                    pairs.get(part).build(),
-                    merges.get(part),
-                    births.get(part).toArray()))
-        .toList();
+            part -> {
+              int[] own = Arrays.copyOfRange(records.items(), records.starts()[part], records.starts()[part + 1]);
+              return new Changes(
+                  removed.get(part).toArray(),
+                  tableOf(own),
+                  pairs.get(part).build(),
+                  merges.get(part),
+                  Arrays.stream(own).map(record -> changes.births()[record]).toArray());
+            });
   }
 
-  private List<List<OfficeRecords>> splitRecords() {
-    RecordTable table = changes.records();
-    List<List<OfficeRecords>> records = each(ArrayList::new);
-    int[] counts = new int[parts];
-    for (String office : table.offices()) {
-      Map<Integer, OfficeRecords.Builder> builders = new HashMap<>();
-      OfficeRecords source = table.part(office);
-      for (int place = 0, record = table.start(office); place < source.size(); place++, record++) {
-        builders
-            .computeIfAbsent(partOf[record], _ -> new OfficeRecords.Builder(office))
-            .add(source, place);
-        indexInPart[record] = counts[partOf[record]]++;
+  private RecordTable tableOf(int[] ascending) {
+    RecordTable all = changes.records();
+    List<OfficeRecords> offices = new ArrayList<>();
+    for (int at = 0; at < ascending.length; ) {
+      String office = all.office(ascending[at]);
+      OfficeRecords source = all.part(office);
+      OfficeRecords.Builder own = new OfficeRecords.Builder(office);
+      for (int start = all.start(office); at < ascending.length && ascending[at] - start < source.size(); at++) {
+        own.add(source, ascending[at] - start);
       }
-      builders.forEach((part, builder) -> records.get(part).add(builder.build()));
+      offices.add(own.build());
     }
-    return records;
+    return RecordTable.of(offices);
   }
 
-  private <T> List<T> each(Supplier<T> make) {
+private <T> List<T> each(Supplier<T> make) {
     return Stream.generate(make).limit(parts).toList();
   }
 }

@@ -61,11 +61,16 @@ final class GraphMerge {
         added
             .build()
             .with(sink -> forEachStillListed(base.listed(), merged.fromBase(), index, sink));
-    return new Graph(
-        threshold, merged.records(), merged.combine(base.births(), addedBirths), listed, counted);
+    int[] births = merged.combine(base.births(), addedBirths);
+    return new Graph(threshold, merged.records(), births, new int[births.length], listed, counted);
   }
 
-  /** The live records that are in a block, or in a listed pair whose other record lives too. */
+  /** For each of the new graph's records, the base result's number for it, or else the given one. */
+  int[] predecessors(int[] ofAdded) {
+    return merged.combine(loaded.numbersInResult(), ofAdded);
+  }
+
+/** The live records that are in a block, or in a listed pair whose other record lives too. */
   private BitSet stillNeeded() {
     BitSet removed = new BitSet();
     Arrays.stream(changes.removed()).map(loaded::indexOf).forEach(removed::set);

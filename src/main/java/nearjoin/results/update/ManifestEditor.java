@@ -51,8 +51,9 @@ final class ManifestEditor {
   void add(Graph graph) {
     if (graph.records().size() > 0) {
       // Births that can no longer make a record new are all alike, and so take no room.
-      Arrays.setAll(
-          graph.births(), at -> graph.births()[at] > options.newSince() ? graph.births()[at] : 0);
+      for (int[] births : List.of(graph.births(), graph.clusterBirths())) {
+        Arrays.setAll(births, at -> births[at] > options.newSince() ? births[at] : 0);
+      }
       List<String> blockFiles = BlockFile.encode(graph.blocks()).stream().map(this::write).toList();
       added.add(
           new Manifest.Item(nextSerial++, write(Segment.encode(graph, blockFiles)), blockFiles));

@@ -1,5 +1,7 @@
 package nearjoin.results.update;
 
+import nearjoin.results.segment.SegmentClusters;
+
 import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
@@ -44,6 +46,9 @@ final class ResultBuilder {
     GraphLoader loader = new GraphLoader(base.segments(), footprint.clusters());
     GraphMerge merge = new GraphMerge(loader, changes);
     Graph graph = merge.finish(options.threshold(), births(changes, footprint), known);
+    if (!base.segments().all().isEmpty()) {
+      dateClusters(graph, merge.predecessors(predecessors(changes, footprint)));
+    }
     totals.add(loader.graph(), -1);
     totals.add(graph, 1);
     editor.remove(footprint.clusters());
@@ -61,6 +66,40 @@ final class ResultBuilder {
       throw malformed("pairs carried over to another threshold");
     }
     return editor.finish();
+  }
+
+  /**
+   * A cluster with no new record has changed if its records were in one of another size. Otherwise
+   * it is as old as that one.
+   */
+  private void dateClusters(Graph graph, int[] predecessors) {
+    int now = base.segments().manifest().generation() + 1;
+    int[] roots = graph.roots();
+    int[] sizes = new int[roots.length];
+    Arrays.stream(roots).forEach(root -> sizes[root]++);
+    Arrays.parallelSetAll(
+        graph.clusterBirths(),
+        record -> {
+          int old = predecessors[record];
+          if (old == RecordTable.ABSENT) {
+            return 0;
+          }
+          SegmentClusters.Range before = base.segments().ofRecord(old).clusterRangeOf(old);
+          return before.size() == sizes[roots[record]] || options.amends() ? before.birth() : now;
+        });
+  }
+
+  /** For each of the changes' records, the base's version with the same tokens, if it has one. */
+  private int[] predecessors(Changes changes, Footprint footprint) {
+    RecordTable named = changes.records();
+    int[] found = new int[named.size()];
+    Arrays.parallelSetAll(
+        found,
+        record ->
+            changes.births()[record] == Changes.UNSAID
+                ? footprint.known(record)
+                : base.records().withId(named.office(record), named.id(record)).orElse(RecordTable.ABSENT));
+    return found;
   }
 
   /** After an accepted loss, another record may take an old sequence number. */

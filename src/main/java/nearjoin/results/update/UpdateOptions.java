@@ -13,9 +13,10 @@ import nearjoin.results.query.Result;
  * @param newSince the generation of the night before, which decides what is new
  * @param segmentRecords the most records in a segment, unless one cluster has more
  * @param compacts whether older segments may be rewritten too
+ * @param amends whether it corrects a published result, in which no cluster is to become new
  */
 public record UpdateOptions(
-    Threshold threshold, boolean fromNothing, int newSince, int segmentRecords, boolean compacts) {
+    Threshold threshold, boolean fromNothing, int newSince, int segmentRecords, boolean compacts, boolean amends) {
   /** Building such a segment takes about 500 MB of heap. */
   public static final int SEGMENT_RECORDS = 2_000_000;
 
@@ -26,21 +27,21 @@ public record UpdateOptions(
         delta.fromNothing(),
         base.segments().manifest().generation(),
         SEGMENT_RECORDS,
-        true);
+true, false);
   }
 
   public UpdateOptions newSince(Result nightBefore) {
     // Generations start again after a result was lost.
     int generation = Math.min(newSince, nightBefore.segments().manifest().generation());
-    return new UpdateOptions(threshold, fromNothing, generation, segmentRecords, compacts);
+    return new UpdateOptions(threshold, fromNothing, generation, segmentRecords, compacts, amends);
   }
 
   public UpdateOptions withSegmentsOf(int records) {
-    return new UpdateOptions(threshold, fromNothing, newSince, records, compacts);
+    return new UpdateOptions(threshold, fromNothing, newSince, records, compacts, amends);
   }
 
   public UpdateOptions withoutCompaction() {
-    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, false);
+    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, false, amends);
   }
 
   void write(ByteWriter out) {
@@ -48,11 +49,11 @@ public record UpdateOptions(
         .flag(fromNothing)
         .number(newSince)
         .number(segmentRecords)
-        .flag(compacts);
+        .flag(compacts).flag(amends);
   }
 
   static UpdateOptions read(ByteReader in) {
     return new UpdateOptions(
-        Threshold.parse(in.text()), in.flag(), in.smallNumber(), in.smallNumber(), in.flag());
+        Threshold.parse(in.text()), in.flag(), in.smallNumber(), in.smallNumber(), in.flag(), in.flag());
   }
 }

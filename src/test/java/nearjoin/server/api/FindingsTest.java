@@ -131,6 +131,17 @@ class FindingsTest {
         .doesNotContain("p1", "p2");
   }
 
+  @Test
+  void aClusterThatOnlyLostARecordCountsAsChangedForOneNight() throws Exception {
+    cluster.put("b", "d2", "deed", "Corrected");
+    cluster.nodes.completeRun("a");
+    JsonNode changed = cluster.get("clusters?show=new&members=9");
+    assertThat(changed.findValuesAsText("id")).containsOnly("d1", "d3");
+
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("clusters?show=new").path("items")).isEmpty();
+  }
+
   private String progress(String office) throws Exception {
     return cluster.get("progress").path("offices").path(office).toString();
   }
