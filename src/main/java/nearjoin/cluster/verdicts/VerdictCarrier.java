@@ -1,5 +1,7 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.stream.LongStream;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,10 @@ final class VerdictCarrier {
   private final List<RunSubjects> kept;
 
   private final RunSubjects latest;
+private final long lastLateSerial;
+
+/** The anchors of the verdicts that are yet to be carried or to lapse. */
+private long[] pending;
 
   /** A subject in a run. */
   record Sighting(RunSubjects run, Subject subject) {}
@@ -37,25 +43,33 @@ final class VerdictCarrier {
       Optional<Sighting> then,
       Optional<Sighting> now) {}
 
-  VerdictCarrier(VerdictStore store, List<RunSubjects> kept) {
+  VerdictCarrier(VerdictStore store, List<RunSubjects> kept, VerdictView view) {
     this.store = store;
     this.kept = kept;
     latest = kept.getFirst();
+lastLateSerial = view.head().lastLateSerial();
+pending = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
   }
 
-  /** Returns the offices that did not answer. Their verdicts are left for another pass. */
-  Set<String> carry(VerdictView view) throws InterruptedException {
+  /** Whether it can go on with a pass, instead of a new carrier searching all verdicts again. */
+  boolean fits(List<RunSubjects> runs, VerdictView view) {
+    return kept.stream().map(RunSubjects::report).toList().equals(runs.stream().map(RunSubjects::report).toList())
+        && lastLateSerial == view.head().lastLateSerial();
+  }
+
+  /** Returns the offices that did not answer. Their verdicts are left for another call. */
+  Set<String> carry() throws InterruptedException {
     Set<String> absent = new TreeSet<>();
-    long[] anchors = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
-    for (int from = 0; from < anchors.length; from += HISTORIES_IN_A_BATCH) {
-      settle(
-          Arrays.copyOfRange(anchors, from, Math.min(anchors.length, from + HISTORIES_IN_A_BATCH)),
-          absent);
+    LongStream.Builder left = LongStream.builder();
+    for (int from = 0; from < pending.length; from += HISTORIES_IN_A_BATCH) {
+      settle(Arrays.copyOfRange(pending, from, Math.min(pending.length, from + HISTORIES_IN_A_BATCH)), absent)
+          .forEach(left);
     }
+    pending = VerdictView.distinct(left.build());
     return absent;
   }
 
-  /** Empty if that run is gone, or an office has accepted a loss since. */
+/** Empty if that run is gone, or an office has accepted a loss since. */
   private Result lastCarriedTo(VerdictView view) {
     return kept.stream()
         .filter(it -> it.report().run() == view.head().carriedRun())
@@ -65,7 +79,8 @@ final class VerdictCarrier {
         .orElse(Result.EMPTY);
   }
 
-  private void settle(long[] anchors, Set<String> absent) throws InterruptedException {
+  /** Returns the anchors of those that wait for an office. */
+private LongStream settle(long[] anchors, Set<String> absent) throws InterruptedException {
     while (true) {
       VerdictView view = store.view();
       List<Case> cases =
@@ -83,7 +98,9 @@ final class VerdictCarrier {
       List<VerdictEvent> events =
           cases.stream().flatMap(it -> outcome(it, digests).stream()).toList();
       if (store.append(view, latest.report().run(), events) == events.size()) {
-        return;
+        return cases.stream()
+            .filter(it -> Stream.of(it.then(), it.now()).flatMap(Optional::stream).map(digests::of).anyMatch(OptionalLong::isEmpty))
+            .mapToLong(it -> it.history().key().anchor());
       }
     }
   }

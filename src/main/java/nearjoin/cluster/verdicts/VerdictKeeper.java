@@ -1,5 +1,7 @@
 package nearjoin.cluster.verdicts;
 
+import org.jspecify.annotations.Nullable;
+
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.util.List;
@@ -32,6 +34,7 @@ public final class VerdictKeeper implements AutoCloseable {
   private long filedSerial = -1;
 
   private long importedRun;
+private @Nullable VerdictCarrier unfinished;
 
   public VerdictKeeper(VerdictStore store, ResultStore results) {
     this.store = store;
@@ -97,8 +100,10 @@ public final class VerdictKeeper implements AutoCloseable {
       return false;
     }
     if (log.leads() && (head().carriedRun() < latest || importedRun < latest)) {
-      Parallel.onPlatformThread(() -> carryTo(latest));
-    }
+      Parallel.onPlatformThread(() -> carryTo(latest)); } else {
+// It holds result files open.
+unfinished = null;
+}
     return false;
   }
 
@@ -114,7 +119,10 @@ public final class VerdictKeeper implements AutoCloseable {
     importedRun = latest;
     VerdictView view = store.view();
     if (view.head().carriedRun() < latest) {
-      Set<String> absent = new VerdictCarrier(store, kept).carry(view);
+      VerdictCarrier carrier = unfinished != null && unfinished.fits(kept, view) ? unfinished : new VerdictCarrier(store, kept, view);
+      unfinished = carrier;
+      Set<String> absent = carrier.carry();
+      unfinished = absent.isEmpty() ? null : carrier;
       if (absent.isEmpty() || head().triedRun() < latest) {
         log.append(new Entry.CarriedVerdicts(latest, view.serial(), absent.isEmpty()));
       }

@@ -1,5 +1,7 @@
 package nearjoin.results.update;
 
+import java.util.Iterator;
+
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,8 +58,8 @@ final class ChangeSplitter {
   }
 
   /** Each part is cut when it is read, so that the leader never holds all records twice. */
-  static Iterable<Changes> split(Changes changes, Footprint footprint, UpdateOptions options) {
-    return new ChangeSplitter(changes, footprint, options).split()::iterator;
+  static Iterator<Changes> split(Changes changes, Footprint footprint, UpdateOptions options) {
+    return new ChangeSplitter(changes, footprint, options).split().iterator();
   }
 
 private int[] connect(int groups, boolean fromNothing) {
