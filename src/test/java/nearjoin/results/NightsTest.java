@@ -170,17 +170,22 @@ class NightsTest {
       assertThat(result.isFresh(record))
           .isEqualTo(old == RecordTable.ABSENT || !base.records().id(old).equals(ref.id()));
     }
-    for (Cluster cluster : result.clusters().select().numbers().mapToObj(result.clusters()::get).toList()) {
+    for (Cluster cluster :
+        result.clusters().select().numbers().mapToObj(result.clusters()::get).toList()) {
       RecordRef first = result.records().ref(cluster.records()[0]);
       boolean changed =
           Arrays.stream(cluster.records()).anyMatch(result::isFresh)
-              || sizeOfCluster(base, base.records().find(first.office(), first.sequence())) != cluster.records().length;
+              || sizeOfCluster(base, base.records().find(first.office(), first.sequence()))
+                  != cluster.records().length;
       assertThat(cluster.fresh()).isEqualTo(changed);
     }
   }
 
   private static int sizeOfCluster(Result result, int record) {
-    return result.clusters().numberOf(record).stream().map(result.clusters()::size).findAny().orElse(1);
+    return result.clusters().numberOf(record).stream()
+        .map(result.clusters()::size)
+        .findAny()
+        .orElse(1);
   }
 
   /** No file of the result has a word that only dead records had. */

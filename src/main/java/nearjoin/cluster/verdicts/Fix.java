@@ -14,8 +14,9 @@ import nearjoin.results.query.Result;
  * @param other one that it duplicated
  * @param records how many the verdict was about
  */
-public record Fix(Subject.Name record, Subject.Name other, int records, Verdict verdict, String rule) {
-/** A record that was edited and still matches is open again, not fixed. */
+public record Fix(
+    Subject.Name record, Subject.Name other, int records, Verdict verdict, String rule) {
+  /** A record that was edited and still matches is open again, not fixed. */
   static List<Fix> allIn(VerdictHistory history, VerdictReader reader) {
     RunSubjects run = reader.run();
     Verdict verdict =
@@ -33,7 +34,10 @@ public record Fix(Subject.Name record, Subject.Name other, int records, Verdict 
         names.stream()
             .mapToInt(
                 it ->
-                    run.result().records().withId(history.rule(), it.office(), it.id()).orElse(RecordTable.ABSENT))
+                    run.result()
+                        .records()
+                        .withId(history.rule(), it.office(), it.id())
+                        .orElse(RecordTable.ABSENT))
             .toArray();
     if (now[0] != RecordTable.ABSENT
         && run.findFrom(now[0], history).map(history::on).isPresent()) {
@@ -42,7 +46,13 @@ public record Fix(Subject.Name record, Subject.Name other, int records, Verdict 
     return IntStream.range(0, now.length)
         .filter(at -> Arrays.stream(now).noneMatch(other -> match(run.result(), now[at], other)))
         .mapToObj(
-            at -> new Fix(names.get(at), otherThan(names.get(at), names), history.size(), verdict, history.rule()))
+            at ->
+                new Fix(
+                    names.get(at),
+                    otherThan(names.get(at), names),
+                    history.size(),
+                    verdict,
+                    history.rule()))
         .toList();
   }
 
@@ -50,13 +60,19 @@ public record Fix(Subject.Name record, Subject.Name other, int records, Verdict 
     return Subject.hash(record.office(), StoredIds.of(record.id())) + rule.hashCode();
   }
 
-  /** Other settings of its rule, or an office's retirement, end a pair without anyone correcting it. */
+  /**
+   * Other settings of its rule, or an office's retirement, end a pair without anyone correcting it.
+   */
   private static boolean isComparable(
       VerdictHistory history, Verdict verdict, VerdictReader reader) {
     RunReport now = reader.run().report();
     return verdict.run() < now.run()
         && history.names().stream().allMatch(name -> now.cutoffs().containsKey(name.office()))
-        && reader.store().settingsOf(verdict.run()).ofRule(history.rule()).equals(now.settings().ofRule(history.rule()));
+        && reader
+            .store()
+            .settingsOf(verdict.run())
+            .ofRule(history.rule())
+            .equals(now.settings().ofRule(history.rule()));
   }
 
   private static Subject.Name otherThan(Subject.Name own, List<Subject.Name> names) {

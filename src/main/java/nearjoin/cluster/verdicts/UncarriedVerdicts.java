@@ -1,15 +1,14 @@
 package nearjoin.cluster.verdicts;
 
-import java.util.Collections;
-import nearjoin.results.segment.LiveSegment;
-
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 import nearjoin.results.segment.Segments;
 
@@ -61,8 +60,7 @@ final class UncarriedVerdicts {
   private long[] withoutSubject(Segments before) {
     Segments now = latest.result().segments();
     List<BitSet> gone = before.clustersNotIn(now);
-    boolean sharesNothing =
-        Collections.disjoint(identities(before), identities(now));
+    boolean sharesNothing = Collections.disjoint(identities(before), identities(now));
     Stream<VerdictHistory> histories =
         sharesNothing
             ? view.withEvents(serial -> !met[(int) serial]).parallel()

@@ -1,13 +1,12 @@
 package nearjoin.cluster.verdicts;
 
-import java.util.stream.LongStream;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.results.query.Result;
@@ -26,10 +25,10 @@ final class VerdictCarrier {
   private final List<RunSubjects> kept;
 
   private final RunSubjects latest;
-private final long lastLateSerial;
+  private final long lastLateSerial;
 
-/** The anchors of the verdicts that are yet to be carried or to lapse. */
-private long[] pending;
+  /** The anchors of the verdicts that are yet to be carried or to lapse. */
+  private long[] pending;
 
   /** A subject in a run. */
   record Sighting(RunSubjects run, Subject subject) {}
@@ -47,13 +46,16 @@ private long[] pending;
     this.store = store;
     this.kept = kept;
     latest = kept.getFirst();
-lastLateSerial = view.head().lastLateSerial();
-pending = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
+    lastLateSerial = view.head().lastLateSerial();
+    pending = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
   }
 
   /** Whether it can go on with a pass, instead of a new carrier searching all verdicts again. */
   boolean fits(List<RunSubjects> runs, VerdictView view) {
-    return kept.stream().map(RunSubjects::report).toList().equals(runs.stream().map(RunSubjects::report).toList())
+    return kept.stream()
+            .map(RunSubjects::report)
+            .toList()
+            .equals(runs.stream().map(RunSubjects::report).toList())
         && lastLateSerial == view.head().lastLateSerial();
   }
 
@@ -62,14 +64,17 @@ pending = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
     Set<String> absent = new TreeSet<>();
     LongStream.Builder left = LongStream.builder();
     for (int from = 0; from < pending.length; from += HISTORIES_IN_A_BATCH) {
-      settle(Arrays.copyOfRange(pending, from, Math.min(pending.length, from + HISTORIES_IN_A_BATCH)), absent)
+      settle(
+              Arrays.copyOfRange(
+                  pending, from, Math.min(pending.length, from + HISTORIES_IN_A_BATCH)),
+              absent)
           .forEach(left);
     }
     pending = VerdictView.distinct(left.build());
     return absent;
   }
 
-/** Empty if that run is gone, or an office has accepted a loss since. */
+  /** Empty if that run is gone, or an office has accepted a loss since. */
   private Result lastCarriedTo(VerdictView view) {
     return kept.stream()
         .filter(it -> it.report().run() == view.head().carriedRun())
@@ -80,7 +85,7 @@ pending = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
   }
 
   /** Returns the anchors of those that wait for an office. */
-private LongStream settle(long[] anchors, Set<String> absent) throws InterruptedException {
+  private LongStream settle(long[] anchors, Set<String> absent) throws InterruptedException {
     while (true) {
       VerdictView view = store.view();
       List<Case> cases =
@@ -99,7 +104,12 @@ private LongStream settle(long[] anchors, Set<String> absent) throws Interrupted
           cases.stream().flatMap(it -> outcome(it, digests).stream()).toList();
       if (store.append(view, latest.report().run(), events) == events.size()) {
         return cases.stream()
-            .filter(it -> Stream.of(it.then(), it.now()).flatMap(Optional::stream).map(digests::of).anyMatch(OptionalLong::isEmpty))
+            .filter(
+                it ->
+                    Stream.of(it.then(), it.now())
+                        .flatMap(Optional::stream)
+                        .map(digests::of)
+                        .anyMatch(OptionalLong::isEmpty))
             .mapToLong(it -> it.history().key().anchor());
       }
     }

@@ -1,7 +1,5 @@
 package nearjoin.cluster.verdicts;
 
-import org.jspecify.annotations.Nullable;
-
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.util.List;
@@ -18,6 +16,7 @@ import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's background work on verdicts. Every voter keeps its files in step with the run log. The
@@ -34,7 +33,7 @@ public final class VerdictKeeper implements AutoCloseable {
   private long filedSerial = -1;
 
   private long importedRun;
-private @Nullable VerdictCarrier unfinished;
+  private @Nullable VerdictCarrier unfinished;
 
   public VerdictKeeper(VerdictStore store, ResultStore results) {
     this.store = store;
@@ -100,10 +99,11 @@ private @Nullable VerdictCarrier unfinished;
       return false;
     }
     if (log.leads() && (head().carriedRun() < latest || importedRun < latest)) {
-      Parallel.onPlatformThread(() -> carryTo(latest)); } else {
-// It holds result files open.
-unfinished = null;
-}
+      Parallel.onPlatformThread(() -> carryTo(latest));
+    } else {
+      // It holds result files open.
+      unfinished = null;
+    }
     return false;
   }
 
@@ -119,7 +119,10 @@ unfinished = null;
     importedRun = latest;
     VerdictView view = store.view();
     if (view.head().carriedRun() < latest) {
-      VerdictCarrier carrier = unfinished != null && unfinished.fits(kept, view) ? unfinished : new VerdictCarrier(store, kept, view);
+      VerdictCarrier carrier =
+          unfinished != null && unfinished.fits(kept, view)
+              ? unfinished
+              : new VerdictCarrier(store, kept, view);
       unfinished = carrier;
       Set<String> absent = carrier.carry();
       unfinished = absent.isEmpty() ? null : carrier;

@@ -12,12 +12,15 @@ import nearjoin.results.blocks.CountedBlock;
  * Whole clusters and blocks on the heap, on their way into or out of a {@link Segment}.
  *
  * @param births for each record, the {@link Manifest#generation} that first named it
- * @param clusterBirths for each record, the generation since which its cluster has kept all its records, or 0
+ * @param clusterBirths for each record, the generation since which its cluster has kept all its
+ *     records, or 0
  */
 public record Graph(
     Threshold threshold,
     RecordTable records,
-    int[] births, int[] clusterBirths, PairTable listed,
+    int[] births,
+    int[] clusterBirths,
+    PairTable listed,
     List<CountedBlock> blocks) {
 
   public Block block(int number) {

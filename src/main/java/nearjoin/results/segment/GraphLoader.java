@@ -39,11 +39,11 @@ public final class GraphLoader {
     indexes = new int[records.length];
     RecordTable table = readRecords();
     int[] births = new int[records.length];
-int[] clusterBirths = new int[records.length];
+    int[] clusterBirths = new int[records.length];
     for (int at = 0; at < records.length; at++) {
       LiveSegment home = segments.ofRecord(records[at]);
       births[indexes[at]] = home.segment().birth(records[at] - home.firstRecord());
-clusterBirths[indexes[at]] = home.clusterRangeOf(records[at]).birth();
+      clusterBirths[indexes[at]] = home.clusterRangeOf(records[at]).birth();
     }
     PairTable.Builder pairs = new PairTable.Builder();
     for (LiveSegment segment : all) {
@@ -54,7 +54,9 @@ clusterBirths[indexes[at]] = home.clusterRangeOf(records[at]).birth();
     graph =
         new Graph(
             segments.manifest().threshold(),
-            table, births, clusterBirths,
+            table,
+            births,
+            clusterBirths,
             pairs.buildSorted(table.size()),
             Arrays.stream(blocks).parallel().mapToObj(this::readBlock).toList());
   }

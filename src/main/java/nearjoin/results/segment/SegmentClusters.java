@@ -1,13 +1,12 @@
 package nearjoin.results.segment;
 
-import nearjoin.results.NumberColumn;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.format.PackedNumbers;
 import nearjoin.results.format.PagedReader;
 import nearjoin.results.format.PagedWriter;
@@ -102,7 +101,8 @@ public final class SegmentClusters {
   }
 
   public Range rangeOf(int cluster) {
-    return ranges.get(NumberColumn.firstAtLeast(cluster + 1L, ranges.size(), at -> ranges.get(at).to()));
+    return ranges.get(
+        NumberColumn.firstAtLeast(cluster + 1L, ranges.size(), at -> ranges.get(at).to()));
   }
 
   public int of(int record) {

@@ -1,13 +1,10 @@
 package nearjoin.results.update;
 
-import java.util.Iterator;
-
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,8 +12,8 @@ import nearjoin.results.DisjointSets;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
-import nearjoin.results.segment.Buckets;
 import nearjoin.results.blocks.Block;
+import nearjoin.results.segment.Buckets;
 
 /** Cuts changes into parts that share no cluster, so that a voter needs the heap for only one. */
 final class ChangeSplitter {
@@ -62,7 +59,7 @@ final class ChangeSplitter {
     return new ChangeSplitter(changes, footprint, options).split().iterator();
   }
 
-private int[] connect(int groups, boolean fromNothing) {
+  private int[] connect(int groups, boolean fromNothing) {
     DisjointSets sets = new DisjointSets(named + groups);
     changes.pairs().forEach(sets::parent, (a, b, _, _) -> sets.join(a, b));
     for (int record = 0; record < named && !fromNothing; record++) {
@@ -108,7 +105,9 @@ private int[] connect(int groups, boolean fromNothing) {
     return IntStream.range(0, parts)
         .mapToObj(
             part -> {
-              int[] own = Arrays.copyOfRange(records.items(), records.starts()[part], records.starts()[part + 1]);
+              int[] own =
+                  Arrays.copyOfRange(
+                      records.items(), records.starts()[part], records.starts()[part + 1]);
               return new Changes(
                   removed.get(part).toArray(),
                   tableOf(own),
@@ -125,7 +124,9 @@ private int[] connect(int groups, boolean fromNothing) {
       String office = all.office(ascending[at]);
       OfficeRecords source = all.part(office);
       OfficeRecords.Builder own = new OfficeRecords.Builder(office);
-      for (int start = all.start(office); at < ascending.length && ascending[at] - start < source.size(); at++) {
+      for (int start = all.start(office);
+          at < ascending.length && ascending[at] - start < source.size();
+          at++) {
         own.add(source, ascending[at] - start);
       }
       offices.add(own.build());
@@ -133,7 +134,7 @@ private int[] connect(int groups, boolean fromNothing) {
     return RecordTable.of(offices);
   }
 
-private <T> List<T> each(Supplier<T> make) {
+  private <T> List<T> each(Supplier<T> make) {
     return Stream.generate(make).limit(parts).toList();
   }
 }

@@ -65,12 +65,14 @@ final class GraphMerge {
     return new Graph(threshold, merged.records(), births, new int[births.length], listed, counted);
   }
 
-  /** For each of the new graph's records, the base result's number for it, or else the given one. */
+  /**
+   * For each of the new graph's records, the base result's number for it, or else the given one.
+   */
   int[] predecessors(int[] ofAdded) {
     return merged.combine(loaded.numbersInResult(), ofAdded);
   }
 
-/** The live records that are in a block, or in a listed pair whose other record lives too. */
+  /** The live records that are in a block, or in a listed pair whose other record lives too. */
   private BitSet stillNeeded() {
     BitSet removed = new BitSet();
     Arrays.stream(changes.removed()).map(loaded::indexOf).forEach(removed::set);

@@ -1,7 +1,5 @@
 package nearjoin.results.update;
 
-import nearjoin.results.segment.SegmentClusters;
-
 import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
@@ -16,6 +14,7 @@ import nearjoin.results.query.Result;
 import nearjoin.results.segment.Graph;
 import nearjoin.results.segment.GraphLoader;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.SegmentClusters;
 import nearjoin.results.segment.Totals;
 
 /** Applies the parts of an update to a base. The outcome depends on nothing else. */
@@ -98,7 +97,9 @@ final class ResultBuilder {
         record ->
             changes.births()[record] == Changes.UNSAID
                 ? footprint.known(record)
-                : base.records().withId(named.office(record), named.id(record)).orElse(RecordTable.ABSENT));
+                : base.records()
+                    .withId(named.office(record), named.id(record))
+                    .orElse(RecordTable.ABSENT));
     return found;
   }
 

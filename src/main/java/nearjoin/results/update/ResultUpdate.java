@@ -1,8 +1,7 @@
 package nearjoin.results.update;
 
-import java.util.Iterator;
-
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,10 +101,11 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     ResultBuilder builder = new ResultBuilder(base, options, files);
     List<byte[]> parts = new ArrayList<>();
     boolean fits = ChangeSplitter.fits(changes, footprint, options);
-    Iterator<Changes> cut = fits ? List.of(changes).iterator() : ChangeSplitter.split(changes, footprint, options);
+    Iterator<Changes> cut =
+        fits ? List.of(changes).iterator() : ChangeSplitter.split(changes, footprint, options);
     while (cut.hasNext()) {
       Changes part = cut.next();
-Footprint touched = fits ? footprint : new Footprint(base, part, options.fromNothing());
+      Footprint touched = fits ? footprint : new Footprint(base, part, options.fromNothing());
       parts.add(new Part(options, part, builder.add(part, touched, Map.of())).write(base));
     }
     return new ResultUpdate(builder.finish(), parts);

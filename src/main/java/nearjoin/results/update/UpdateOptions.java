@@ -16,7 +16,12 @@ import nearjoin.results.query.Result;
  * @param amends whether it corrects a published result, in which no cluster is to become new
  */
 public record UpdateOptions(
-    Threshold threshold, boolean fromNothing, int newSince, int segmentRecords, boolean compacts, boolean amends) {
+    Threshold threshold,
+    boolean fromNothing,
+    int newSince,
+    int segmentRecords,
+    boolean compacts,
+    boolean amends) {
   /** Building such a segment takes about 500 MB of heap. */
   public static final int SEGMENT_RECORDS = 2_000_000;
 
@@ -27,7 +32,8 @@ public record UpdateOptions(
         delta.fromNothing(),
         base.segments().manifest().generation(),
         SEGMENT_RECORDS,
-true, false);
+        true,
+        false);
   }
 
   public UpdateOptions newSince(Result nightBefore) {
@@ -49,11 +55,17 @@ true, false);
         .flag(fromNothing)
         .number(newSince)
         .number(segmentRecords)
-        .flag(compacts).flag(amends);
+        .flag(compacts)
+        .flag(amends);
   }
 
   static UpdateOptions read(ByteReader in) {
     return new UpdateOptions(
-        Threshold.parse(in.text()), in.flag(), in.smallNumber(), in.smallNumber(), in.flag(), in.flag());
+        Threshold.parse(in.text()),
+        in.flag(),
+        in.smallNumber(),
+        in.smallNumber(),
+        in.flag(),
+        in.flag());
   }
 }

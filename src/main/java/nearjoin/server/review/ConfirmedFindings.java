@@ -69,7 +69,8 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
         name.officeB(),
         name.idB(),
         applied.records().length,
-        applied.verdict());
+        applied.verdict(),
+        name.rule());
   }
 
   private Stretch stretchWith(String office, int index) {

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,8 @@ public record Findings(Review review, Optional<String> office) {
       String otherOffice,
       String otherId,
       int records,
-      Verdict verdict) {}
+      Verdict verdict,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule) {}
 
   public Findings {
     office.ifPresent(review::requireAnyOf);

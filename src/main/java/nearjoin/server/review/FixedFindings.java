@@ -29,6 +29,7 @@ record FixedFindings(VerdictReader reader, FixedRecords records)
         fix.other().office(),
         fix.other().id(),
         fix.records(),
-        fix.verdict());
+        fix.verdict(),
+        fix.rule());
   }
 }
