@@ -58,10 +58,11 @@ public final class LoneVoter {
   public final ResultStore results;
   public final VerdictStore verdicts;
   public final Publisher publisher;
+  private final MemoryNetwork network = new MemoryNetwork(1);
 
   public LoneVoter(MemoryLog log, Disk disk, Path folder) {
     this.log = log;
-    context = new StoreContext(new MemoryNetwork(1).join(NAME), log, TIMING);
+    context = new StoreContext(network.join(NAME), log, TIMING);
     results = new ResultStore(context, disk, folder.resolve("results"));
     verdicts = new VerdictStore(context, disk, folder.resolve("verdicts"));
     publisher = new Publisher(results, NO_WAITS);
@@ -87,6 +88,15 @@ public final class LoneVoter {
     logPublication(attempt, result.digest());
     sweep();
     return result;
+  }
+
+  /** The offices say of every record that they no longer know its tokens. */
+  public void answerForOffices(Collection<String> offices) {
+    for (String office : offices) {
+      TokenDigests.CALL.serve(
+          network.join(office),
+          (_, asked) -> new byte[asked.ids().size() * asked.cutoffs().size() * Long.BYTES]);
+    }
   }
 
   public Attempt begin() {

@@ -25,9 +25,7 @@ import nearjoin.cluster.backup.BackupEntry;
 import nearjoin.cluster.backup.SavedState;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.ControlCodec;
-import nearjoin.cluster.verdicts.RunSubjects;
 import nearjoin.cluster.verdicts.VerdictFilesTest;
-import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.records.tokens.Rule;
@@ -37,11 +35,9 @@ import nearjoin.results.ListedPairs;
 import nearjoin.results.PairSink;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
-import nearjoin.results.query.Clusters;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
 import nearjoin.results.query.Result;
-import nearjoin.server.node.Review;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -111,16 +107,8 @@ final class ResultsBenchmark {
 
   private void judge(int verdicts) throws Exception {
     long start = System.nanoTime();
-    RunSubjects run = voter.latest();
-    Clusters clusters = run.result().clusters();
-    int step = clusters.count() / Math.max(1, verdicts);
-    for (int done = 0; done < verdicts; done += 10_000) {
-      Stream<int[]> some =
-          IntStream.range(done, Math.min(verdicts, done + 10_000))
-              .mapToObj(it -> clusters.get(1 + (long) it * step).records());
-      new VerdictWriter(voter.verdicts, run).putAll(some, Review.duplicate("Filed twice"));
-      VerdictFilesTest.flush(voter);
-    }
+    VerdictFilesTest.judgeEvenly(voter, verdicts);
+
     System.out.printf(
         "%,d verdicts in %.0f s: %,d bytes%n",
         verdicts, secondsSince(start), FileUtils.sizeOf(folder.resolve("verdicts").toFile()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPair;
 import nearjoin.results.RecordRef;
+import nearjoin.results.query.Clusters;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,38 @@ public class VerdictFilesTest {
         IntStream.rangeClosed(1, clusters)
             .mapToObj(it -> run.result().clusters().get(it).records());
     new VerdictWriter(voter.verdicts, run).putAll(subjects, Review.duplicate("n".repeat(1000)));
+  }
+
+  /** Confirms so many clusters, spread over the result. */
+  public static void judgeEvenly(LoneVoter voter, int verdicts) throws InterruptedException {
+    RunSubjects run = voter.latest();
+    Clusters clusters = run.result().clusters();
+    int step = clusters.count() / Math.max(1, verdicts);
+    Verdict verdict =
+        new Verdict(
+            Verdict.Finding.DUPLICATE,
+            "Filed twice",
+            "ada",
+            Instant.now(),
+            run.report().run(),
+            null);
+    for (int done = 0; done < verdicts; done += 10_000) {
+      Stream<int[]> some =
+          IntStream.range(done, Math.min(verdicts, done + 10_000))
+              .mapToObj(it -> clusters.get(1 + (long) it * step).records());
+      new VerdictWriter(voter.verdicts, run).putAll(some, verdict);
+      flush(voter);
+    }
+  }
+
+  /** Runs the leader's background work until the verdicts are carried to the latest run. */
+  public static void carry(LoneVoter voter) throws InterruptedException {
+    long run = voter.latest().report().run();
+    try (VerdictKeeper _ = new VerdictKeeper(voter.verdicts, voter.results)) {
+      while (voter.log.read(state -> state.verdictLog().head().carriedRun()) < run) {
+        Thread.sleep(10);
+      }
+    }
   }
 
   public static void flush(LoneVoter voter) throws InterruptedException {

@@ -101,7 +101,7 @@ class VerdictIndexTest {
       }
       Verdict verdict =
           new Verdict(
-              Verdict.Finding.values()[random.nextInt(3)],
+              List.of(Verdict.Finding.values()).get(random.nextInt(3)),
               "",
               "ada",
               Instant.EPOCH,

@@ -1,0 +1,136 @@
+package nearjoin.join.signatures.leader;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import nearjoin.cluster.resultstore.LoneVoter;
+import nearjoin.cluster.verdicts.FixedRecords;
+import nearjoin.cluster.verdicts.VerdictFilesTest;
+import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.disk.Disk;
+import nearjoin.join.OpenRuns;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.join.signatures.messages.NameAnswers;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.join.signatures.plan.Registry;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.query.Result;
+
+/**
+ * Shows what heap and time a leader needs to publish a run from nothing, from the owners' findings
+ * on. Every pair has two records of its own, with UUIDs for ids, which costs the most. It then
+ * gives verdicts, and runs from nothing again without a tenth of the pairs. The arguments are an
+ * empty folder, the numbers of pairs and of verdicts, and a seed.
+ */
+final class FirstRunBenchmark {
+  private static final List<String> OFFICES =
+      IntStream.range(0, 600).mapToObj("office-%04d"::formatted).toList();
+  private static final int PAIRS_IN_A_PAGE = 50_000;
+  private static final int IDS_IN_AN_ANSWER = 25_000;
+  private static final Baseline NOTHING =
+      new Baseline(0, Result.EMPTY, new PublishedState(0, Map.of(), List.of()), "");
+
+  private FirstRunBenchmark() {}
+
+  public static void main(String[] arguments) throws Exception {
+    LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, Path.of(arguments[0]));
+    int pairs = Integer.parseInt(arguments[1]);
+    int verdicts = Integer.parseInt(arguments[2]);
+    long seed = Long.parseLong(arguments[3]);
+    time("published the first run", () -> voter.publish(delta(pairs, seed)));
+    if (verdicts > 0) {
+      time("gave the verdicts", () -> VerdictFilesTest.judgeEvenly(voter, verdicts));
+      time("published the second", () -> voter.publish(delta(pairs - pairs / 10, seed)));
+      voter.answerForOffices(OFFICES);
+
+      time("carried them", () -> VerdictFilesTest.carry(voter));
+      LoneVoter restarted = new LoneVoter(voter.log, Disk.REAL, Path.of(arguments[0]));
+      VerdictReader reader = VerdictFilesTest.reader(restarted);
+      time("after a start, indexed the verdicts", reader::index);
+      time("and the fixes", reader::fixed);
+      FixedRecords fixed = reader.fixed();
+      System.out.printf("%,d records are fixed%n", OFFICES.stream().mapToInt(fixed::count).sum());
+    }
+  }
+
+  /** The leader's own steps, with made-up answers from the owners and offices. */
+  private static ResultDelta delta(int pairs, long seed) throws InterruptedException {
+    Registry one = new Registry(MatchSettings.DEFAULT, new TreeMap<>(Map.of("a", List.of())));
+    List<OwnerCapacity> owners = one.candidates(10_000_000);
+    Accounts accounts =
+        new Accounts(
+            new Layout(one.learn(owners), owners),
+            new OpenRuns.Window(
+                1, MatchSettings.DEFAULT, OFFICES, List.of(), Duration.ZERO, List.of()),
+            0);
+    Random random = new Random(seed);
+    long[] positions = new long[OFFICES.size()];
+    for (int page = 0; page < pairs / PAIRS_IN_A_PAGE; page++) {
+      accounts.cells.getFirst().pages.add(findings(random, positions));
+    }
+    Needs needs = new Needs(accounts, NOTHING, 1, _ -> false);
+    IntStream.range(0, OFFICES.size())
+        .parallel()
+        .forEach(at -> giveIds(accounts.offices.get(at), needs.byOffice.get(at).ids()));
+    Cut all = new Cut(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
+    return new DeltaBuilder(accounts, NOTHING, Collections.nCopies(OFFICES.size(), List.of(all)))
+        .build();
+  }
+
+  private static FindingsPage findings(Random random, long[] positions) {
+    int size = PAIRS_IN_A_PAGE;
+    FindingsPage.Pairs pairs =
+        new FindingsPage.Pairs(new long[size], new long[size], new int[size], new int[size]);
+    for (int at = 0; at < size; at++) {
+      int home = (int) (positions.length * Math.pow(random.nextDouble(), 2));
+      int other = (home + 1 + random.nextInt(positions.length - 1)) % positions.length;
+      pairs.first()[at] = VersionId.of(home, positions[home] += 1 + random.nextInt(40));
+      pairs.second()[at] = VersionId.of(other, positions[other] += 1 + random.nextInt(40));
+      pairs.union()[at] = 60 + random.nextInt(30);
+      pairs.overlap()[at] = pairs.union()[at] - random.nextInt(12);
+    }
+    return new FindingsPage(pairs, List.of());
+  }
+
+  private static void giveIds(OfficeAccount account, long[] names) {
+    for (int from = 0; from < names.length; from += IDS_IN_AN_ANSWER) {
+      long[] some =
+          Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_IN_AN_ANSWER));
+      ByteWriter answers = new ByteWriter();
+      for (long name : some) {
+        long hash = Hashes.mix(Hashes.mix(name) + account.office.hashCode());
+        answers.text("deed").text(new UUID(hash, Hashes.mix(hash)).toString());
+      }
+      account.named.addIds(some, NameAnswers.of(some.length, answers));
+    }
+  }
+
+  private static void time(String done, Parallel.Job step) throws InterruptedException {
+    long start = System.nanoTime();
+    Duration cpu = cpu();
+    step.run();
+    System.out.printf(
+        "%s in %.1f s, with %d s of CPU%n",
+        done, (System.nanoTime() - start) / 1e9, cpu().minus(cpu).toSeconds());
+  }
+
+  private static Duration cpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+}
