@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 final class VoterCommand {
   private VoterCommand() {}
 
-  @Command(name = "replace", description = "Hand a voter's seat to another office.")
+  @Command(name = "replace", description = "Hand a voter's role to another office.")
   static final class Replace extends ClusterCall {
     @Parameters(index = "0", paramLabel = "LEAVING", description = "A voter. It may be down.")
     String leaving;
@@ -31,8 +31,8 @@ final class VoterCommand {
 
     @Override
     void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-      Map<String, String> seat = Map.of("leaving", leaving, "joining", joining);
-      JsonNode members = client.voters().send("POST", Target.of("voters", "replace"), seat);
+      Map<String, String> change = Map.of("leaving", leaving, "joining", joining);
+      JsonNode members = client.voters().send("POST", Target.of("voters", "replace"), change);
       json.print(
           terminal, members, () -> terminal.line(joining + " votes in place of " + leaving + "."));
     }

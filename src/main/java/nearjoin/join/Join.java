@@ -9,9 +9,9 @@ import nearjoin.results.ResultDelta;
 /** Finds a run's pairs, on the leader. */
 public interface Join {
   /**
-   * Needs every office's cutoff. Returns only a complete answer whose ledger balances. It waits out
-   * absent nodes until it is interrupted. A new leader calls it again, and it resumes from the
-   * logged decisions.
+   * Needs every office's cutoff. Returns only a complete answer that has passed the completeness
+   * check. It waits out absent nodes until it is interrupted. A new leader calls it again, and it
+   * resumes from the logged decisions.
    */
   Outcome run(RunInput input, RunControl control) throws InterruptedException;
 
@@ -30,13 +30,13 @@ public interface Join {
    * What a join found.
    *
    * @param deltas by rule
-   * @param carry what the next run needs to build on this one; a few kilobytes at most
+   * @param checkpoint what the next run needs to build on this one; a few kilobytes at most
    * @param notes facts for the run's report, such as the number of shards
    */
-  record Outcome(Map<String, ResultDelta> deltas, byte[] carry, Map<String, String> notes) {
+  record Outcome(Map<String, ResultDelta> deltas, byte[] checkpoint, Map<String, String> notes) {
     /** Of a run without rules. */
-    public Outcome(ResultDelta delta, byte[] carry, Map<String, String> notes) {
-      this(Map.of(Rule.NONE, delta), carry, notes);
+    public Outcome(ResultDelta delta, byte[] checkpoint, Map<String, String> notes) {
+      this(Map.of(Rule.NONE, delta), checkpoint, notes);
     }
   }
 }

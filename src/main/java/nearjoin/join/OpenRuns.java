@@ -31,7 +31,7 @@ public interface OpenRuns {
   void report(Standing standing);
 
   /** A published run, with what its {@link Join.Outcome} left. */
-  record Base(long run, Result result, byte[] carry) {}
+  record Base(long run, Result result, byte[] checkpoint) {}
 
   /**
    * The open runs. They share their settings and offices.

@@ -22,5 +22,5 @@ public record RunInput(
     @Nullable Base base) {
 
   /** A published run, with what its {@link Join.Outcome} left. */
-  public record Base(SortedMap<String, Position> cutoffs, Blocks blocks, byte[] carry) {}
+  public record Base(SortedMap<String, Position> cutoffs, Blocks blocks, byte[] checkpoint) {}
 }

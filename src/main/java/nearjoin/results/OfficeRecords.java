@@ -55,13 +55,8 @@ public final class OfficeRecords {
     return place < size() && sequence(place) == sequence ? place : RecordTable.ABSENT;
   }
 
-  /** All ids as {@link StoredIds}, one after the other. Readers must not change them. */
-  public byte[] idBytes() {
-    return ids;
-  }
-
-  /** Where an id starts in {@link #idBytes}, and the one before it ends. */
-  public int idStart(int place) {
+  /** Where an id starts among the {@link StoredIds}, and the one before it ends. */
+  private int idStart(int place) {
     return idStarts.getInt(place);
   }
 

@@ -13,22 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's duties: to ask for the nightly run, to drive the runs, and to end overdue ones. */
 public final class Coordinator implements AutoCloseable {
-  private final VoterContext seat;
-  private final ResultStore archive;
+  private final VoterContext context;
+  private final ResultStore results;
   private final Joins joins;
   private final Deadlines deadlines;
-  private final BackgroundTask chore;
+  private final BackgroundTask task;
   private volatile @Nullable Driving driving;
 
   private record Driving(long run, RunDriver driver, Thread thread) {}
 
-  public Coordinator(VoterContext seat, ResultStore archive, Joins joins) {
-    this.seat = seat;
-    this.archive = archive;
+  public Coordinator(VoterContext context, ResultStore results, Joins joins) {
+    this.context = context;
+    this.results = results;
     this.joins = joins;
-    deadlines = new Deadlines(seat.clock());
-    chore = new BackgroundTask(seat.self() + " coordinates", seat.timing(), this::tend);
-    chore.start();
+    deadlines = new Deadlines(context.clock());
+    task = new BackgroundTask(context.self() + " coordinates", context.timing(), this::runOnce);
+    task.start();
   }
 
   /** Empty unless this voter is driving a run. */
@@ -40,19 +40,19 @@ public final class Coordinator implements AutoCloseable {
 
   @Override
   public void close() {
-    chore.close();
+    task.close();
     stopDriving();
   }
 
-  private boolean tend() throws InterruptedException {
-    if (!seat.log().leads() || !seat.log().read(LogState::founded)) {
+  private boolean runOnce() throws InterruptedException {
+    if (!context.log().leads() || !context.log().read(LogState::founded)) {
       stopDriving();
       return false;
     }
     for (RunReport run : deadlines.overdue(unfinished())) {
-      seat.log().append(new Entry.Fail(run.run(), overdue(run), seat.clock().millis()));
+      context.log().append(new Entry.Fail(run.run(), overdue(run), context.clock().millis()));
     }
-    if (seat.log().read(state -> state.runs().hasRoomForNight())) {
+    if (context.log().read(state -> state.runs().hasRoomForNight())) {
       requestNight();
     }
     nextToDrive().ifPresentOrElse(this::drive, this::stopDriving);
@@ -62,7 +62,8 @@ public final class Coordinator implements AutoCloseable {
   /** A queued run waits its turn, unless those under way are held up by an office that is away. */
   private OptionalLong nextToDrive() {
     Optional<Progress> now = progress();
-    return seat.log()
+    return context
+        .log()
         .read(
             state -> {
               OptionalLong queued =
@@ -81,10 +82,10 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private void requestNight() throws InterruptedException {
-    Instant now = seat.clock().instant();
-    Optional<Entry> request = seat.log().read(state -> NightlyRequest.dueAt(now, state));
+    Instant now = context.clock().instant();
+    Optional<Entry> request = context.log().read(state -> NightlyRequest.dueAt(now, state));
     if (request.isPresent()) {
-      seat.log().append(request.get());
+      context.log().append(request.get());
     }
   }
 
@@ -92,7 +93,7 @@ public final class Coordinator implements AutoCloseable {
     Driving current = driving;
     if (current == null || current.run() != run || !current.thread().isAlive()) {
       stopDriving();
-      RunDriver driver = new RunDriver(seat, archive, joins, run);
+      RunDriver driver = new RunDriver(context, results, joins, run);
       // A platform thread: building a result computes for long, and must not hold a carrier.
       driving =
           new Driving(run, driver, Thread.ofPlatform().daemon().name("run " + run).start(driver));
@@ -108,7 +109,7 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private List<RunReport> unfinished() {
-    return seat.log().read(state -> state.runs().unfinished());
+    return context.log().read(state -> state.runs().unfinished());
   }
 
   private String overdue(RunReport run) {

@@ -28,21 +28,21 @@ import nearjoin.records.tokens.MatchSettings;
 
 /** Asks every office for its cutoff, and logs the answers in batches. It skips no office. */
 final class CutoffRound {
-  private final VoterContext seat;
+  private final VoterContext context;
   private final Attempt attempt;
   private final ProgressBoard board;
   private final Map<String, Position> unlogged = new ConcurrentHashMap<>();
   private final Map<String, InputReport> inputs = new ConcurrentHashMap<>();
 
-  CutoffRound(VoterContext seat, Attempt attempt, ProgressBoard board) {
-    this.seat = seat;
+  CutoffRound(VoterContext context, Attempt attempt, ProgressBoard board) {
+    this.context = context;
     this.attempt = attempt;
     this.board = board;
   }
 
   void run() throws InterruptedException {
     Set<String> offices = missing();
-    boolean overlapping = seat.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES));
+    boolean overlapping = context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES));
     CountDownLatch unanswered = new CountDownLatch(offices.size());
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -71,14 +71,14 @@ final class CutoffRound {
 
   private void logAnswers(Map<String, Future<?>> asking, CountDownLatch unanswered)
       throws InterruptedException {
-    long sinceMillis = seat.clock().millis();
+    long sinceMillis = context.clock().millis();
     while (!asking.isEmpty()) {
       boolean all = awaitBatch(unanswered);
       Map<String, Position> batch = new TreeMap<>(unlogged);
       if (!batch.isEmpty()) {
         Map<String, InputReport> told = new TreeMap<>(inputs);
         told.keySet().retainAll(batch.keySet());
-        seat.log().append(new Entry.LogCutoffs(attempt, batch, told));
+        context.log().append(new Entry.LogCutoffs(attempt, batch, told));
         unlogged.keySet().removeAll(batch.keySet());
       }
       asking.values().forEach(Parallel::throwIfFailed);
@@ -88,7 +88,8 @@ final class CutoffRound {
         if (!missing.contains(office)) {
           Objects.requireNonNull(asking.remove(office)).cancel(true);
           board.arrived(office);
-        } else if (!all && seat.clock().millis() - sinceMillis >= seat.timing().electionMs() / 2) {
+        } else if (!all
+            && context.clock().millis() - sinceMillis >= context.timing().electionMs() / 2) {
           board.awaitSilent(office, sinceMillis);
         }
       }
@@ -97,11 +98,11 @@ final class CutoffRound {
 
   /** Waits until all have answered, or the answers pause, or half an election timeout is over. */
   private boolean awaitBatch(CountDownLatch unanswered) throws InterruptedException {
-    long end = System.nanoTime() + seat.timing().election().toNanos() / 2;
+    long end = System.nanoTime() + context.timing().election().toNanos() / 2;
     for (long before = -1;
         end - System.nanoTime() > 0 && (unlogged.isEmpty() || unanswered.getCount() != before); ) {
       before = unanswered.getCount();
-      if (unanswered.await(seat.timing().pause().toNanos(), TimeUnit.NANOSECONDS)) {
+      if (unanswered.await(context.timing().pause().toNanos(), TimeUnit.NANOSECONDS)) {
         return true;
       }
     }
@@ -109,24 +110,24 @@ final class CutoffRound {
   }
 
   private Set<String> missing() {
-    return seat.log().read(state -> state.runs().withoutCutoff(attempt));
+    return context.log().read(state -> state.runs().withoutCutoff(attempt));
   }
 
   private Position ask(String office) throws InterruptedException {
-    CutoffRequest request = seat.log().read(state -> request(state, office));
+    CutoffRequest request = context.log().read(state -> request(state, office));
     Cutoff cutoff =
-        OfficeCalls.CUTOFF.ask(seat.transport(), office, request, seat.timing().patience());
+        OfficeCalls.CUTOFF.ask(context.transport(), office, request, context.timing().patience());
     if (cutoff.position() == null) {
       String reason =
           "The run log has gone back: %s has seen run %d already. Run again, for a higher number."
               .formatted(office, cutoff.lastRun());
-      Entry.Fail failure = new Entry.Fail(attempt.run(), reason, seat.clock().millis());
-      seat.log().append(new Entry.SkipNumbers(cutoff.lastRun(), failure));
+      Entry.Fail failure = new Entry.Fail(attempt.run(), reason, context.clock().millis());
+      context.log().append(new Entry.SkipNumbers(cutoff.lastRun(), failure));
       throw new NearjoinException(ErrorCode.SUPERSEDED, reason);
     }
-    Roster roster = seat.log().read(LogState::roster);
+    Roster roster = context.log().read(LogState::roster);
     if (cutoff.rosterVersion() < roster.version()) {
-      OfficeCalls.ROSTER.ask(seat.transport(), office, roster, seat.timing().patience());
+      OfficeCalls.ROSTER.ask(context.transport(), office, roster, context.timing().patience());
     }
     if (cutoff.input() != null) {
       inputs.put(office, cutoff.input());

@@ -10,29 +10,30 @@ import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.join.RunControl;
 
 /** What the run log does for the join of one attempt. */
-record LoggedControl(VoterContext seat, Attempt attempt, ResultStore archive, ProgressBoard board)
+record LoggedControl(
+    VoterContext context, Attempt attempt, ResultStore results, ProgressBoard board)
     implements RunControl {
 
   @Override
   public Optional<byte[]> decision(String key) {
-    return seat.log().read(state -> state.runs().decision(attempt, key));
+    return context.log().read(state -> state.runs().decision(attempt, key));
   }
 
   @Override
   public void decide(String key, byte[] value) throws InterruptedException {
-    seat.log().append(new Entry.Decide(attempt, key, value));
+    context.log().append(new Entry.Decide(attempt, key, value));
   }
 
   @Override
   public void saveFile(String name, byte[] content) throws InterruptedException {
-    String digest = new Publisher(archive, board).saveFile(content);
-    seat.log().append(new Entry.SaveFile(attempt, name, digest));
+    String digest = new Publisher(results, board).saveFile(content);
+    context.log().append(new Entry.SaveFile(attempt, name, digest));
   }
 
   @Override
   public Optional<byte[]> file(String name) throws InterruptedException {
-    Optional<String> digest = seat.log().read(state -> state.runs().file(attempt, name));
-    return digest.isEmpty() ? Optional.empty() : new Publisher(archive, board).file(digest.get());
+    Optional<String> digest = context.log().read(state -> state.runs().file(attempt, name));
+    return digest.isEmpty() ? Optional.empty() : new Publisher(results, board).file(digest.get());
   }
 
   @Override

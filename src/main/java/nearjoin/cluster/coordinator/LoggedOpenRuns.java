@@ -35,10 +35,10 @@ record LoggedOpenRuns(
 
   @Override
   public Optional<Base> base() {
-    Optional<byte[]> carry =
+    Optional<byte[]> checkpoint =
         voter.log().read(state -> state.runs().joinState().checkpoint(Protocol.SIGNATURES));
     return published.flatMap(
-        base -> carry.map(it -> new Base(base.report().run(), base.result(), it)));
+        base -> checkpoint.map(it -> new Base(base.report().run(), base.result(), it)));
   }
 
   @Override

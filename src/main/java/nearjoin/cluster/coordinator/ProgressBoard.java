@@ -17,7 +17,7 @@ import nearjoin.join.OpenRuns;
 final class ProgressBoard implements Waits {
   private static final int NAMED_IN_A_REASON = 5;
 
-  private final VoterContext seat;
+  private final VoterContext context;
   private final long run;
   private final Map<String, Awaited> awaited = new TreeMap<>();
 
@@ -28,8 +28,8 @@ final class ProgressBoard implements Waits {
   private String phase = "cutoff";
   private List<String> owners = List.of();
 
-  ProgressBoard(VoterContext seat, long run) {
-    this.seat = seat;
+  ProgressBoard(VoterContext context, long run) {
+    this.context = context;
     this.run = run;
   }
 
@@ -41,7 +41,7 @@ final class ProgressBoard implements Waits {
     phase = newPhase;
     owners = List.copyOf(newOwners);
     awaited.keySet().retainAll(reasons.keySet());
-    reasons.forEach((office, reason) -> await(office, reason, seat.clock().millis()));
+    reasons.forEach((office, reason) -> await(office, reason, context.clock().millis()));
   }
 
   synchronized void enter(String newPhase) {
@@ -57,12 +57,12 @@ final class ProgressBoard implements Waits {
     awaitedByJoin.keySet().retainAll(standing.awaited().keySet());
     standing
         .awaited()
-        .forEach((office, reason) -> note(awaitedByJoin, office, reason, seat.clock().millis()));
+        .forEach((office, reason) -> note(awaitedByJoin, office, reason, context.clock().millis()));
   }
 
   /** Like {@link #insist}, for an office without which all other work goes on, whatever ails it. */
   <T> T waitOut(String office, RetryPolicy.Request<T> request) throws InterruptedException {
-    long sinceMillis = seat.clock().millis();
+    long sinceMillis = context.clock().millis();
     long sinceNanos = System.nanoTime();
     for (int failures = 0; ; failures++) {
       try {
@@ -75,7 +75,8 @@ final class ProgressBoard implements Waits {
         }
         await(office, String.valueOf(e.getMessage()), sinceMillis);
         Thread.sleep(
-            seat.timing()
+            context
+                .timing()
                 .pauseForAbsent(e, failures, Duration.ofNanos(System.nanoTime() - sinceNanos)));
       }
     }
@@ -84,9 +85,10 @@ final class ProgressBoard implements Waits {
   /** Repeats a request to a node while that can help, and names the node as awaited meanwhile. */
   @Override
   public <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
-    long sinceMillis = seat.clock().millis();
+    long sinceMillis = context.clock().millis();
     T answer =
-        seat.timing()
+        context
+            .timing()
             .retries()
             .untilAnswered(request, e -> await(node, String.valueOf(e.getMessage()), sinceMillis));
     arrived(node);

@@ -33,8 +33,8 @@ final class RunDriver implements Runnable {
 
   static final String PUBLISHING = "publish";
 
-  private final VoterContext seat;
-  private final ResultStore archive;
+  private final VoterContext context;
+  private final ResultStore results;
   private final Joins joins;
   private final Publisher publisher;
   private final Attempt attempt;
@@ -46,13 +46,13 @@ final class RunDriver implements Runnable {
     }
   }
 
-  RunDriver(VoterContext seat, ResultStore archive, Joins joins, long run) {
-    this.seat = seat;
-    this.archive = archive;
+  RunDriver(VoterContext context, ResultStore results, Joins joins, long run) {
+    this.context = context;
+    this.results = results;
     this.joins = joins;
-    attempt = new Attempt(run, seat.self(), ThreadLocalRandom.current().nextLong());
-    board = new ProgressBoard(seat, run);
-    publisher = new Publisher(archive, board);
+    attempt = new Attempt(run, context.self(), ThreadLocalRandom.current().nextLong());
+    board = new ProgressBoard(context, run);
+    publisher = new Publisher(results, board);
   }
 
   ProgressBoard board() {
@@ -73,18 +73,18 @@ final class RunDriver implements Runnable {
   }
 
   private void drive() throws InterruptedException {
-    Protocol protocol = seat.log().read(state -> state.settings().protocol());
-    seat.log().append(new Entry.Begin(attempt, protocol == Protocol.SIGNATURES));
-    TrafficCount count = new TrafficCount(seat, attempt);
-    if (seat.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))) {
-      while (seat.log().read(state -> state.runs().underWay())) {
+    Protocol protocol = context.log().read(state -> state.settings().protocol());
+    context.log().append(new Entry.Begin(attempt, protocol == Protocol.SIGNATURES));
+    TrafficCount count = new TrafficCount(context, attempt);
+    if (context.log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))) {
+      while (context.log().read(state -> state.runs().underWay())) {
         driveOverlapping(count);
       }
     } else {
       collectCutoffs();
       board.enter("join");
       Optional<Base> base = publisher.base();
-      LoggedControl control = new LoggedControl(seat, attempt, archive, board);
+      LoggedControl control = new LoggedControl(context, attempt, results, board);
       publish(
           attempt.run(),
           base,
@@ -100,14 +100,14 @@ final class RunDriver implements Runnable {
         Future<?> cutoffs =
             meanwhile.submit(
                 () -> {
-                  new CutoffRound(seat, attempt, board).run();
+                  new CutoffRound(context, attempt, board).run();
                   return null;
                 });
         Optional<Base> base = publisher.base();
         OverlappingJoin.Completed completed =
             joins
                 .signatures()
-                .run(new LoggedOpenRuns(seat, attempt, publisher, base, board, cutoffs));
+                .run(new LoggedOpenRuns(context, attempt, publisher, base, board, cutoffs));
         publish(completed.run(), base, completed.outcome(), count);
       } finally {
         meanwhile.shutdownNow();
@@ -119,7 +119,7 @@ final class RunDriver implements Runnable {
     try (ExecutorService meanwhile = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         meanwhile.execute(this::giveHeadStart);
-        new CutoffRound(seat, attempt, board).run();
+        new CutoffRound(context, attempt, board).run();
       } finally {
         meanwhile.shutdownNow();
       }
@@ -129,32 +129,33 @@ final class RunDriver implements Runnable {
   /** Once an office counts as absent, the others get on with what they can do without it. */
   private void giveHeadStart() {
     try {
-      Thread.sleep(seat.timing().patience());
+      Thread.sleep(context.timing().patience());
       // The status view goes on naming the absent offices.
-      ProgressBoard unseen = new ProgressBoard(seat, attempt.run());
-      RollCall roll = seat.log().read(state -> RollCall.of(state.runs(), attempt));
+      ProgressBoard unseen = new ProgressBoard(context, attempt.run());
+      RollCall roll = context.log().read(state -> RollCall.of(state.runs(), attempt));
       joins
           .postings()
           .headStart(
-              input(roll.run(), new Publisher(archive, unseen).base()),
+              input(roll.run(), new Publisher(results, unseen).base()),
               roll.absent(),
-              new LoggedControl(seat, attempt, archive, unseen));
+              new LoggedControl(context, attempt, results, unseen));
     } catch (InterruptedException | NearjoinException _) {
       // The run itself does what is left, and meets any fault again.
     }
   }
 
   private RunInput input(RunReport run, Optional<Base> base) {
-    Optional<byte[]> carry =
-        seat.log().read(state -> state.runs().joinState().checkpoint(Protocol.POSTINGS));
+    Optional<byte[]> checkpoint =
+        context.log().read(state -> state.runs().joinState().checkpoint(Protocol.POSTINGS));
     RunInput.Base built =
         base.flatMap(
                 it ->
-                    carry.map(
+                    checkpoint.map(
                         left ->
                             new RunInput.Base(it.report().cutoffs(), it.result().blocks(), left)))
             .orElse(null);
-    List<String> owners = Owners.among(run.cutoffs().keySet(), seat.log().read(LogState::roster));
+    List<String> owners =
+        Owners.among(run.cutoffs().keySet(), context.log().read(LogState::roster));
     return new RunInput(run.run(), run.settings(), run.cutoffs(), owners, built);
   }
 
@@ -163,7 +164,7 @@ final class RunDriver implements Runnable {
     board.enter(PUBLISHING);
     RunReport run = report(number);
     Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
-    RunTraffic traffic = count.collect(run, outcome.carry().length);
+    RunTraffic traffic = count.collect(run, outcome.checkpoint().length);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();
     RunReport.Published facts =
@@ -177,23 +178,24 @@ final class RunDriver implements Runnable {
             result.digest(),
             traffic,
             outcome.notes(),
-            seat.log().read(LogState::losses).stream()
+            context.log().read(LogState::losses).stream()
                 .filter(loss -> run.cutoffs().containsKey(loss.office()))
                 .toList());
-    seat.log()
+    context
+        .log()
         .append(
             new Entry.Publish(
                 attempt,
                 facts,
-                outcome.carry(),
+                outcome.checkpoint(),
                 board.progress().owners(),
-                seat.clock().millis(),
+                context.clock().millis(),
                 prepared.rerun(),
                 number));
   }
 
   private RunReport report(long run) {
-    return seat.log().read(state -> state.runs().report(run));
+    return context.log().read(state -> state.runs().report(run));
   }
 
   /** Losing the lead, or being told to stop, is no fault of the run's. */
@@ -207,9 +209,9 @@ final class RunDriver implements Runnable {
     LOG.log(Level.WARNING, "Run " + attempt.run() + " failed.", failure);
     String cause = failure instanceof NearjoinException ? failure.getMessage() : failure.toString();
     String reason = "%s The run stopped %s".formatted(cause, board.whereStopped());
-    for (RunReport run : seat.log().read(state -> state.runs().running())) {
+    for (RunReport run : context.log().read(state -> state.runs().running())) {
       if (run.run() <= attempt.run()) {
-        seat.log().append(new Entry.Fail(run.run(), reason, seat.clock().millis()));
+        context.log().append(new Entry.Fail(run.run(), reason, context.clock().millis()));
       }
     }
   }

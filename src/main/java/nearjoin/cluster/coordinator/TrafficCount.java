@@ -18,29 +18,29 @@ import nearjoin.common.concurrent.Parallel;
 final class TrafficCount {
   private static final String PUBLICATION = "publication";
 
-  private final VoterContext seat;
+  private final VoterContext context;
 
   /** An earlier leader may have spent bytes, restarted, and only then been asked for its cutoff. */
   private final Set<String> doubtful = new TreeSet<>();
 
   /** Starts the leader's count, unless it is too late for that. */
-  TrafficCount(VoterContext seat, Attempt attempt) {
-    this.seat = seat;
+  TrafficCount(VoterContext context, Attempt attempt) {
+    this.context = context;
     long run = attempt.run();
-    doubtful.addAll(seat.log().read(state -> state.runs().earlierLeaders(attempt)));
-    if (seat.log().read(state -> state.runs().withoutCutoff(attempt)).contains(seat.self())) {
-      seat.meter().mark(run);
+    doubtful.addAll(context.log().read(state -> state.runs().earlierLeaders(attempt)));
+    if (context.log().read(state -> state.runs().withoutCutoff(attempt)).contains(context.self())) {
+      context.meter().mark(run);
     }
-    if (seat.meter().markedRun() != run) {
-      doubtful.add(seat.self());
+    if (context.meter().markedRun() != run) {
+      doubtful.add(context.self());
     }
   }
 
   /**
-   * @param carryBytes the size of what the join adds to the entry that publishes the run
+   * @param checkpointBytes the size of what the join adds to the entry that publishes the run
    */
-  RunTraffic collect(RunReport run, int carryBytes) throws InterruptedException {
-    List<String> voters = seat.voters();
+  RunTraffic collect(RunReport run, int checkpointBytes) throws InterruptedException {
+    List<String> voters = context.voters();
     Set<String> nodes = new TreeSet<>(run.cutoffs().keySet());
     nodes.addAll(voters);
     Map<String, Reading> readings = read(run, nodes, doubtful);
@@ -51,23 +51,24 @@ final class TrafficCount {
       readings.putAll(read(run, readings.keySet(), unmarked));
     }
     // The entry that holds the count cannot be counted afterwards, so its size is added ahead.
-    long entryBytes = ControlCodec.encode(sum(readings, unmarked, 0)).length + (long) carryBytes;
+    long entryBytes =
+        ControlCodec.encode(sum(readings, unmarked, 0)).length + (long) checkpointBytes;
     return sum(readings, unmarked, entryBytes * (voters.size() - 1));
   }
 
   /** The leader reads its own meter last, so that it counts this round too. */
   private Map<String, Reading> read(RunReport run, Collection<String> nodes, Set<String> unmarked)
       throws InterruptedException {
-    String leader = unmarked.contains(seat.self()) ? null : seat.self();
+    String leader = unmarked.contains(context.self()) ? null : context.self();
     Question question = new Question(run.run(), run.base(), leader, unmarked);
     Map<String, Reading> readings =
         Parallel.askEach(
                 nodes,
                 node ->
                     OfficeCalls.TRAFFIC.ask(
-                        seat.transport(), node, question, seat.timing().briefPatience()))
+                        context.transport(), node, question, context.timing().briefPatience()))
             .answers();
-    readings.put(seat.self(), seat.meter().read(question));
+    readings.put(context.self(), context.meter().read(question));
     return readings;
   }
 

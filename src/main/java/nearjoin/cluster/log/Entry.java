@@ -195,7 +195,7 @@ public sealed interface Entry {
 
   /** Points that offices' histories have passed since their last cutoffs. */
   @JsonTypeName("LodgePositions")
-  record LodgePositions(@JsonProperty("positions") Map<String, Position> positions)
+  record ReportPositions(@JsonProperty("positions") Map<String, Position> positions)
       implements Entry {}
 
   @JsonTypeName("Decide")
@@ -233,7 +233,7 @@ public sealed interface Entry {
   record Publish(
       @JsonProperty("attempt") Attempt attempt,
       @JsonProperty("facts") RunReport.Published facts,
-      @JsonProperty("carry") byte[] carry,
+      @JsonProperty("carry") byte[] checkpoint,
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("atMillis") long atMillis,
       @JsonProperty("rerun") boolean rerun,

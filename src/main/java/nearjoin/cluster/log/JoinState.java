@@ -55,7 +55,7 @@ public final class JoinState {
   }
 
   void publish(Entry.Publish entry, RunPlan plan) {
-    checkpoint = entry.carry();
+    checkpoint = entry.checkpoint();
     checkpointOfSignatures = plan.protocol() == Protocol.SIGNATURES;
     owners = entry.owners();
     files.putAll(plan.files());

@@ -188,7 +188,7 @@ public final class LogState {
       }
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings);
       case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::advance);
-      case Entry.LodgePositions lodged -> lodged.positions().forEach(this::advance);
+      case Entry.ReportPositions reported -> reported.positions().forEach(this::advance);
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);

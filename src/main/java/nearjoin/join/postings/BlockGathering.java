@@ -11,7 +11,7 @@ import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
 
 /** Turns merged groups into blocks: each newcomer travels once, as its difference from a pivot. */
-record BlockGathering(RecordQueryClient inquirer, Merger merger) {
+record BlockGathering(RecordQueryClient queryClient, Merger merger) {
   private record Group(List<Integer> baseBlocks, List<String> basePivot, long[] newcomers) {
     /** The members whose common tokens make a new block's pivot, spread over the offices. */
     long[] pivotSample() {
@@ -33,7 +33,7 @@ record BlockGathering(RecordQueryClient inquirer, Merger merger) {
         pivotOf.set(Arrays.binarySearch(names, name), pivots.get(group));
       }
     }
-    List<Member> members = inquirer.differences(names, pivotOf);
+    List<Member> members = queryClient.differences(names, pivotOf);
     return IntStream.range(0, groups.size())
         .mapToObj(
             i ->
@@ -46,7 +46,7 @@ record BlockGathering(RecordQueryClient inquirer, Merger merger) {
 
   private List<List<String>> pivots(List<Group> groups) throws InterruptedException {
     long[] names = sorted(groups.stream().map(Group::pivotSample).toList());
-    List<List<String>> tokens = inquirer.tokens(names);
+    List<List<String>> tokens = queryClient.tokens(names);
     return groups.stream()
         .map(
             group ->

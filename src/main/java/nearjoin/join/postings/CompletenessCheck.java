@@ -25,11 +25,11 @@ final class CompletenessCheck {
       List<OfficePlan> offices,
       List<OfficeChecksums> statements,
       List<FinishedShard> shards,
-      List<VerificationResult> rulings) {
+      List<VerificationResult> verified) {
     for (int shard = 0; shard < shards.size(); shard++) {
       ShardReport report = shards.get(shard).report();
       CountAndChecksum received = Candidates.ofGroups(report.groups()).tally();
-      for (VerificationResult judged : rulings) {
+      for (VerificationResult judged : verified) {
         received.add(judged.received().get(shard));
       }
       enter("candidates of shard " + shard, report.proposed(), received);

@@ -10,11 +10,12 @@ import nearjoin.join.postings.messages.OfficePlan;
 
 /**
  * Which pass of a run is under way. A new one starts when an office has lost its index, a night's
- * ledger does not balance, or the last cutoffs call for another kind of pass than the head start's.
+ * completeness check fails, or the last cutoffs call for another kind of pass than the head
+ * start's.
  *
  * @param basis what it was planned from: the {@link #cutoffs}, or a head start's {@link
  *     #kindOfPass}
- * @param mismatch what the ledger of this run's night found; empty if nothing
+ * @param mismatch what the completeness check of this run's night found; empty if nothing
  */
 record Epoch(int number, long basis, Set<String> lostState, String mismatch) {
   static long cutoffs(RunInput input) {

@@ -72,22 +72,23 @@ final class JoinPass implements AutoCloseable {
 
     // The leader's link is idle while the judges work, so it gathers the blocks meanwhile.
     progress.enter("verify");
-    RecordQueryClient inquirer = new RecordQueryClient(offices, input.settings(), plan.offices());
-    Verification verification = new Verification(inquirer, dispatcher, node.cores());
+    RecordQueryClient queryClient =
+        new RecordQueryClient(offices, input.settings(), plan.offices());
+    Verification verification = new Verification(queryClient, dispatcher, node.cores());
     var decided =
         Parallel.both(
             () -> verification.judge(shards, groups.stream().map(Merger::names).toList()),
-            () -> new BlockGathering(inquirer, merger).gather(groups));
-    List<VerificationResult> rulings = decided.first().orElse(null);
-    if (rulings == null) {
+            () -> new BlockGathering(queryClient, merger).gather(groups));
+    List<VerificationResult> verified = decided.first().orElse(null);
+    if (verified == null) {
       return Optional.empty();
     }
 
     progress.enter("ledger");
-    var answers = Parallel.both(() -> verification.identify(rulings), () -> statements(order));
-    CompletenessCheck ledger =
-        new CompletenessCheck(plan.offices(), answers.second(), shards, rulings);
-    ledger.requireBalanced();
+    var answers = Parallel.both(() -> verification.identify(verified), () -> statements(order));
+    CompletenessCheck completeness =
+        new CompletenessCheck(plan.offices(), answers.second(), shards, verified);
+    completeness.requireBalanced();
 
     ResultDelta delta =
         new ResultDelta(
@@ -99,7 +100,9 @@ final class JoinPass implements AutoCloseable {
     PassSummary summary = new PassSummary(plan, order, shards, node.tuning());
     return Optional.of(
         new Join.Outcome(
-            delta, summary.carry(input.settings()).encode(), summary.notes(rulings, ledger)));
+            delta,
+            summary.checkpoint(input.settings()).encode(),
+            summary.notes(verified, completeness)));
   }
 
   /** Has these offices index their records, which any request of the pass makes them do. */
@@ -109,7 +112,7 @@ final class JoinPass implements AutoCloseable {
     Parallel.mapToTheEnd(
         present.size(),
         office ->
-            statement(order, Envelope.Briefing.of(present.get(office), office, sources, false)));
+            statement(order, Envelope.SessionInit.of(present.get(office), office, sources, false)));
   }
 
   Set<String> lostState() {
@@ -148,7 +151,7 @@ final class JoinPass implements AutoCloseable {
   /** A shard stays with the owner that has its state, while that office is fit to own one. */
   private JoinCheckpoint.Shard before(int shard) {
     PassPlan.Night night = plan.night();
-    JoinCheckpoint.Shard before = night == null ? null : night.carry().shards().get(shard);
+    JoinCheckpoint.Shard before = night == null ? null : night.checkpoint().shards().get(shard);
     return before != null && input.owners().contains(before.owner())
         ? before
         : new JoinCheckpoint.Shard(input.owners().get(shard % input.owners().size()), 0);
@@ -159,7 +162,8 @@ final class JoinPass implements AutoCloseable {
     String self = node.transport().self();
     return Parallel.map(
         plan.offices().size(),
-        office -> statement(order, new Envelope.Briefing(plan.offices().get(office), self, false)));
+        office ->
+            statement(order, new Envelope.SessionInit(plan.offices().get(office), self, false)));
   }
 
   private Map<String, long[]> died(List<OfficeChecksums> statements) {
@@ -170,12 +174,12 @@ final class JoinPass implements AutoCloseable {
     return died;
   }
 
-  private OfficeChecksums statement(TokenOrder order, Envelope.Briefing briefing)
+  private OfficeChecksums statement(TokenOrder order, Envelope.SessionInit init)
       throws InterruptedException {
-    Envelope envelope = new Envelope(plan.generation(), order.digest(), 0, 0, briefing);
+    Envelope envelope = new Envelope(plan.generation(), order.digest(), 0, 0, init);
     ByteReader answer =
         new ByteReader(
-            offices.ask(briefing.plan().name(), JoinRoutes.STATEMENT, envelope.write().toBytes()));
+            offices.ask(init.plan().name(), JoinRoutes.STATEMENT, envelope.write().toBytes()));
     order.requireDigest(answer.fixed(Long.BYTES));
     return OfficeChecksums.read(answer);
   }

@@ -24,7 +24,7 @@ record Ordering(
   TokenOrder agree() throws IOException, InterruptedException {
     PassPlan.Night night = plan.night();
     if (night != null) {
-      return load(night.carry().orderDigest());
+      return load(night.checkpoint().orderDigest());
     }
     String key = "order-" + plan.generation().number();
     Optional<byte[]> logged = control.decision(key);

@@ -24,16 +24,16 @@ import org.jspecify.annotations.Nullable;
 record PassPlan(
     Generation generation, List<OfficePlan> offices, @Nullable Night night, String reason) {
   /** The base run, and the age of its order. */
-  record Night(RunInput.Base base, JoinCheckpoint carry, OrderAge age) {}
+  record Night(RunInput.Base base, JoinCheckpoint checkpoint, OrderAge age) {}
 
-  static PassPlan of(RunInput input, int revision, Set<String> lostState) {
+  static PassPlan of(RunInput input, int epoch, Set<String> lostState) {
     RunInput.Base base = input.base();
-    JoinCheckpoint carry =
-        base == null ? null : JoinCheckpoint.usable(base.carry(), input.settings());
-    if (base == null || carry == null) {
+    JoinCheckpoint checkpoint =
+        base == null ? null : JoinCheckpoint.usable(base.checkpoint(), input.settings());
+    if (base == null || checkpoint == null) {
       String reason =
           base == null ? "there is no earlier result" : "the match settings or rules changed";
-      return fromNothing(input, revision, Generation.NONE, reason);
+      return fromNothing(input, epoch, Generation.NONE, reason);
     }
     List<OfficePlan> offices =
         input.cutoffs().entrySet().stream()
@@ -45,23 +45,24 @@ record PassPlan(
                 })
             .toList();
     if (offices.stream().allMatch(OfficePlan::isFresh)) {
-      return fromNothing(input, revision, Generation.NONE, "the last run's state is lost");
+      return fromNothing(input, epoch, Generation.NONE, "the last run's state is lost");
     }
-    Night night = new Night(base, carry, ageOf(carry, base, offices));
+    Night night = new Night(base, checkpoint, ageOf(checkpoint, base, offices));
     PassPlan plan =
-        new PassPlan(Generation.of(input.run(), revision, carry.generation()), offices, night, "");
+        new PassPlan(
+            Generation.of(input.run(), epoch, checkpoint.generation()), offices, night, "");
     if (base.cutoffs().equals(input.cutoffs())) {
       // Nobody will use the order tonight, however stale it is.
       return plan;
     }
     Optional<String> renewal = night.age().reasonToRenew(plan.records(), plan.newVersions());
     // Offices keep the base's files through a renewal, in case this run fails.
-    return renewal.map(why -> fromNothing(input, revision, carry.generation(), why)).orElse(plan);
+    return renewal.map(why -> fromNothing(input, epoch, checkpoint.generation(), why)).orElse(plan);
   }
 
   /** Uses none of the saved state. Offices keep it all the same, in case this run fails. */
-  PassPlan anew(RunInput input, int revision, String why) {
-    return fromNothing(input, revision, generation.base(), why);
+  PassPlan anew(RunInput input, int epoch, String why) {
+    return fromNothing(input, epoch, generation.base(), why);
   }
 
   /** The base run's offices that have retired or start afresh. */
@@ -83,7 +84,7 @@ record PassPlan(
   }
 
   private static OrderAge ageOf(
-      JoinCheckpoint carry, RunInput.Base base, List<OfficePlan> offices) {
+      JoinCheckpoint checkpoint, RunInput.Base base, List<OfficePlan> offices) {
     Set<String> continuing =
         offices.stream().filter(o -> !o.isFresh()).map(OfficePlan::name).collect(toSet());
     long kept = 0;
@@ -92,15 +93,15 @@ record PassPlan(
       all += office.getValue().records();
       kept += continuing.contains(office.getKey()) ? office.getValue().records() : 0;
     }
-    return carry.age().keeping(kept, all);
+    return checkpoint.age().keeping(kept, all);
   }
 
-  private static PassPlan fromNothing(RunInput input, int revision, long keep, String reason) {
+  private static PassPlan fromNothing(RunInput input, int epoch, long keep, String reason) {
     List<OfficePlan> offices =
         input.cutoffs().entrySet().stream()
             .map(office -> officePlan(office.getKey(), office.getValue(), null))
             .toList();
-    return new PassPlan(Generation.of(input.run(), revision, keep), offices, null, reason);
+    return new PassPlan(Generation.of(input.run(), epoch, keep), offices, null, reason);
   }
 
   private static OfficePlan officePlan(String name, Position cutoff, @Nullable Position before) {

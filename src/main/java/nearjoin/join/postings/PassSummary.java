@@ -15,7 +15,7 @@ import nearjoin.records.tokens.MatchSettings;
  */
 record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, Tuning tuning) {
 
-  JoinCheckpoint carry(MatchSettings settings) {
+  JoinCheckpoint checkpoint(MatchSettings settings) {
     return new JoinCheckpoint(
         JoinCheckpoint.rules(settings),
         plan.generation().number(),
@@ -26,7 +26,7 @@ record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, 
         age());
   }
 
-  Map<String, String> notes(List<VerificationResult> rulings, CompletenessCheck ledger) {
+  Map<String, String> notes(List<VerificationResult> verified, CompletenessCheck completeness) {
     Map<String, String> notes = new TreeMap<>();
     notes.put("mode", plan.night() == null ? "from nothing: " + plan.reason() : "changes only");
     notes.put("token_order", "%016x".formatted(order.digest()));
@@ -34,8 +34,8 @@ record PassSummary(PassPlan plan, TokenOrder order, List<FinishedShard> shards, 
     notes.put("posting_pairs", String.valueOf(postingPairs()));
     notes.put(
         "pairs_verified",
-        String.valueOf(rulings.stream().mapToLong(VerificationResult::verified).sum()));
-    notes.put("ledger_lines", String.valueOf(ledger.lines()));
+        String.valueOf(verified.stream().mapToLong(VerificationResult::verified).sum()));
+    notes.put("ledger_lines", String.valueOf(completeness.lines()));
     if (plan.night() != null) {
       long rebuilt = shards.stream().filter(shard -> shard.report().wasRebuilt()).count();
       long fresh = plan.offices().stream().filter(OfficePlan::isFresh).count();

@@ -26,7 +26,7 @@ import nearjoin.results.ResultDelta;
 /** A node's whole part in the join: always as an office, and on request as owner or leader. */
 public final class PrefixJoin implements Join, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(PrefixJoin.class.getName());
-  private static final String REVISION = "revision";
+  private static final String EPOCH_KEY = "revision";
 
   private final JoinContext node;
   private final OfficeService office;
@@ -43,9 +43,9 @@ public final class PrefixJoin implements Join, AutoCloseable {
 
   @Override
   public Outcome run(RunInput input, RunControl control) throws InterruptedException {
-    Epoch revision = resume(input, Epoch.cutoffs(input), control);
+    Epoch epoch = resume(input, Epoch.cutoffs(input), control);
     while (true) {
-      PassPlan plan = revision.plan(input);
+      PassPlan plan = epoch.plan(input);
       PassPlan.Night night = plan.night();
       if (night != null && night.base().cutoffs().equals(input.cutoffs())) {
         return unchanged(night);
@@ -60,15 +60,15 @@ public final class PrefixJoin implements Join, AutoCloseable {
           if (e.code() == ErrorCode.STATE_LOST) {
             // Where no office is to blame, the order is lost, and with it the use of every index.
             Set<String> lost = pass.lostState();
-            revision = revision.losing(lost.isEmpty() ? input.cutoffs().keySet() : lost);
+            epoch = epoch.losing(lost.isEmpty() ? input.cutoffs().keySet() : lost);
           } else if (e.code() == ErrorCode.LEDGER_MISMATCH && night != null) {
             // Saved state may be the cause, and would be so again every night.
             LOG.log(Level.WARNING, "Run {0} starts from nothing. {1}", input.run(), e.getMessage());
-            revision = revision.unbalanced(String.valueOf(e.getMessage()));
+            epoch = epoch.unbalanced(String.valueOf(e.getMessage()));
           } else {
             throw e;
           }
-          control.decide(REVISION, revision.encode());
+          control.decide(EPOCH_KEY, epoch.encode());
         }
       } catch (IOException e) {
         throw Parallel.explain(e);
@@ -116,7 +116,7 @@ public final class PrefixJoin implements Join, AutoCloseable {
    */
   private static Epoch resume(RunInput input, long basis, RunControl control)
       throws InterruptedException {
-    Epoch logged = control.decision(REVISION).map(ByteReader::new).map(Epoch::read).orElse(null);
+    Epoch logged = control.decision(EPOCH_KEY).map(ByteReader::new).map(Epoch::read).orElse(null);
     if (logged != null && logged.basis() == basis) {
       return logged;
     }
@@ -124,14 +124,14 @@ public final class PrefixJoin implements Join, AutoCloseable {
     if (logged != null) {
       number = logged.number() + (logged.basis() == Epoch.kindOfPass(input) ? 0 : 1);
     }
-    Epoch revision = new Epoch(number, basis, Set.of(), "");
-    control.decide(REVISION, revision.encode());
-    return revision;
+    Epoch epoch = new Epoch(number, basis, Set.of(), "");
+    control.decide(EPOCH_KEY, epoch.encode());
+    return epoch;
   }
 
   /** No office has written anything, so nobody is asked and all state stays where it is. */
   private static Outcome unchanged(PassPlan.Night night) {
     ResultDelta nothing = new ResultDelta(false, Set.of(), Map.of(), ListedPairs.NONE, List.of());
-    return new Outcome(nothing, night.base().carry(), Map.of("mode", "nothing changed"));
+    return new Outcome(nothing, night.base().checkpoint(), Map.of("mode", "nothing changed"));
   }
 }

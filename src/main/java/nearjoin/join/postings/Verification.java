@@ -19,7 +19,7 @@ import nearjoin.results.RecordTable;
  * Has judges decide the candidate pairs, and names the records of those that match. Judges fetch
  * their pairs from the owners, so only the matches cross the leader's link.
  */
-record Verification(RecordQueryClient inquirer, Dispatcher dispatcher, ComputePool cores) {
+record Verification(RecordQueryClient queryClient, Dispatcher dispatcher, ComputePool cores) {
   /** A match is proposed under most tokens that both prefixes hold: by five shards or so. */
   private static final int PROPOSALS_PER_PAIR = 5;
 
@@ -42,18 +42,18 @@ record Verification(RecordQueryClient inquirer, Dispatcher dispatcher, ComputePo
             IntStream.range(0, parts).mapToObj(i -> shards.get(i % shards.size()).owner()).toList(),
             part ->
                 new VerifierTask(
-                        inquirer.settings(), inquirer.plans(), sources, groups, part, parts)
+                        queryClient.settings(), queryClient.plans(), sources, groups, part, parts)
                     .encode());
-    List<VerificationResult> rulings =
+    List<VerificationResult> verified =
         outputs.stream()
             .flatMap(it -> VerificationResult.read(new ByteReader(it.bytes())).stream())
             .toList();
-    return rulings.size() == parts ? Optional.of(rulings) : Optional.empty();
+    return verified.size() == parts ? Optional.of(verified) : Optional.empty();
   }
 
-  ListedPairs identify(List<VerificationResult> rulings) throws InterruptedException {
-    List<Matches> matches = rulings.stream().map(VerificationResult::matches).toList();
-    RecordTable records = inquirer.ids(cores.compute(() -> names(matches)));
+  ListedPairs identify(List<VerificationResult> verified) throws InterruptedException {
+    List<Matches> matches = verified.stream().map(VerificationResult::matches).toList();
+    RecordTable records = queryClient.ids(cores.compute(() -> names(matches)));
     return cores.compute(
         () -> {
           ListedPairs.Builder pairs = new ListedPairs.Builder(records);
@@ -65,7 +65,7 @@ record Verification(RecordQueryClient inquirer, Dispatcher dispatcher, ComputePo
   private int parts(List<FinishedShard> shards) {
     long proposals = shards.stream().mapToLong(shard -> shard.report().proposedPairs()).sum();
     long pairs = Math.ceilDiv(proposals, Math.min(shards.size(), PROPOSALS_PER_PAIR));
-    long worthAsking = Math.ceilDiv(pairs, LEAST_PAIRS_PER_OFFICE * inquirer.plans().size());
+    long worthAsking = Math.ceilDiv(pairs, LEAST_PAIRS_PER_OFFICE * queryClient.plans().size());
     long needed = Math.ceilDiv(proposals, MOST_PROPOSALS_PER_JUDGE);
     return Math.toIntExact(Math.max(Math.min(shards.size(), worthAsking), needed));
   }
@@ -82,7 +82,7 @@ record Verification(RecordQueryClient inquirer, Dispatcher dispatcher, ComputePo
             .mapToInt(
                 name ->
                     records.find(
-                        inquirer.plans().get(VersionId.office(name)).name(),
+                        queryClient.plans().get(VersionId.office(name)).name(),
                         VersionId.sequence(name)))
             .toArray();
     for (int pair = 0; pair < pairs.pairs().length; pair++) {

@@ -24,7 +24,7 @@ final class Acceptor implements AutoCloseable {
   private static final Duration DEADLINE = Duration.ofSeconds(30);
   private static final Duration LONGEST_QUEUEING = Duration.ofMinutes(2);
 
-  private final GuardedListener door;
+  private final GuardedListener listener;
   private final Set<ByteBuffer> sourcesInFirstLane = ConcurrentHashMap.newKeySet();
   private final Semaphore firstLane = new Semaphore(HANDSHAKES_IN_A_LANE, true);
   private final Semaphore secondLane = new Semaphore(HANDSHAKES_IN_A_LANE, true);
@@ -34,7 +34,7 @@ final class Acceptor implements AutoCloseable {
 
   Acceptor(Address address) {
     try {
-      door = new GuardedListener(new MeteredSocket.Listener(), address.resolve(), DEADLINE);
+      listener = new GuardedListener(new MeteredSocket.Listener(), address.resolve(), DEADLINE);
     } catch (IOException e) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Cannot listen on " + address + ": " + e.getMessage() + ".", e);
@@ -42,24 +42,24 @@ final class Acceptor implements AutoCloseable {
   }
 
   void start(Handshake handshake, Consumer<Channel> onChannel) {
-    door.open(
+    listener.open(
         (socket, firstByte) ->
             onChannel.accept(admit((MeteredSocket) socket, firstByte, handshake)),
         GuardedListener.PLACES + 2 * HANDSHAKES_IN_A_LANE);
   }
 
   InetAddress address() {
-    return door.address().getAddress();
+    return listener.address().getAddress();
   }
 
   int port() {
-    return door.address().getPort();
+    return listener.address().getPort();
   }
 
   /** The port is free when this returns. */
   @Override
   public void close() {
-    door.close();
+    listener.close();
   }
 
   private Channel admit(MeteredSocket socket, byte firstByte, Handshake handshake)

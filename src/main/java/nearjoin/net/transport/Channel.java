@@ -26,7 +26,7 @@ final class Channel {
   private final Instant expiry;
   private final @Nullable Address dialled;
   private final Traffic traffic;
-  private final CongestionDetector crowding;
+  private final CongestionDetector congestion;
 
   /** Fair, so that messages take turns frame by frame. */
   private final Lock writing = new ReentrantLock(true);
@@ -39,7 +39,7 @@ final class Channel {
       SSLSocket secure,
       X509Certificate certificate,
       @Nullable Address dialled,
-      TransportContext station)
+      TransportContext context)
       throws IOException {
     this.socket = socket;
     this.in = new DataInputStream(secure.getInputStream());
@@ -49,8 +49,8 @@ final class Channel {
     this.expiry = certificate.getNotAfter().toInstant();
     this.dialled = dialled;
     this.ticketDue = dialled != null;
-    this.traffic = station.traffic();
-    this.crowding = station.crowding();
+    this.traffic = context.traffic();
+    this.congestion = context.congestion();
   }
 
   String peer() {
@@ -120,7 +120,7 @@ final class Channel {
   }
 
   private void afterFrame(Frame frame) throws IOException {
-    crowding.note(peer, frame.chunk().length, System.nanoTime());
+    congestion.note(peer, frame.chunk().length, System.nanoTime());
     socket.delayAcks();
   }
 }

@@ -40,7 +40,7 @@ final class CongestionDetector {
 
   /**
    * The extra patience due to a peer that has been quiet since then. TCP doubles its pause after
-   * each loss, so its next try may come as long after the crowding as the crowding lasted.
+   * each loss, so its next try may come as long after the congestion as the congestion lasted.
    */
   synchronized long graceNanos(long quietSinceNanos) {
     return Math.clamp(2 * (crowdedNanos - quietSinceNanos), 0, MOST_GRACE_NANOS);

@@ -34,7 +34,7 @@ final class Connection {
   private static final Duration LONGEST_HANDSHAKE_DELAY = Duration.ofSeconds(1);
 
   private final Channel channel;
-  private final TransportContext station;
+  private final TransportContext context;
   private final Liveness liveness;
   private final Map<Long, Exchange> exchanges = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MAX_CALLS, true);
@@ -47,12 +47,13 @@ final class Connection {
   }
 
   /** {@code onDoubt} hears that a caller's probe has had no reply. It must not block. */
-  Connection(Channel channel, TransportContext station, Consumer<Connection> onDoubt) {
+  Connection(Channel channel, TransportContext context, Consumer<Connection> onDoubt) {
     this.channel = channel;
-    this.station = station;
+    this.context = context;
     this.nextCall = new AtomicLong(channel.dialled() ? 2 : 1);
     this.liveness =
-        new Liveness(channel.socket(), station.crowding(), this::probe, () -> onDoubt.accept(this));
+        new Liveness(
+            channel.socket(), context.congestion(), this::probe, () -> onDoubt.accept(this));
   }
 
   Channel channel() {
@@ -97,8 +98,8 @@ final class Connection {
     try {
       Frame head = exchange.awaitHead();
       // The kernel took the request at once. Only the answer shows when the link has carried it.
-      station.crowding().note(channel.peer(), request.length, System.nanoTime());
-      try (Lease _ = station.answerRoom().take(head.size())) {
+      context.congestion().note(channel.peer(), request.length, System.nanoTime());
+      try (Lease _ = context.answerRoom().take(head.size())) {
         byte[] answer = exchange.receive(head);
         answered = true;
         if (head.kind() == Kind.FAILURE) {
@@ -175,7 +176,7 @@ final class Connection {
   }
 
   private void dispatch(Frame frame) {
-    station.isolation().noteHeard();
+    context.isolation().noteHeard();
     Exchange exchange = exchanges.get(frame.call());
     if (frame.kind() == Kind.PROBE) {
       answerProbe();
@@ -221,8 +222,8 @@ final class Connection {
     try {
       Kind kind = Kind.ANSWER;
       byte[] reply;
-      try (Lease _ = station.requestRoom().take(head.size())) {
-        reply = station.routes().answer(channel.peer(), head.route(), exchange.receive(head));
+      try (Lease _ = context.requestRoom().take(head.size())) {
+        reply = context.routes().answer(channel.peer(), head.route(), exchange.receive(head));
       } catch (NearjoinException refusal) {
         kind = Kind.FAILURE;
         reply = Failure.encode(refusal);
@@ -248,15 +249,15 @@ final class Connection {
   }
 
   private void writeSignal(Frame frame, String phase) throws InterruptedException {
-    station.shaper().delay();
+    context.shaper().delay();
     if (isOpen()) {
-      station.shaper().outbound().book(0);
+      context.shaper().outbound().book(0);
       write(frame, phase);
     }
   }
 
   private Exchange open(long call, String phase, Duration patience) {
-    Exchange exchange = new Exchange(this, station, call, phase, patience);
+    Exchange exchange = new Exchange(this, context, call, phase, patience);
     exchanges.put(call, exchange);
     NearjoinException reason = closing.get();
     if (reason != null) {
@@ -272,7 +273,7 @@ final class Connection {
 
   private String phaseOf(Frame frame) {
     if (frame.kind() == Kind.REQUEST) {
-      return station.routes().phase(frame.route());
+      return context.routes().phase(frame.route());
     }
     Exchange exchange = exchanges.get(frame.call());
     return exchange == null ? Traffic.UPKEEP : exchange.phase();

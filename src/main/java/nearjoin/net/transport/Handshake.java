@@ -27,7 +27,7 @@ final class Handshake {
   private static final String STRANGER = "(unknown)";
 
   private final SSLContext tls;
-  private final TransportContext station;
+  private final TransportContext context;
   private final Dialler dialler;
 
   /** The JDK holds sessions by soft references, and would let them go between two nights. */
@@ -38,10 +38,10 @@ final class Handshake {
     Socket open() throws IOException;
   }
 
-  Handshake(SSLContext tls, TransportContext station, InetAddress ownAddress) {
-    this.dialler = new Dialler(ownAddress, station.isolation()::noteHeard);
+  Handshake(SSLContext tls, TransportContext context, InetAddress ownAddress) {
+    this.dialler = new Dialler(ownAddress, context.isolation()::noteHeard);
     this.tls = tls;
-    this.station = station;
+    this.context = context;
   }
 
   Channel dial(String peer, Address address, Duration patience)
@@ -75,24 +75,24 @@ final class Handshake {
       X509Certificate certificate = (X509Certificate) secure.getSession().getPeerCertificates()[0];
       peer = Certificates.office(certificate);
       latestSessions.put((dialled == null ? "from " : "to ") + peer, secure.getSession());
-      return new Channel(socket, secure, certificate, dialled, station);
+      return new Channel(socket, secure, certificate, dialled, context);
     } catch (IOException | InterruptedException e) {
       socket.abort();
       throw e;
     } finally {
       long sent = socket.handshakeBytesSent();
       long received = socket.takeReceived();
-      station.traffic().add(peer, Traffic.HANDSHAKE, sent, received);
-      station.shaper().outbound().book(sent);
-      station.shaper().inbound().book(received);
+      context.traffic().add(peer, Traffic.HANDSHAKE, sent, received);
+      context.shaper().outbound().book(sent);
+      context.shaper().inbound().book(received);
     }
   }
 
   private SSLSocket secure(MeteredSocket socket, Layering layering)
       throws IOException, InterruptedException {
     // An imitated link owes two round trips here, TCP's and TLS's. Each end pays its half of both.
-    station.shaper().delay();
-    station.shaper().delay();
+    context.shaper().delay();
+    context.shaper().delay();
     socket.setTcpNoDelay(true);
     SSLSocket secure = (SSLSocket) layering.open();
     secure.setSSLParameters(parameters());

@@ -21,7 +21,7 @@ final class Liveness {
   private static final long REPLY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final MeteredSocket socket;
-  private final CongestionDetector crowding;
+  private final CongestionDetector congestion;
   private final Runnable probe;
   private final Runnable doubt;
   private long progressNanos = System.nanoTime();
@@ -29,8 +29,8 @@ final class Liveness {
   private boolean doubted;
 
   /** {@code doubt} runs once for each probe whose reply a caller finds overdue. */
-  Liveness(MeteredSocket socket, CongestionDetector crowding, Runnable probe, Runnable doubt) {
-    this.crowding = crowding;
+  Liveness(MeteredSocket socket, CongestionDetector congestion, Runnable probe, Runnable doubt) {
+    this.congestion = congestion;
     this.socket = socket;
     this.probe = probe;
     this.doubt = doubt;
@@ -56,7 +56,7 @@ final class Liveness {
       doubted = false;
       probe.run();
     }
-    long grace = crowding.graceNanos(quietSince);
+    long grace = congestion.graceNanos(quietSince);
     long left = later(quietSince + half, probedNanos) + half + grace - now;
     if (left <= 0) {
       // Unread bytes mean that it is this process which was stalled.

@@ -42,7 +42,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
   private final String self;
   private final Peers peers;
-  private final TransportContext station;
+  private final TransportContext context;
   private final Handshake handshake;
   private final Acceptor acceptor;
   private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
@@ -71,12 +71,12 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private TlsTransport(Options options, Peers peers, Traffic traffic) {
     this.self = Certificates.office(options.identity().get().certificate());
     this.peers = peers;
-    this.station =
+    this.context =
         TransportContext.of(
             options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome));
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());
     this.acceptor = new Acceptor(options.listen());
-    this.handshake = new Handshake(tls, station, acceptor.address());
+    this.handshake = new Handshake(tls, context, acceptor.address());
   }
 
   public static TlsTransport open(Options options, Peers peers, Traffic traffic) {
@@ -104,15 +104,15 @@ public final class TlsTransport implements Transport, AutoCloseable {
       throw Failure.unreachable(peer, "this node is stopping");
     }
     if (peer.equals(self)) {
-      return station.routes().answerOwn(self, route, request);
+      return context.routes().answerOwn(self, route, request);
     }
-    station.isolation().await(peer, patience);
+    context.isolation().await(peer, patience);
     return connectionTo(peer, route, patience).call(route, request, patience);
   }
 
   @Override
   public void serve(Route route, Handler handler) {
-    station.routes().serve(route, handler);
+    context.routes().serve(route, handler);
   }
 
   /** Fails the calls under way. Handlers run to their end, but their answers go nowhere. */
@@ -167,7 +167,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     try {
       while (silent.getAsBoolean()) {
         try {
-          station.isolation().await(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
+          context.isolation().await(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
           Channel fresh = dial(doubted.channel().peer(), PATIENCE_WITH_REPLACEMENT);
           if (silent.getAsBoolean()) {
             adopt(fresh);
@@ -209,7 +209,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private Connection adopt(Channel channel) {
     Connection connection =
         new Connection(
-            channel, station, doubted -> Thread.startVirtualThread(() -> replaceIfSilent(doubted)));
+            channel, context, doubted -> Thread.startVirtualThread(() -> replaceIfSilent(doubted)));
     Map<String, Connection> kept = channel.dialled() ? dialled : accepted;
     // Checked before, so that a revoked certificate displaces nobody, and after, in case of a race.
     closeIfUnwanted(connection);

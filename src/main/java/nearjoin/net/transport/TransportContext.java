@@ -10,7 +10,7 @@ record TransportContext(
     Routes routes,
     Shaper shaper,
     Traffic traffic,
-    CongestionDetector crowding,
+    CongestionDetector congestion,
     IsolationGuard isolation,
     SenderLimit senders,
     MemoryBudget requestRoom,

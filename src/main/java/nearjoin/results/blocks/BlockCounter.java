@@ -65,7 +65,7 @@ public final class BlockCounter {
     List<EquivalenceClasses> classes =
         EquivalenceClasses.among(
             block.sets(), members, focus, at -> records.checksum(block.records()[at]));
-    TwinCounts counts = between(classes);
+    ClassPairCounts counts = between(classes);
     for (int at = 0; at < classes.size(); at++) {
       EquivalenceClasses twins = classes.get(at);
       int inner = twins.addInnerPairs(block.sets().pivot().size(), threshold, counts.totals());
@@ -78,7 +78,7 @@ public final class BlockCounter {
   /**
    * Counts by subsets if many are in focus, unless they share so much that it would save little.
    */
-  private TwinCounts between(List<EquivalenceClasses> classes) {
+  private ClassPairCounts between(List<EquivalenceClasses> classes) {
     long inFocus = classes.stream().filter(EquivalenceClasses::inFocus).count();
     if (inFocus >= CLASSES_WORTH_SUBSETS) {
       SubsetJoin subsets = new SubsetJoin(block.sets(), classes, threshold);
@@ -87,6 +87,6 @@ public final class BlockCounter {
         return subsets.run();
       }
     }
-    return new TwinJoin(block.sets(), classes, threshold).run();
+    return new ClassJoin(block.sets(), classes, threshold).run();
   }
 }

@@ -32,13 +32,13 @@ record MemberGroup(Shape shape, int twins, int count, long checksums, int[] rest
     return new MemberGroup(shape, twins, count, checksums, rest, restBits);
   }
 
-  /** Bundles of one shape as one, as if they had no rest. */
+  /** Groups of one shape as one, as if they had no rest. */
   static MemberGroup sumOf(List<MemberGroup> alike) {
     int count = 0;
     long checksums = 0;
-    for (MemberGroup bundle : alike) {
-      count += bundle.count;
-      checksums += bundle.checksums;
+    for (MemberGroup group : alike) {
+      count += group.count;
+      checksums += group.checksums;
     }
     return of(alike.getFirst().shape, -1, count, checksums, NO_REST);
   }

@@ -55,11 +55,10 @@ record SubsetGroup(List<MemberGroup> members, int commonBits) {
     return new Split(this);
   }
 
-  private static long pairsAmong(List<MemberGroup> bundles) {
+  private static long pairsAmong(List<MemberGroup> groups) {
     long inFocus =
-        NumberColumn.firstAtLeast(
-            1, bundles.size(), at -> bundles.get(at).shape().inFocus() ? 0 : 1);
-    return inFocus * bundles.size() - inFocus * (inFocus + 1) / 2;
+        NumberColumn.firstAtLeast(1, groups.size(), at -> groups.get(at).shape().inFocus() ? 0 : 1);
+    return inFocus * groups.size() - inFocus * (inFocus + 1) / 2;
   }
 
   /** A group by shape, and in overlapping parts: one for each difference that some pair shares. */

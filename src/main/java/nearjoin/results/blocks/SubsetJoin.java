@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import nearjoin.records.tokens.Threshold;
 
 /**
- * Finds what {@link TwinJoin} finds without comparing all pairs, by inclusion and exclusion.
+ * Finds what {@link ClassJoin} finds without comparing all pairs, by inclusion and exclusion.
  *
  * <p>Two members overlap in a base that follows from their shapes, plus the differences that they
  * share. Let f(overlap) be what a pair adds to the totals, and f'(x) = f(x + 1) - f(x). Then
@@ -42,12 +42,12 @@ final class SubsetJoin {
     return whole.comparisons();
   }
 
-  TwinCounts run() {
+  ClassPairCounts run() {
     AtomicInteger nextPart = new AtomicInteger();
     return IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
         .mapToObj(worker -> new Worker().share(worker == 0, nextPart))
-        .reduce(TwinCounts::absorb)
+        .reduce(ClassPairCounts::absorb)
         .orElseThrow();
   }
 
@@ -55,14 +55,14 @@ final class SubsetJoin {
     private final ScoreSteps steps = new ScoreSteps(threshold);
     private final int[] partners = new int[classes];
 
-    TwinCounts share(boolean isFirst, AtomicInteger nextPart) {
+    ClassPairCounts share(boolean isFirst, AtomicInteger nextPart) {
       if (isFirst) {
         compareShapes(whole.shapes(), 0);
       }
       for (int part; (part = nextPart.getAndIncrement()) < whole.parts(); ) {
         count(whole.part(part), 1);
       }
-      return new TwinCounts(steps.totals(), partners);
+      return new ClassPairCounts(steps.totals(), partners);
     }
 
     private void count(SubsetGroup group, int depth) {
@@ -102,13 +102,13 @@ final class SubsetJoin {
       }
     }
 
-    /** Returns the partners that this gives each member of each bundle. */
-    private int[] compareAll(List<MemberGroup> bundles, int depth) {
-      int[] found = new int[bundles.size()];
-      for (int row = 0; row < found.length && bundles.get(row).shape().inFocus(); row++) {
-        MemberGroup a = bundles.get(row);
+    /** Returns the partners that this gives each member of each group. */
+    private int[] compareAll(List<MemberGroup> groups, int depth) {
+      int[] found = new int[groups.size()];
+      for (int row = 0; row < found.length && groups.get(row).shape().inFocus(); row++) {
+        MemberGroup a = groups.get(row);
         for (int column = row + 1; column < found.length; column++) {
-          MemberGroup b = bundles.get(column);
+          MemberGroup b = groups.get(column);
           ScoreSteps.Step step = stepOf(a, b, depth);
           step.add((long) a.count() * b.count(), a.checksums() * b.checksums());
           found[row] += step.matches() * b.count();

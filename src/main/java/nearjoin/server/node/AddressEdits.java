@@ -32,10 +32,10 @@ final class AddressEdits {
    * @param saved the roster on this node's disk. If unchanged since the founding, it shows the file
    *     as it was then
    */
-  AddressEdits(NodeContext parts, Optional<Roster> saved) {
-    inFile = Roster.founding(parts.founders());
+  AddressEdits(NodeContext context, Optional<Roster> saved) {
+    inFile = Roster.founding(context.founders());
     FileFormat format = new FileFormat("founding-addresses", 1);
-    file = new SealedFile(parts.disk(), parts.data().resolve("founding-addresses"), format);
+    file = new SealedFile(context.disk(), context.data().resolve("founding-addresses"), format);
     Optional<Settled> earlier = read();
     settled = new TreeMap<>(earlier.map(Settled::addresses).orElse(Map.of()));
     if (earlier.isEmpty()) {

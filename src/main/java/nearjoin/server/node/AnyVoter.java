@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a question to the first voter that can answer it. */
 final class AnyVoter {
-  private final NodeContext parts;
+  private final NodeContext context;
   private final KnownRoster roster;
   private volatile @Nullable String lastHelpful;
 
@@ -19,18 +19,18 @@ final class AnyVoter {
     A putTo(String voter) throws InterruptedException;
   }
 
-  AnyVoter(NodeContext parts, KnownRoster roster) {
-    this.parts = parts;
+  AnyVoter(NodeContext context, KnownRoster roster) {
+    this.context = context;
     this.roster = roster;
   }
 
   <Q, A> A ask(Call<Q, A> call, Q question) throws InterruptedException {
-    return Retry.within(parts.timing(), () -> askEachOnce(call, question));
+    return Retry.within(context.timing(), () -> askEachOnce(call, question));
   }
 
   <Q, A> A askEachOnce(Call<Q, A> call, Q question) throws InterruptedException {
     return askEachOnce(
-        voter -> call.ask(parts.transport(), voter, question, parts.timing().briefPatience()));
+        voter -> call.ask(context.transport(), voter, question, context.timing().briefPatience()));
   }
 
   <A> A askEachOnce(Question<A> question) throws InterruptedException {
@@ -54,11 +54,11 @@ final class AnyVoter {
   /** A voter asks only itself. Other offices start at different voters, to spread the load. */
   private List<String> inTurn() {
     List<String> voters = new ArrayList<>(roster.get().voters());
-    if (voters.contains(parts.office())) {
-      return List.of(parts.office());
+    if (voters.contains(context.office())) {
+      return List.of(context.office());
     }
     int helpful = voters.indexOf(lastHelpful);
-    Collections.rotate(voters, helpful >= 0 ? -helpful : parts.office().hashCode());
+    Collections.rotate(voters, helpful >= 0 ? -helpful : context.office().hashCode());
     return voters;
   }
 }

@@ -27,8 +27,8 @@ final class CutoffMemory {
       @JsonProperty("identity") long identity,
       @JsonProperty("position") Position position) {}
 
-  CutoffMemory(NodeContext parts) {
-    file = new SealedFile(parts.disk(), parts.cutoffFile(), new FileFormat("last-cutoff", 1));
+  CutoffMemory(NodeContext context) {
+    file = new SealedFile(context.disk(), context.cutoffFile(), new FileFormat("last-cutoff", 1));
     try {
       last = file.exists() ? ControlCodec.decode(file.read(), Given.class) : null;
     } catch (NearjoinException e) {

@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  * Finds out whether another process claims this office, as a cloned machine would.
  *
  * <p>An office is the process at its address in the roster, since that is where runs ask. At its
- * start a node has another, the witness, call that address. If someone else answers, this node is
+ * start a node has another, the observer, call that address. If someone else answers, this node is
  * the duplicate. It then takes no writes, which no run would see, and does not vote. It goes on
  * asking, so that the real office can name it in its status, and in case the address changes. While
- * no witness can tell, a node takes writes only on its {@link HomeMachine}.
+ * no observer can tell, a node takes writes only on its {@link HomeMachine}.
  */
 final class DuplicateGuard implements AutoCloseable {
-  /** Asks the witness. Both answer whether the claimant is the process at the office's address. */
+  /** Asks the observer. Both answer whether the claimant is the process at the office's address. */
   static final Call<Claim, Boolean> WITNESS =
       new Call<>(Route.toAnyProcess(37, "members"), Claim.class, Boolean.class);
 
@@ -39,7 +39,7 @@ final class DuplicateGuard implements AutoCloseable {
   /** How many of a duplicate's claims must fail to come before it counts as stopped. */
   private static final int MISSED_CLAIMS = 3;
 
-  private final NodeContext parts;
+  private final NodeContext context;
   private final KnownRoster roster;
   private final HomeMachine home;
   private final long process = ThreadLocalRandom.current().nextLong();
@@ -59,23 +59,24 @@ final class DuplicateGuard implements AutoCloseable {
 
   private record Sighting(String whereabouts, long atNanos) {}
 
-  DuplicateGuard(NodeContext parts, KnownRoster roster, HomeMachine home, Transport forMembers) {
+  DuplicateGuard(NodeContext context, KnownRoster roster, HomeMachine home, Transport forMembers) {
     this.home = home;
-    this.parts = parts;
+    this.context = context;
     this.roster = roster;
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
     WITNESS.serve(
         forMembers,
         (office, claim) ->
-            IDENTIFY.ask(parts.transport(), office, claim, parts.timing().briefPatience()));
-    task = new BackgroundTask(parts.office() + " checks its address", parts.timing(), this::check);
+            IDENTIFY.ask(context.transport(), office, claim, context.timing().briefPatience()));
+    task =
+        new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
     task.start();
   }
 
-  /** Throws if it is not yet known whether this is a duplicate, and the witness cannot tell. */
-  void checkUnlessKnown(String witness) throws InterruptedException {
+  /** Throws if it is not yet known whether this is a duplicate, and the observer cannot tell. */
+  void checkUnlessKnown(String observer) throws InterruptedException {
     if (!known) {
-      ask(witness);
+      ask(observer);
     }
   }
 
@@ -95,7 +96,7 @@ final class DuplicateGuard implements AutoCloseable {
             ("Another process answers as %s at the office's address, so no run would see this one's"
                     + " records. Stop this one. If the office has moved here, stop the other and give"
                     + " 'nearjoin office join' the new address.")
-                .formatted(parts.office())));
+                .formatted(context.office())));
   }
 
   /** Why this process may be a duplicate, although no other has answered. */
@@ -109,18 +110,18 @@ final class DuplicateGuard implements AutoCloseable {
             ("%s's records may be a copy from another machine or folder. It takes writes once"
                     + " another node has reached it at the office's address. If it has moved, give"
                     + " 'nearjoin office join' the new address.")
-                .formatted(parts.office())));
+                .formatted(context.office())));
   }
 
   /** Names a duplicate of this process, while there is one. */
   Optional<String> problem() {
-    long memoryNanos = parts.timing().patience().multipliedBy(MISSED_CLAIMS).toNanos();
+    long memoryNanos = context.timing().patience().multipliedBy(MISSED_CLAIMS).toNanos();
     return Optional.ofNullable(sighting)
         .filter(last -> System.nanoTime() - last.atNanos() < memoryNanos)
         .map(
             last ->
                 "A second process claims to be %s: %s. It takes no writes and no part in runs. Stop it."
-                    .formatted(parts.office(), last.whereabouts()));
+                    .formatted(context.office(), last.whereabouts()));
   }
 
   @Override
@@ -136,28 +137,28 @@ final class DuplicateGuard implements AutoCloseable {
   }
 
   private boolean check() throws InterruptedException {
-    if (!roster.get().hasMember(parts.office())) {
+    if (!roster.get().hasMember(context.office())) {
       // It has no address yet, and takes no writes either.
       firstTry.countDown();
       return false;
     }
     boolean before = duplicate;
     try {
-      askWitnesses();
+      askObservers();
     } finally {
       firstTry.countDown();
     }
     if (duplicate && before) {
-      Thread.sleep(parts.timing().patience());
+      Thread.sleep(context.timing().patience());
     }
     return !duplicate;
   }
 
-  private void askWitnesses() throws InterruptedException {
+  private void askObservers() throws InterruptedException {
     NearjoinException failure = null;
-    for (String witness : witnesses()) {
+    for (String observer : observers()) {
       try {
-        ask(witness);
+        ask(observer);
         return;
       } catch (NearjoinException e) {
         failure = e;
@@ -170,9 +171,10 @@ final class DuplicateGuard implements AutoCloseable {
     home.confirm();
   }
 
-  private void ask(String witness) throws InterruptedException {
+  private void ask(String observer) throws InterruptedException {
     Claim claim = new Claim(process, duplicate ? whereabouts() : null);
-    duplicate = !WITNESS.ask(parts.transport(), witness, claim, parts.timing().briefPatience());
+    duplicate =
+        !WITNESS.ask(context.transport(), observer, claim, context.timing().briefPatience());
     known = true;
     if (!duplicate) {
       home.confirm();
@@ -180,13 +182,13 @@ final class DuplicateGuard implements AutoCloseable {
   }
 
   /** The other voters, from the one that a check-in asks first. A lone voter takes any member. */
-  private List<String> witnesses() {
+  private List<String> observers() {
     List<String> voters = new ArrayList<>(roster.get().voters());
-    Collections.rotate(voters, parts.office().hashCode());
-    voters.remove(parts.office());
+    Collections.rotate(voters, context.office().hashCode());
+    voters.remove(context.office());
     return voters.isEmpty()
         ? roster.get().members().keySet().stream()
-            .filter(member -> !member.equals(parts.office()))
+            .filter(member -> !member.equals(context.office()))
             .limit(2)
             .toList()
         : voters;
@@ -200,6 +202,6 @@ final class DuplicateGuard implements AutoCloseable {
       host = "an unnamed host";
     }
     return "process %d on %s, with its data in %s"
-        .formatted(ProcessHandle.current().pid(), host, parts.data().toAbsolutePath());
+        .formatted(ProcessHandle.current().pid(), host, context.data().toAbsolutePath());
   }
 }

@@ -16,7 +16,7 @@ import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
 
 /** What a node does for an erasure as the record's office, and as an owner. */
-record ErasureRpcHandlers(NodeContext parts, RecordStore store, WriteGate gate, Joins joins) {
+record ErasureRpcHandlers(NodeContext context, RecordStore store, WriteGate gate, Joins joins) {
   void serve(Transport voters) {
     ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id));
     ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));
@@ -33,8 +33,8 @@ record ErasureRpcHandlers(NodeContext parts, RecordStore store, WriteGate gate, 
     gate.requireOpen();
     // A platform thread, since rewriting the log computes for long.
     var _ = Parallel.onPlatformThread(() -> store.erase(deletion.id(), deletion.sequence()));
-    var _ = forget(parts.office());
-    return SetAside.in(parts.storeFolder(), parts.mirror());
+    var _ = forget(context.office());
+    return SetAside.in(context.storeFolder(), context.mirror());
   }
 
   private Nothing forget(String office) throws InterruptedException {
@@ -42,11 +42,11 @@ record ErasureRpcHandlers(NodeContext parts, RecordStore store, WriteGate gate, 
         () -> {
           try {
             joins.signatures().forget(office);
-            if (office.equals(parts.office())) {
+            if (office.equals(context.office())) {
               joins.postings().forgetOwnRecords();
             }
           } catch (IOException e) {
-            throw DiskErrors.cannotWrite(parts.workFolder(), e);
+            throw DiskErrors.cannotWrite(context.workFolder(), e);
           }
           return NOTHING;
         });

@@ -27,9 +27,9 @@ final class HomeMachine {
   /**
    * @param newDisk whether the node has neither records nor a roster, and so is a copy of nothing
    */
-  HomeMachine(NodeContext parts, boolean newDisk) {
-    file = new SealedFile(parts.disk(), parts.homeFile(), new FileFormat("home", 1));
-    here = (hardwareAddress() + " " + parts.data().toAbsolutePath().normalize()).getBytes(UTF_8);
+  HomeMachine(NodeContext context, boolean newDisk) {
+    file = new SealedFile(context.disk(), context.homeFile(), new FileFormat("home", 1));
+    here = (hardwareAddress() + " " + context.data().toAbsolutePath().normalize()).getBytes(UTF_8);
     isHere = isSaved();
     if (newDisk) {
       confirm();

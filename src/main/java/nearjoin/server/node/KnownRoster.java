@@ -20,21 +20,21 @@ import nearjoin.server.node.NodeCalls.RosterNews;
 final class KnownRoster implements Supplier<Roster> {
   private static final System.Logger LOG = System.getLogger(KnownRoster.class.getName());
 
-  private final NodeContext parts;
+  private final NodeContext context;
   private final SealedFile file;
   private final AddressEdits edits;
   private volatile Roster roster;
   private volatile Runnable onChange = () -> {};
 
-  KnownRoster(NodeContext parts) {
-    this.parts = parts;
-    file = new SealedFile(parts.disk(), parts.rosterFile(), new FileFormat("roster", 1));
-    roster = Roster.founding(parts.founders());
+  KnownRoster(NodeContext context) {
+    this.context = context;
+    file = new SealedFile(context.disk(), context.rosterFile(), new FileFormat("roster", 1));
+    roster = Roster.founding(context.founders());
     Optional<Roster> saved = saved();
-    edits = new AddressEdits(parts, saved);
+    edits = new AddressEdits(context, saved);
     tellTransport();
     saved.ifPresent(this::use);
-    NodeCalls.NEWER_ROSTER.serve(parts.transport(), this::tell);
+    NodeCalls.NEWER_ROSTER.serve(context.transport(), this::tell);
   }
 
   static RosterNews news(Roster roster, String asker, long knownVersion) {
@@ -59,7 +59,7 @@ final class KnownRoster implements Supplier<Roster> {
     return roster.clusterVersion() > Release.THIS.version()
         ? Optional.of(
             "%s runs release %s, and every node has had a later one. Upgrade it."
-                .formatted(parts.office(), Release.THIS.name()))
+                .formatted(context.office(), Release.THIS.name()))
         : Optional.empty();
   }
 
@@ -98,7 +98,7 @@ final class KnownRoster implements Supplier<Roster> {
             voters,
             voter ->
                 NodeCalls.NEWER_ROSTER.ask(
-                    parts.transport(), voter, roster.version(), parts.timing().briefPatience()))
+                    context.transport(), voter, roster.version(), context.timing().briefPatience()))
         .answers()
         .values()
         .forEach(this::adopt);
@@ -107,7 +107,7 @@ final class KnownRoster implements Supplier<Roster> {
   void requireVoter(String caller) throws InterruptedException {
     if (!holdsNowOrAfterRefresh(known -> known.hasVoter(caller))) {
       throw new NearjoinException(
-          ErrorCode.NOT_LEADER, parts.office() + " does not know " + caller + " as a voter.");
+          ErrorCode.NOT_LEADER, context.office() + " does not know " + caller + " as a voter.");
     }
   }
 
@@ -118,7 +118,7 @@ final class KnownRoster implements Supplier<Roster> {
       throw new NearjoinException(ErrorCode.NOT_READY, outdated.get());
     } else if (!holdsNowOrAfterRefresh(known -> known.hasMember(office))) {
       throw new NearjoinException(
-          ErrorCode.NOT_READY, parts.office() + " does not know " + office + " as a member.");
+          ErrorCode.NOT_READY, context.office() + " does not know " + office + " as a member.");
     }
   }
 
@@ -132,7 +132,7 @@ final class KnownRoster implements Supplier<Roster> {
   /** An outsider tells nothing, or a member would take its part of the roster for the whole. */
   private RosterNews tell(String asker, long knownVersion) {
     Roster known = roster;
-    return known.hasMember(parts.office())
+    return known.hasMember(context.office())
         ? news(known, asker, knownVersion)
         : new RosterNews(null);
   }
@@ -162,9 +162,9 @@ final class KnownRoster implements Supplier<Roster> {
         .members()
         .forEach(
             (office, member) ->
-                parts
+                context
                     .peers()
                     .put(office, Address.parse(edits.editOf(member).orElse(member).address())));
-    parts.peers().revoke(roster.revoked());
+    context.peers().revoke(roster.revoked());
   }
 }

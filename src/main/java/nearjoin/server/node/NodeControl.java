@@ -25,7 +25,8 @@ import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */
-record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, VoterLifecycle voterRole)
+record NodeControl(
+    NodeContext context, KnownRoster roster, AnyVoter voters, VoterLifecycle voterRole)
     implements Control {
 
   @Override
@@ -56,12 +57,12 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
 
   @Override
   public ClusterStatus status() throws InterruptedException {
-    StatusRound round = StatusRound.ask(parts, roster.get());
+    StatusRound round = StatusRound.ask(context, roster.get());
     if (voterRole.current().isEmpty()) {
       roster.refreshFrom(round.reachableVoters());
     }
     Roster newest = roster.get();
-    return (newest.equals(round.roster()) ? round : StatusRound.ask(parts, newest)).status();
+    return (newest.equals(round.roster()) ? round : StatusRound.ask(context, newest)).status();
   }
 
   @Override
@@ -76,7 +77,7 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
       Settings before = log.readConfirmed(LogState::settings);
       Settings after = change.apply(before);
       try {
-        log.submit(new Entry.ChangeSettings(before, after, parts.clock().millis()));
+        log.submit(new Entry.ChangeSettings(before, after, context.clock().millis()));
         return after;
       } catch (NearjoinException e) {
         // This refusal means that another change succeeded, so the loop cannot spin.
@@ -126,7 +127,7 @@ record NodeControl(NodeContext parts, KnownRoster roster, AnyVoter voters, Voter
   @Override
   public List<Version> fetchRecords(String office, RecordsAtCutoff request)
       throws InterruptedException {
-    return request.ask(parts.transport(), office, parts.timing().briefPatience());
+    return request.ask(context.transport(), office, context.timing().briefPatience());
   }
 
   @Override

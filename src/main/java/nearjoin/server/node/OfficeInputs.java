@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What an office tells a run about its records, besides their position. */
 record OfficeInputs(SourceRegister sources, TokenCensus census) {
-  static OfficeInputs open(NodeContext parts, RecordStore store) {
+  static OfficeInputs open(NodeContext context, RecordStore store) {
     var sources =
-        new SealedFile(parts.disk(), parts.data().resolve("sources"), SourceRegister.FORMAT);
+        new SealedFile(context.disk(), context.data().resolve("sources"), SourceRegister.FORMAT);
     var counts =
-        new SealedFile(parts.disk(), parts.data().resolve("token-census"), TokenCensus.FORMAT);
-    TokenCensus census = new TokenCensus(counts, parts.stamp(), store);
+        new SealedFile(context.disk(), context.data().resolve("token-census"), TokenCensus.FORMAT);
+    TokenCensus census = new TokenCensus(counts, context.stamp(), store);
     long sequence = store.position().sequence();
     return new OfficeInputs(
-        new SourceRegister(sources, parts.stamp(), parts.clock(), sequence, census::countAhead),
+        new SourceRegister(sources, context.stamp(), context.clock(), sequence, census::countAhead),
         census);
   }
 

@@ -33,14 +33,14 @@ final class OfficeRpcHandlers {
   private final AtomicReference<@Nullable Position> oldestKept = new AtomicReference<>();
 
   OfficeRpcHandlers(
-      NodeContext parts,
+      NodeContext context,
       RecordStore store,
       WriteGate gate,
       KnownRoster roster,
       TrafficMeter meter,
       OfficeInputs inputs) {
-    office = parts.office();
-    memory = new CutoffMemory(parts);
+    office = context.office();
+    memory = new CutoffMemory(context);
     this.store = store;
     this.gate = gate;
     this.roster = roster;

@@ -11,18 +11,20 @@ import nearjoin.records.store.RecordStore;
  * is needed if a run takes its cutoff meanwhile. An office that does not write sends nothing.
  */
 final class PositionLodger implements AutoCloseable {
-  private final NodeContext parts;
+  private final NodeContext context;
   private final RecordStore store;
   private final WriteGate gate;
   private final AnyVoter voters;
   private final BackgroundTask task;
 
-  PositionLodger(NodeContext parts, RecordStore store, WriteGate gate, AnyVoter voters) {
-    this.parts = parts;
+  PositionLodger(NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters) {
+    this.context = context;
     this.store = store;
     this.gate = gate;
     this.voters = voters;
-    task = new BackgroundTask(parts.office() + " lodges its position", parts.timing(), this::step);
+    task =
+        new BackgroundTask(
+            context.office() + " reports its position", context.timing(), this::step);
     task.start();
   }
 
@@ -33,13 +35,13 @@ final class PositionLodger implements AutoCloseable {
 
   private boolean step() throws InterruptedException {
     if (!isAhead()) {
-      Thread.sleep(parts.timing().patience().dividedBy(10));
+      Thread.sleep(context.timing().patience().dividedBy(10));
       return false;
     }
-    Thread.sleep(parts.timing().patience().multipliedBy(3).dividedBy(2));
-    if (isAhead() && !lodge()) {
+    Thread.sleep(context.timing().patience().multipliedBy(3).dividedBy(2));
+    if (isAhead() && !submit()) {
       gate.checkIn();
-      var _ = isAhead() && lodge();
+      var _ = isAhead() && submit();
     }
     return false;
   }
@@ -50,17 +52,18 @@ final class PositionLodger implements AutoCloseable {
         && store.position().sequence() > (logged == null ? 0 : logged.sequence());
   }
 
-  private boolean lodge() throws InterruptedException {
-    Lodgement lodgement = new Lodgement(store.position(), Lodgement.tag(gate.logged()));
+  private boolean submit() throws InterruptedException {
+    PositionReport report = new PositionReport(store.position(), PositionReport.tag(gate.logged()));
     byte[] answer =
         voters.askEachOnce(
             voter ->
-                parts
+                context
                     .transport()
-                    .call(voter, Lodgement.ROUTE, lodgement.encode(), parts.timing().patience()));
+                    .call(
+                        voter, PositionReport.ROUTE, report.encode(), context.timing().patience()));
     boolean logged = new ByteReader(answer).flag();
     if (logged) {
-      gate.noteLogged(lodgement.position());
+      gate.noteLogged(report.position());
     }
     return logged;
   }

@@ -13,7 +13,7 @@ import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs the positions that offices lodge with this voter. An entry costs the voters far more bytes
+ * Logs the positions that offices report to this voter. An entry costs the voters far more bytes
  * than a position, so the first office to come waits for others, and all share one.
  */
 final class PositionRegister {
@@ -28,18 +28,18 @@ final class PositionRegister {
 
   void serve(Transport offices) {
     offices.serve(
-        Lodgement.ROUTE,
+        PositionReport.ROUTE,
         (office, request) ->
-            new ByteWriter().flag(lodge(office, Lodgement.decode(request))).toBytes());
+            new ByteWriter().flag(submit(office, PositionReport.decode(request))).toBytes());
   }
 
-  private boolean lodge(String office, Lodgement lodgement) throws InterruptedException {
+  private boolean submit(String office, PositionReport report) throws InterruptedException {
     Position logged = voter.log().read(state -> state.position(office)).orElse(null);
-    if (Lodgement.tag(logged) != lodgement.follows()) {
+    if (PositionReport.tag(logged) != report.follows()) {
       return false;
     }
     try {
-      add(office, lodgement.position()).get();
+      add(office, report.position()).get();
       return true;
     } catch (ExecutionException e) {
       throw Parallel.explain(e);
@@ -62,7 +62,7 @@ final class PositionRegister {
       synchronized (this) {
         open = null;
       }
-      voter.log().submit(new Entry.LodgePositions(batch.positions()));
+      voter.log().submit(new Entry.ReportPositions(batch.positions()));
       batch.logged().complete(null);
     } catch (InterruptedException | RuntimeException e) {
       batch.logged().completeExceptionally(e);

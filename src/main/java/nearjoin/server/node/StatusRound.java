@@ -37,7 +37,7 @@ record StatusRound(Roster roster, Replies<Health> health) {
 
   private static final Duration LONG_WAIT = Duration.ofMinutes(30);
 
-  static StatusRound ask(NodeContext parts, Roster roster) throws InterruptedException {
+  static StatusRound ask(NodeContext context, Roster roster) throws InterruptedException {
     return new StatusRound(
         roster,
         Parallel.askEachUntilQuiet(
@@ -45,7 +45,7 @@ record StatusRound(Roster roster, Replies<Health> health) {
             QUIET,
             office ->
                 NodeCalls.HEALTH.ask(
-                    parts.transport(), office, NOTHING, parts.timing().briefPatience())));
+                    context.transport(), office, NOTHING, context.timing().briefPatience())));
   }
 
   /** Those worth another question. One that refused this node, as an outsider, is among them. */

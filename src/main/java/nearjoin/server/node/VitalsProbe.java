@@ -14,11 +14,11 @@ import nearjoin.server.node.Vitals.DiskSpace;
 
 /** Measures a node's {@link Vitals}. */
 public final class VitalsProbe {
-  private final NodeContext parts;
+  private final NodeContext context;
   private final List<Supplier<Instant>> certificateEnds = new CopyOnWriteArrayList<>();
 
-  VitalsProbe(NodeContext parts) {
-    this.parts = parts;
+  VitalsProbe(NodeContext context) {
+    this.context = context;
   }
 
   /** Adds a certificate that the node shows, by its expiry. */
@@ -29,11 +29,11 @@ public final class VitalsProbe {
   public Vitals read() {
     return new Vitals(
         Release.THIS,
-        parts.clock().millis(),
+        context.clock().millis(),
         Stream.of(
-                spaceOf("store", parts.storeFolder()),
-                spaceOf("mirror", parts.mirror()),
-                spaceOf("run-log", parts.runLogFolder()))
+                spaceOf("store", context.storeFolder()),
+                spaceOf("mirror", context.mirror()),
+                spaceOf("run-log", context.runLogFolder()))
             .flatMap(Optional::stream)
             .toList(),
         mirrorSharesDisk(),
@@ -48,7 +48,7 @@ public final class VitalsProbe {
     try {
       long total = Files.getFileStore(folder).getTotalSpace();
       return Optional.of(
-          new DiskSpace(use, folder.toString(), parts.disk().freeBytes(folder), total));
+          new DiskSpace(use, folder.toString(), context.disk().freeBytes(folder), total));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -57,8 +57,8 @@ public final class VitalsProbe {
   /** It sees only file systems: two partitions of one disk pass for two disks. */
   private boolean mirrorSharesDisk() {
     try {
-      return Files.getAttribute(parts.storeFolder(), "unix:dev")
-          .equals(Files.getAttribute(parts.mirror(), "unix:dev"));
+      return Files.getAttribute(context.storeFolder(), "unix:dev")
+          .equals(Files.getAttribute(context.mirror(), "unix:dev"));
     } catch (IOException _) {
       return false;
     }

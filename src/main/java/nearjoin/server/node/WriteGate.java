@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * to the cluster. That is safe: the running hash still shows the loss to the next check or cutoff.
  */
 final class WriteGate implements AutoCloseable {
-  private final NodeContext parts;
+  private final NodeContext context;
   private final RecordStore store;
   private final KnownRoster roster;
   private final AnyVoter voters;
@@ -33,25 +33,25 @@ final class WriteGate implements AutoCloseable {
   private volatile @Nullable Position lastLogged;
 
   WriteGate(
-      NodeContext parts,
+      NodeContext context,
       RecordStore store,
       KnownRoster roster,
       AnyVoter voters,
       DuplicateGuard duplicates,
       boolean knownDisk) {
     this.duplicates = duplicates;
-    this.parts = parts;
+    this.context = context;
     this.store = store;
     this.roster = roster;
     this.voters = voters;
     this.knownDisk = knownDisk;
     checkingIn =
-        new BackgroundTask(parts.office() + " checks in", parts.timing(), this::checkInOnce);
+        new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     checkingIn.start();
   }
 
   void requireOpen() throws InterruptedException {
-    Duration wait = knownDisk ? graceLeft() : parts.timing().patience();
+    Duration wait = knownDisk ? graceLeft() : context.timing().patience();
     var _ = unchecked.await(wait.toNanos(), TimeUnit.NANOSECONDS);
     duplicates.awaitFirstTry(graceLeft());
     Optional<NearjoinException> obstacle = obstacle();
@@ -69,7 +69,7 @@ final class WriteGate implements AutoCloseable {
       return Optional.of(
           new NearjoinException(
               ErrorCode.NOT_READY,
-              parts.office() + " has not yet checked its records against the run log."));
+              context.office() + " has not yet checked its records against the run log."));
     }
     return Optional.ofNullable(refusal).or(duplicates::doubt);
   }
@@ -144,7 +144,7 @@ final class WriteGate implements AutoCloseable {
   private NearjoinException outsider() {
     return new NearjoinException(
         ErrorCode.NOT_ALLOWED,
-        parts.office() + " is not a member, so no run would see its records. Join it first.");
+        context.office() + " is not a member, so no run would see its records. Join it first.");
   }
 
   private boolean checkInOnce() throws InterruptedException {
@@ -157,6 +157,6 @@ final class WriteGate implements AutoCloseable {
   }
 
   private Duration graceLeft() {
-    return parts.timing().patience().minusNanos(System.nanoTime() - startNanos);
+    return context.timing().patience().minusNanos(System.nanoTime() - startNanos);
   }
 }

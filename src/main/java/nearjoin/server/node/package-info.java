@@ -2,9 +2,9 @@
  * One process's parts, put together.
  *
  * <p>Every {@link nearjoin.server.node.Node} is an office: a store, a gate on its writes, its half
- * of the join, and a desk that answers the voters. While the roster names it a voter, it also holds
- * the run log, the results and a coordinator. {@link nearjoin.server.node.Control} is what clients
- * see of all this. An office that is not a voter sends nothing unasked, except to check in after it
- * starts.
+ * of the join, and handlers that answer the voters. While the roster names it a voter, it also
+ * holds the run log, the results and a coordinator. {@link nearjoin.server.node.Control} is what
+ * clients see of all this. An office that is not a voter sends nothing unasked, except to check in
+ * after it starts.
  */
 package nearjoin.server.node;

@@ -141,7 +141,7 @@ class JoinRecoveryTest {
     runExactly(
         (join, input, control) -> {
           Join.Outcome outcome = join.run(input, control);
-          assertThat(JoinCheckpoint.usable(outcome.carry(), input.settings()).generation())
+          assertThat(JoinCheckpoint.usable(outcome.checkpoint(), input.settings()).generation())
               .isEqualTo(Generation.of(input.run(), 1, Generation.NONE).number());
           return outcome;
         });

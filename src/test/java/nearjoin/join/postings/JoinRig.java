@@ -122,7 +122,7 @@ final class JoinRig implements AutoCloseable {
     notes = outcome.notes();
     keptFiles.putAll(log.files);
 
-    base = new RunInput.Base(cutoffs, result.blocks(), outcome.carry());
+    base = new RunInput.Base(cutoffs, result.blocks(), outcome.checkpoint());
     return result;
   }
 

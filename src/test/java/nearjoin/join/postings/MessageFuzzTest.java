@@ -73,10 +73,11 @@ class MessageFuzzTest {
         selection.add(i, i % 4);
       }
     }
-    Envelope envelope = new Envelope(GENERATION, 1, 0, 0, new Envelope.Briefing(PLAN, "b", false));
+    Envelope envelope =
+        new Envelope(GENERATION, 1, 0, 0, new Envelope.SessionInit(PLAN, "b", false));
     CountAndChecksum tally = candidates.tally();
     TaskRequest.Id id = new TaskRequest.Id(GENERATION, TaskKind.SHARD, 1, 2, 3);
-    JoinCheckpoint carry =
+    JoinCheckpoint checkpoint =
         new JoinCheckpoint(
             JoinCheckpoint.rules(SETTINGS),
             1,
@@ -93,7 +94,7 @@ class MessageFuzzTest {
             "sampled slots", sampledSlots(), bytes -> FrequencyTable.count(LAYOUT, List.of(bytes))),
         Message.of("revision", new Epoch(1, 2, Set.of("a"), "b").encode(), Epoch::read),
         new Message("ranks", ranks.finish(), bytes -> Ranks.read(bytes, 100_000)),
-        new Message("carry", carry.encode(), bytes -> JoinCheckpoint.usable(bytes, SETTINGS)),
+        new Message("carry", checkpoint.encode(), bytes -> JoinCheckpoint.usable(bytes, SETTINGS)),
         Message.of(
             "selection",
             written(selection.build(new RefinementStep(2, 8))::write),

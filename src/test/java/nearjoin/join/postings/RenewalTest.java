@@ -53,9 +53,9 @@ class RenewalTest {
 
   private static RunInput input(OrderAge age, Position... cutoffs) {
     MatchSettings settings = MatchSettings.DEFAULT;
-    byte[] carry =
+    byte[] checkpoint =
         new JoinCheckpoint(JoinCheckpoint.rules(settings), 1, 0, List.of(), age).encode();
-    RunInput.Base base = new RunInput.Base(named(BASE, BASE), Result.EMPTY.blocks(), carry);
+    RunInput.Base base = new RunInput.Base(named(BASE, BASE), Result.EMPTY.blocks(), checkpoint);
     return new RunInput(3, settings, named(cutoffs), List.of("office-0"), base);
   }
 

@@ -91,7 +91,7 @@ final class MemoryRuns implements OpenRuns {
         .ifPresent(
             run -> {
               Result result = apply(completed.outcome().deltas());
-              base = new Base(run.number(), result, completed.outcome().carry());
+              base = new Base(run.number(), result, completed.outcome().checkpoint());
               published.add(new Published(run, settings, result, completed.outcome().notes()));
               open.removeIf(other -> other.number() <= run.number());
             });

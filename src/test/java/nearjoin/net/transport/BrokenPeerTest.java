@@ -27,13 +27,13 @@ class BrokenPeerTest {
     try (TlsNodes nodes = new TlsNodes(folder)) {
       Node node = nodes.start(nodes.identity("node", PATIENCE), null, 100_000);
       node.transport().serve(ECHO, (_, request) -> request);
-      TransportContext station =
+      TransportContext context =
           TransportContext.of(
               new Shaper(null, null), new Traffic(), 1, new IsolationGuard(() -> {}));
       Handshake broken =
           new Handshake(
               TlsContexts.mutual(nodes.identity("broken", PATIENCE), nodes.authority.nodesRoot()),
-              station,
+              context,
               InetAddress.getLoopbackAddress());
       Random random = new Random(1);
       for (int trial = 0; trial < 40; trial++) {

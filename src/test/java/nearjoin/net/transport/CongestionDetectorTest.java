@@ -17,10 +17,10 @@ class CongestionDetectorTest {
 
   /** A hundred frames a second, from the peers in turn. */
   private static Duration graceAfter(int seconds, int peers, int frameBytes) {
-    CongestionDetector crowding = new CongestionDetector(0);
+    CongestionDetector congestion = new CongestionDetector(0);
     for (int frame = 0; frame < 100 * seconds; frame++) {
-      crowding.note("peer" + frame % peers, frameBytes, frame * 10_000_000L);
+      congestion.note("peer" + frame % peers, frameBytes, frame * 10_000_000L);
     }
-    return Duration.ofNanos(crowding.graceNanos(0));
+    return Duration.ofNanos(congestion.graceNanos(0));
   }
 }

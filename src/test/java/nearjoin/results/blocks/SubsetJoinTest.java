@@ -38,9 +38,9 @@ class SubsetJoinTest {
     List<EquivalenceClasses> classes = twins(sets, oneIn);
     Threshold threshold = new Threshold(5 + random.nextInt(6), 10);
 
-    TwinCounts found = new SubsetJoin(sets, classes, threshold).run();
+    ClassPairCounts found = new SubsetJoin(sets, classes, threshold).run();
 
-    TwinCounts expected = new TwinJoin(sets, classes, threshold).run();
+    ClassPairCounts expected = new ClassJoin(sets, classes, threshold).run();
     assertThat(found.totals().pairsByPercent()).isEqualTo(expected.totals().pairsByPercent());
     assertThat(found.totals().checksum()).isEqualTo(expected.totals().checksum());
     assertThat(found.partners()).isEqualTo(expected.partners());

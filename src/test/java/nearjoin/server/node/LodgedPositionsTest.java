@@ -54,7 +54,7 @@ class LodgedPositionsTest {
       AtomicInteger lodgements = new AtomicInteger();
       cluster.network.intercept(
           (_, _, route) -> {
-            lodgements.addAndGet(route.equals(Lodgement.ROUTE) ? 1 : 0);
+            lodgements.addAndGet(route.equals(PositionReport.ROUTE) ? 1 : 0);
             return MemoryNetwork.Verdict.DELIVER;
           });
       Thread.sleep(TestCluster.TIMING.patience().multipliedBy(3));
@@ -79,16 +79,16 @@ class LodgedPositionsTest {
             latest,
             new Position(1, 4, 44, 4, 40),
             new Position(0, 9, 99, 9, 90))) {
-      state.apply(new Entry.LodgePositions(Map.of("b", lodged)));
+      state.apply(new Entry.ReportPositions(Map.of("b", lodged)));
     }
     assertThat(state.position("b")).contains(latest);
   }
 
   @Test
   void aMangledLodgementIsReadOrRefused() {
-    Lodgement lodgement = new Lodgement(new Position(0, 50_000, -7, 49_000, 30_000_000), -3);
-    assertThat(Lodgement.decode(lodgement.encode())).isEqualTo(lodgement);
-    Fuzz.DEFAULT.check(lodgement.encode(), Lodgement::decode);
+    PositionReport report = new PositionReport(new Position(0, 50_000, -7, 49_000, 30_000_000), -3);
+    assertThat(PositionReport.decode(report.encode())).isEqualTo(report);
+    Fuzz.DEFAULT.check(report.encode(), PositionReport::decode);
   }
 
   /** Asks as the office does at a start. */

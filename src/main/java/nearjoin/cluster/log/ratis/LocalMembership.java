@@ -30,8 +30,8 @@ final class LocalMembership {
     this.self = log.server().getId();
   }
 
-  /** See {@link PeerLogStatus#sidelined}. */
-  boolean isSidelined() {
+  /** See {@link PeerLogStatus#inReconfiguration}. */
+  boolean isInReconfiguration() {
     RaftConfiguration group = log.division().getRaftConf();
     Collection<RaftPeer> before = group.getPreviousPeers();
     return !isAmong(group.getCurrentPeers()) || (!before.isEmpty() && !isAmong(before));

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  * @param voters those of the newest configuration in its log
  * @param leads whether it has won its term, even if it has committed nothing yet
  * @param lostLog whether its log is empty because it set a damaged one aside
- * @param sidelined whether that configuration lacks it, or is just adding or removing it. Ratis
- *     does not let such a voter stand for election after a start
+ * @param inReconfiguration whether that configuration lacks it, or is just adding or removing it.
+ *     Ratis does not let such a voter stand for election after a start
  * @param epochEnds its last entry in each of the {@link Epochs} before that of {@code last}
  * @param nextEpoch the one that it would begin, should the voters need a new one
  */
@@ -22,7 +22,7 @@ record PeerLogStatus(
     @JsonProperty("voters") List<String> voters,
     @JsonProperty("leads") boolean leads,
     @JsonProperty("lostLog") boolean lostLog,
-    @JsonProperty("sidelined") boolean sidelined,
+    @JsonProperty("sidelined") boolean inReconfiguration,
     @JsonProperty("epochEnds") List<LogPosition> epochEnds,
     @JsonProperty("nextEpoch") long nextEpoch) {
 

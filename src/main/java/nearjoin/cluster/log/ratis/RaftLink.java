@@ -64,8 +64,8 @@ final class RaftLink implements RaftServerRpc {
   void deliverTo(Receivers receivers, LogStateMachine machine) {
     snapshotRetries = new SnapshotRetries(machine, timing);
     unsureOfVoters = receivers::isUnsureOfVoters;
-    // Of the sidelined, only one that is being added ever asks for votes.
-    joining = () -> receivers.own().get().sidelined();
+    // Of those in a reconfiguration, only one that is being added ever asks for votes.
+    joining = () -> receivers.own().get().inReconfiguration();
     inbox.deliverTo(receivers);
   }
 

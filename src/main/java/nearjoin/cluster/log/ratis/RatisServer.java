@@ -146,7 +146,7 @@ final class RatisServer implements AutoCloseable {
         voters(),
         alive() && division.getInfo().isLeader(),
         afterDamage && last.equals(LogPosition.NONE),
-        membership.isSidelined(),
+        membership.isInReconfiguration(),
         log.epochEndsBefore(last),
         Math.max(openedInEpoch, last.epoch() + 1));
   }

@@ -139,7 +139,7 @@ final class RecoveryProtocol {
     LogPosition last =
         best(Stream.concat(
                 first.stream().filter(PeerLogStatus::leads),
-                second.stream().filter(voter -> !voter.sidelined())))
+                second.stream().filter(voter -> !voter.inReconfiguration())))
             .map(PeerLogStatus::last)
             .orElse(LogPosition.NONE);
     // Empty disks must not found a new cluster over the only log that is left, whoever holds it.

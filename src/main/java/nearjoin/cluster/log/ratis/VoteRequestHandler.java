@@ -39,7 +39,7 @@ record VoteRequestHandler(RecoveryProtocol recovery) {
   }
 
   private static boolean needsFloor(RequestVoteRequestProto request, PeerLogStatus own) {
-    return own.sidelined() || isFromNewcomer(request, own);
+    return own.inReconfiguration() || isFromNewcomer(request, own);
   }
 
   /** Whether the candidate became a voter in a part of the log that this one lacks. */
@@ -57,7 +57,7 @@ record VoteRequestHandler(RecoveryProtocol recovery) {
   private RequestVoteReplyProto castByFloor(RequestVoteRequestProto request, Receivers voter) {
     long term = request.getCandidateTerm();
     if (request.getPreVote()) {
-      return ballot(request, isUpToDate(request, voter.membership()), term);
+      return voteReply(request, isUpToDate(request, voter.membership()), term);
     }
     boolean unspent = recovery.raiseTo(term);
     // Only now can Ratis neither stand in this term nor get further in an earlier one.
@@ -68,7 +68,7 @@ record VoteRequestHandler(RecoveryProtocol recovery) {
     if (granted) {
       voter.votes().spend(term);
     }
-    return ballot(request, granted, Math.max(term, settled.term()));
+    return voteReply(request, granted, Math.max(term, settled.term()));
   }
 
   /** A refusal names the floor's term, so that the candidate's next election lies above it. */
@@ -80,10 +80,10 @@ record VoteRequestHandler(RecoveryProtocol recovery) {
             .allowsVote(request.getCandidateTerm(), request.getPreVote(), lastEntry(request))) {
       return Optional.empty();
     }
-    return Optional.of(ballot(request, false, recovery.term()));
+    return Optional.of(voteReply(request, false, recovery.term()));
   }
 
-  private static RequestVoteReplyProto ballot(
+  private static RequestVoteReplyProto voteReply(
       RequestVoteRequestProto request, boolean granted, long term) {
     RaftRpcReplyProto.Builder header =
         RaftRpcReplyProto.newBuilder().setReplyId(request.getServerRequest().getReplyId());

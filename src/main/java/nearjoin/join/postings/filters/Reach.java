@@ -10,7 +10,7 @@ final class Reach implements Partners {
   private static final long NOTHING = Long.MIN_VALUE / 2;
   private static final int NO_OFFICE = -1;
 
-  private final CandidateFilter sieve;
+  private final CandidateFilter filter;
   private final int weight;
   private final int shortest;
   private final long[] best;
@@ -20,9 +20,9 @@ final class Reach implements Partners {
   private final long[] second;
 
   /** The partners' tail lengths lie from {@code shortest} to {@code longest}. */
-  Reach(CandidateFilter sieve, int[] partners, int shortest, int longest) {
-    this.sieve = sieve;
-    this.weight = sieve.bounds().weight();
+  Reach(CandidateFilter filter, int[] partners, int shortest, int longest) {
+    this.filter = filter;
+    this.weight = filter.bounds().weight();
     this.shortest = shortest;
     best = new long[longest - shortest + 1];
     bestOffices = new int[best.length];
@@ -30,7 +30,9 @@ final class Reach implements Partners {
     second = best.clone();
     for (int handle : partners) {
       offer(
-          sieve.tailLength(handle) - shortest, sieve.slack(handle), sieve.source().office(handle));
+          filter.tailLength(handle) - shortest,
+          filter.slack(handle),
+          filter.source().office(handle));
     }
     for (int at = 1; at < best.length; at++) {
       spread(at - 1, at);
@@ -42,10 +44,10 @@ final class Reach implements Partners {
 
   @Override
   public boolean hasPartnerFor(int handle) {
-    int place = sieve.tailLength(handle) - shortest;
+    int place = filter.tailLength(handle) - shortest;
     int at = Math.max(0, Math.min(place, best.length - 1));
-    long offered = bestOffices[at] == sieve.source().office(handle) ? second[at] : best[at];
-    return offered + sieve.slack(handle) >= (long) weight * Math.abs(place - at);
+    long offered = bestOffices[at] == filter.source().office(handle) ? second[at] : best[at];
+    return offered + filter.slack(handle) >= (long) weight * Math.abs(place - at);
   }
 
   /** The second can only count where its best's office is the best already, so needs no name. */

@@ -1,8 +1,8 @@
 package nearjoin.join.postings.filters;
 
 /**
- * The levels by which a posting reveals itself. It climbs only while another office has a posting
- * that it cannot be told apart from.
+ * The levels by which a posting reveals itself. It reveals more only while another office has a
+ * posting that it cannot be told apart from.
  */
 public final class RefinementLevels {
   /** The census has counted the posting, and nothing more is known. */

@@ -11,10 +11,10 @@ import nearjoin.common.codec.ByteWriter;
  */
 public record Generation(long number, long base) {
   public static final long NONE = 0;
-  private static final int REVISION_BITS = 16;
+  private static final int EPOCH_BITS = 16;
 
-  public static Generation of(long run, int revision, long base) {
-    return new Generation((run << REVISION_BITS) + revision + 1, base);
+  public static Generation of(long run, int epoch, long base) {
+    return new Generation((run << EPOCH_BITS) + epoch + 1, base);
   }
 
   public ByteWriter write(ByteWriter out) {

@@ -5,7 +5,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 
 /**
- * An office's own account of a run, for the leader's ledger.
+ * An office's own account of a run, for the leader's completeness check.
  *
  * @param postings the keys of all its postings, shard by shard
  * @param died the versions that were live in the base run and are not now

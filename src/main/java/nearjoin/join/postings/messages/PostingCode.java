@@ -21,11 +21,11 @@ public final class PostingCode {
   private final NumberModel leads = new NumberModel(CountedKeys.CONTEXTS, 3);
   private final NumberModel sizes = new NumberModel(SIZE_CONTEXTS, 4);
   private final Bounds bounds;
-  private final RefinementStep stride;
+  private final RefinementStep step;
 
-  public PostingCode(Bounds bounds, RefinementStep stride) {
+  public PostingCode(Bounds bounds, RefinementStep step) {
     this.bounds = bounds;
-    this.stride = stride;
+    this.step = step;
   }
 
   /** Returns the level reached. */
@@ -62,7 +62,7 @@ public final class PostingCode {
 
   /** The level to which this code takes a posting. */
   public int target(int from, Posting posting) {
-    return stride.target(from, posting, bounds);
+    return step.target(from, posting, bounds);
   }
 
   public static int zigzag(int lead) {

@@ -6,16 +6,16 @@ import nearjoin.join.postings.filters.RefinementLevels;
 import nearjoin.join.postings.filters.WideSketch;
 
 /**
- * How far up the {@link RefinementLevels} each posting of a round climbs. Both ends work that out,
- * so it costs no bits.
+ * How far up the {@link RefinementLevels} each posting of a round goes. Both ends work that out, so
+ * it costs no bits.
  *
  * <p>The lead foretells well where a posting will be refuted: two more positions of slack take one
  * more level. So a posting that gives its lead can go straight on to that guess.
  *
- * @param rungs the levels that a posting climbs at least, unless it turns out to be a long record's
+ * @param levels the levels that a posting gains at least, unless it turns out to be a long record's
  * @param bias twice the level that is guessed for a lead of 0, or {@link #NO_GUESS}
  */
-public record RefinementStep(int rungs, int bias) {
+public record RefinementStep(int levels, int bias) {
   public static final int NO_GUESS = 0;
   public static final int MAX_BIAS = 2 * RefinementLevels.TOP;
   public static final RefinementStep TO_THE_TOP =
@@ -26,7 +26,7 @@ public record RefinementStep(int rungs, int bias) {
 
   /** The size, which may be unknown yet, never decides whether the size is revealed. */
   public int target(int from, Posting posting, Bounds bounds) {
-    int least = Math.min(RefinementLevels.TOP, from + rungs);
+    int least = Math.min(RefinementLevels.TOP, from + levels);
     if (from >= RefinementLevels.SIZE || bias == NO_GUESS) {
       return least;
     }

@@ -9,30 +9,29 @@ import nearjoin.common.codec.RangeEncoder;
 import nearjoin.join.postings.filters.RefinementLevels;
 
 /**
- * Which of an office's postings must climb, and how far.
+ * Which of an office's postings must reveal more, and how much.
  *
  * @param kept one well-predicted bit for each posting of the round before (for the first round, of
  *     the census); empty if none of them goes on
- * @param added the {@link CountedKeys} of the postings that join the climb here: each one's rank,
- *     and its level plus one
+ * @param added the {@link CountedKeys} of the postings that join the refinement here: each one's
+ *     rank, and its level plus one
  */
-public record Selection(int round, RefinementStep stride, byte[] kept, byte[] added) {
+public record Selection(int round, RefinementStep step, byte[] kept, byte[] added) {
   public static final int FIRST_ROUND = 0;
   private static final int LEVELS = RefinementLevels.TOP + 1;
 
   public void write(ByteWriter out) {
-    out.number(round * LEVELS + stride.rungs()).number(stride.bias()).bytes(kept).bytes(added);
+    out.number(round * LEVELS + step.levels()).number(step.bias()).bytes(kept).bytes(added);
   }
 
   /** Each round raises every list's lowest level, so there are fewer rounds than levels. */
   public static Selection read(ByteReader in) {
     int head = in.below(LEVELS * LEVELS);
     if (head % LEVELS == 0) {
-      throw ByteReader.malformed("a request to climb no level");
+      throw ByteReader.malformed("a request to gain no level");
     }
-    RefinementStep stride =
-        new RefinementStep(head % LEVELS, in.below(RefinementStep.MAX_BIAS + 1));
-    return new Selection(head / LEVELS, stride, in.bytes(), in.bytes());
+    RefinementStep step = new RefinementStep(head % LEVELS, in.below(RefinementStep.MAX_BIAS + 1));
+    return new Selection(head / LEVELS, step, in.bytes(), in.bytes());
   }
 
   /** A cursor whose keys are the ranks of the postings that join. */
@@ -43,7 +42,7 @@ public record Selection(int round, RefinementStep stride, byte[] kept, byte[] ad
   /** The level of the posting at that cursor. */
   public static int startLevel(CountedKeys.Reader joining) {
     if (joining.count() > RefinementLevels.TOP) {
-      throw ByteReader.malformed("a posting that is to climb from the top");
+      throw ByteReader.malformed("a posting that is to go past the top level");
     }
     return joining.count() - 1;
   }
@@ -104,8 +103,8 @@ public record Selection(int round, RefinementStep stride, byte[] kept, byte[] ad
       return tally;
     }
 
-    public Selection build(RefinementStep stride) {
-      return new Selection(round, stride, keepsAny ? kept.finish() : new byte[0], added.finish());
+    public Selection build(RefinementStep step) {
+      return new Selection(round, step, keepsAny ? kept.finish() : new byte[0], added.finish());
     }
   }
 

@@ -23,7 +23,7 @@ import nearjoin.records.store.Snapshot;
 final class OfficeRun implements AutoCloseable {
   private static final String INDEX = "index";
 
-  private record Attempt(int number, Envelope.Briefing briefing, ShardSession session) {}
+  private record Attempt(int number, Envelope.SessionInit init, ShardSession session) {}
 
   private final JoinContext node;
   private final Generation generation;
@@ -59,9 +59,8 @@ final class OfficeRun implements AutoCloseable {
 
   /** Answers from another plan's index would lose pairs unseen. The leader takes a new number. */
   void requirePlanOf(Envelope envelope) {
-    Envelope.Briefing briefing = envelope.briefing();
-    if (!generation.equals(envelope.generation())
-        || (briefing != null && !plan.equals(briefing.plan()))) {
+    Envelope.SessionInit init = envelope.init();
+    if (!generation.equals(envelope.generation()) || (init != null && !plan.equals(init.plan()))) {
       throw new NearjoinException(
           ErrorCode.STATE_LOST, "It has served another plan under this run's number.");
     }
@@ -69,23 +68,23 @@ final class OfficeRun implements AutoCloseable {
 
   synchronized ShardSession session(Envelope envelope) {
     int shard = envelope.shard();
-    Envelope.Briefing briefing = envelope.briefing();
+    Envelope.SessionInit init = envelope.init();
     Attempt known = attempts.get(shard);
     if (known != null && known.number() > envelope.attempt()) {
       throw new NearjoinException(ErrorCode.SUPERSEDED, "Shard " + shard + " has a new owner.");
     }
     if (known != null
         && known.number() == envelope.attempt()
-        && (briefing == null || briefing.equals(known.briefing()))) {
+        && (init == null || init.equals(known.init()))) {
       return known.session();
     }
-    if (briefing == null || shard >= order().shards()) {
-      throw notBriefed();
+    if (init == null || shard >= order().shards()) {
+      throw notInitialised();
     }
     PushedPostingStore guests =
         new PushedPostingStore(node.workspace(), generation, order(), shard);
-    ShardSession session = new ShardSession(index, shard, briefing, guests);
-    attempts.put(shard, new Attempt(envelope.attempt(), briefing, session));
+    ShardSession session = new ShardSession(index, shard, init, guests);
+    attempts.put(shard, new Attempt(envelope.attempt(), init, session));
     return session;
   }
 
@@ -104,9 +103,9 @@ final class OfficeRun implements AutoCloseable {
     }
   }
 
-  static NearjoinException notBriefed() {
+  static NearjoinException notInitialised() {
     return new NearjoinException(
-        ErrorCode.NOT_READY, "It has restarted, and must be briefed again.");
+        ErrorCode.NOT_READY, "It has restarted, and must be initialised again.");
   }
 
   @Override

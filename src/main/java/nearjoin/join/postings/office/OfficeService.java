@@ -32,8 +32,8 @@ public final class OfficeService implements AutoCloseable {
     serveShard(JoinRoutes.CENSUS, ShardSession::census);
     serveShard(JoinRoutes.GUESTS, ShardSession::revealGuests);
     serveShard(JoinRoutes.PUSH, ShardSession::host);
-    serveShard(JoinRoutes.LEADS, ShardSession::climb);
-    serveShard(JoinRoutes.SKETCHES, ShardSession::climb);
+    serveShard(JoinRoutes.LEADS, ShardSession::refine);
+    serveShard(JoinRoutes.SKETCHES, ShardSession::refine);
     serveShard(JoinRoutes.NAMES, ShardSession::name);
     serveShard(JoinRoutes.WIDE, ShardSession::revealWide);
     serve(JoinRoutes.STATEMENT, (run, _, _, answer) -> run.statement().write(answer));
@@ -85,15 +85,15 @@ public final class OfficeService implements AutoCloseable {
         run.requirePlanOf(envelope);
         return run;
       }
-      Envelope.Briefing briefing = envelope.briefing();
-      if (briefing == null) {
-        throw OfficeRun.notBriefed();
+      Envelope.SessionInit init = envelope.init();
+      if (init == null) {
+        throw OfficeRun.notInitialised();
       }
-      TokenOrder order = node.orders().get(envelope.orderDigest(), briefing.orderSource(), caller);
+      TokenOrder order = node.orders().get(envelope.orderDigest(), init.orderSource(), caller);
       return node.cores()
           .compute(
               () -> {
-                OfficeRun next = new OfficeRun(node, envelope.generation(), order, briefing.plan());
+                OfficeRun next = new OfficeRun(node, envelope.generation(), order, init.plan());
                 become(next);
                 return next;
               });

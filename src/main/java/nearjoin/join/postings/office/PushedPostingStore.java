@@ -16,18 +16,18 @@ import nearjoin.join.scratch.ChunkWriter;
 import nearjoin.join.scratch.LostFile;
 
 /**
- * The guests that an office keeps for one shard, from night to night. The owner names each edition,
- * and knows every guest too: if the edition that it expects is gone, it sends them all again. An
- * edition holds each night's arrivals as they came.
+ * The guests that an office keeps for one shard, from night to night. The owner names each state of
+ * them, and knows every guest too: if the state that it expects is gone, it sends them all again. A
+ * state holds each night's arrivals as they came.
  */
 record PushedPostingStore(Workspace workspace, Generation generation, TokenOrder order, int shard) {
   private static final long EMPTY = 0;
 
-  /** Brings the base run's edition into this run, if it is still here. */
-  boolean carryOver(long edition) throws IOException {
+  /** Brings the base run's state into this run, if it is still here. */
+  boolean carryOver(long stateId) throws IOException {
     try {
-      if (edition != EMPTY) {
-        write(edition, readFromBase(edition));
+      if (stateId != EMPTY) {
+        write(stateId, readFromBase(stateId));
       }
       return true;
     } catch (LostFile _) {
@@ -35,38 +35,38 @@ record PushedPostingStore(Workspace workspace, Generation generation, TokenOrder
     }
   }
 
-  /** Saves a new edition with these encoded arrivals, and returns all its guests. */
-  PushedPostings admit(long keptEdition, byte[] arrivals, long newEdition) throws IOException {
-    List<byte[]> parties = keptEdition == EMPTY ? new ArrayList<>() : kept(keptEdition);
+  /** Saves a new state with these encoded arrivals, and returns all its guests. */
+  PushedPostings admit(long keptStateId, byte[] arrivals, long newStateId) throws IOException {
+    List<byte[]> parties = keptStateId == EMPTY ? new ArrayList<>() : kept(keptStateId);
     parties.add(arrivals);
-    write(newEdition, parties);
+    write(newStateId, parties);
     return PushedPostings.decode(parties, order, shard);
   }
 
-  private List<byte[]> kept(long edition) throws IOException {
+  private List<byte[]> kept(long stateId) throws IOException {
     try {
-      return readFromBase(edition);
+      return readFromBase(stateId);
     } catch (LostFile e) {
       throw new NearjoinException(ErrorCode.STATE_LOST, "Its guests are gone.", e);
     }
   }
 
-  private List<byte[]> readFromBase(long edition) throws IOException {
-    try (ChunkReader file = new ChunkReader(workspace.path(generation.base(), name(edition)))) {
+  private List<byte[]> readFromBase(long stateId) throws IOException {
+    try (ChunkReader file = new ChunkReader(workspace.path(generation.base(), name(stateId)))) {
       ByteReader in = file.item();
       return in.list(in::bytes);
     }
   }
 
-  private void write(long edition, List<byte[]> parties) throws IOException {
-    try (ChunkWriter file = new ChunkWriter(workspace.create(generation, name(edition)))) {
+  private void write(long stateId, List<byte[]> parties) throws IOException {
+    try (ChunkWriter file = new ChunkWriter(workspace.create(generation, name(stateId)))) {
       ByteWriter out = file.item();
       out.list(parties, out::bytes);
       file.finish();
     }
   }
 
-  private String name(long edition) {
-    return "guests-%d-%016x".formatted(shard, edition);
+  private String name(long stateId) {
+    return "guests-%d-%016x".formatted(shard, stateId);
   }
 }

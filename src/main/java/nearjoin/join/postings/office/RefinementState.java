@@ -13,8 +13,8 @@ import nearjoin.join.postings.messages.Selection;
 import nearjoin.join.postings.order.TokenOrder;
 
 /**
- * An office's postings in the latest round of one climb, and the level that each has reached. The
- * next selection is told against them.
+ * An office's postings in the latest round of one refinement, and the level that each has reached.
+ * The next selection is told against them.
  */
 final class RefinementState {
   private final ShardPostings postings;
@@ -36,7 +36,7 @@ final class RefinementState {
   }
 
   /** Returns the selected postings' next bits, and adds their ranks to the tally. */
-  synchronized byte[] climb(Selection selection, CountAndChecksum tally) {
+  synchronized byte[] refine(Selection selection, CountAndChecksum tally) {
     ByteArrayList keptLevels = new ByteArrayList();
     BitSet selected = selection.kept().length > 0 ? kept(selection, keptLevels) : new BitSet();
     for (CountedKeys.Reader added = selection.added(postings.size()); added.next(); ) {
@@ -44,7 +44,7 @@ final class RefinementState {
     }
     byte[] reached = new byte[selected.cardinality()];
     RangeEncoder out = new RangeEncoder();
-    PostingCode code = new PostingCode(order.bounds(), selection.stride());
+    PostingCode code = new PostingCode(order.bounds(), selection.step());
     CountedKeys.Reader added = selection.added(postings.size());
     added.next();
     int keptSeen = 0;

@@ -27,22 +27,22 @@ final class ShardSession {
   private final PrefixIndex index;
   private final TokenOrder order;
   private final ShardPostings postings;
-  private final PushedPostingStore guestBook;
-  private final Envelope.Briefing briefing;
+  private final PushedPostingStore guestStore;
+  private final Envelope.SessionInit init;
   private final int shard;
   private final BitSet newPostings;
-  private final RefinementState climbers;
+  private final RefinementState refinement;
 
   ShardSession(
-      PrefixIndex index, int shard, Envelope.Briefing briefing, PushedPostingStore guestBook) {
+      PrefixIndex index, int shard, Envelope.SessionInit init, PushedPostingStore guestStore) {
     this.index = index;
     this.order = index.order();
     this.postings = index.shard(shard);
-    this.guestBook = guestBook;
-    this.briefing = briefing;
+    this.guestStore = guestStore;
+    this.init = init;
     this.shard = shard;
     this.newPostings = postings.from(firstNewPointer());
-    this.climbers = new RefinementState(postings, order, shard, newPostings);
+    this.refinement = new RefinementState(postings, order, shard, newPostings);
   }
 
   /**
@@ -50,7 +50,7 @@ final class ShardSession {
    * the ranks that have been shed, which on most nights take no byte.
    */
   void census(ByteReader request, ByteWriter answer) throws IOException {
-    boolean hasGuests = guestBook.carryOver(request.fixed(Long.BYTES));
+    boolean hasGuests = guestStore.carryOver(request.fixed(Long.BYTES));
     CountedKeys.Writer keys = new CountedKeys.Writer(key -> order.tier(shard, key));
     PostingCursor each = new PostingCursor(postings, newPostings);
     for (boolean more = each.next(); more; ) {
@@ -63,50 +63,50 @@ final class ShardSession {
     }
     new CountAndChecksum().write(answer);
     answer.flag(hasGuests).bytes(keys.finish());
-    if (!briefing.wholeShard()) {
+    if (!init.wholeShard()) {
       answer.raw(index.shedRanks(shard));
     }
   }
 
   /** The ranks of the own postings that some guest leaves in doubt. */
   void host(ByteReader request, ByteWriter answer) throws IOException {
-    long keptEdition = request.fixed(Long.BYTES);
-    long newEdition = request.fixed(Long.BYTES);
+    long keptStateId = request.fixed(Long.BYTES);
+    long newStateId = request.fixed(Long.BYTES);
     byte[] encoded = request.bytes();
     PushedPostings arrivals = PushedPostings.decode(List.of(encoded), order, shard);
-    PushedPostings everyone = guestBook.admit(keptEdition, encoded, newEdition);
+    PushedPostings everyone = guestStore.admit(keptStateId, encoded, newStateId);
     arrivals.tally().write(answer);
     answer.bytes(
         new LocalProbe(postings, order.bounds(), firstNewPointer()).doubt(arrivals, everyone));
   }
 
   /**
-   * The selected postings' next bits. The rest of the request is the ranks of an errand: in the
-   * first round the guests to reveal, and later the postings to name.
+   * The selected postings' next bits. The rest of the request is the ranks of a piggybacked
+   * look-up: in the first round the guests to reveal, and later the postings to name.
    */
-  void climb(ByteReader request, ByteWriter answer) {
+  void refine(ByteReader request, ByteWriter answer) {
     List<Selection> selections = request.list(() -> Selection.read(request));
     if (selections.isEmpty()) {
-      throw ByteReader.malformed("a request to climb with no selection");
+      throw ByteReader.malformed("a request to refine with no selection");
     }
-    BitSet errand = Ranks.read(request.raw(request.remaining()), postings.size());
+    BitSet piggyback = Ranks.read(request.raw(request.remaining()), postings.size());
     selections
         .subList(0, selections.size() - 1)
-        .forEach(replayed -> climbers.climb(replayed, new CountAndChecksum()));
+        .forEach(replayed -> refinement.refine(replayed, new CountAndChecksum()));
     CountAndChecksum tally = new CountAndChecksum();
-    byte[] bits = climbers.climb(selections.getLast(), tally);
+    byte[] bits = refinement.refine(selections.getLast(), tally);
     boolean isFirst = selections.getLast().round() == Selection.FIRST_ROUND;
-    byte[] extra = isFirst ? guests(errand, tally) : names(errand, tally);
+    byte[] extra = isFirst ? guests(piggyback, tally) : names(piggyback, tally);
     tally.write(answer);
-    answer.bytes(bits).raw(errand.isEmpty() ? new byte[0] : extra);
+    answer.bytes(bits).raw(piggyback.isEmpty() ? new byte[0] : extra);
   }
 
   void revealGuests(ByteReader request, ByteWriter answer) {
-    runErrand(this::guests, request, answer);
+    answerPiggyback(this::guests, request, answer);
   }
 
   void name(ByteReader request, ByteWriter answer) {
-    runErrand(this::names, request, answer);
+    answerPiggyback(this::names, request, answer);
   }
 
   /** The wide sketches of the records behind these postings. */
@@ -121,11 +121,13 @@ final class ShardSession {
     answer.raw(words.toBytes());
   }
 
-  /** For an errand that has a request of its own, instead of riding with a round. */
-  private void runErrand(
-      BiFunction<BitSet, CountAndChecksum, byte[]> errand, ByteReader request, ByteWriter answer) {
+  /** For a piggybacked look-up that has a request of its own, instead of riding with a round. */
+  private void answerPiggyback(
+      BiFunction<BitSet, CountAndChecksum, byte[]> piggyback,
+      ByteReader request,
+      ByteWriter answer) {
     CountAndChecksum tally = new CountAndChecksum();
-    byte[] found = errand.apply(Ranks.read(request.bytes(), postings.size()), tally);
+    byte[] found = piggyback.apply(Ranks.read(request.bytes(), postings.size()), tally);
     tally.write(answer);
     answer.bytes(found);
   }
@@ -150,7 +152,7 @@ final class ShardSession {
         tally,
         each -> {
           long sequence = each.sequence();
-          out.raw(index.isLive(sequence) ? sequence : 0, briefing.plan().sequenceBits());
+          out.raw(index.isLive(sequence) ? sequence : 0, init.plan().sequenceBits());
         });
     return out.finish();
   }
@@ -163,6 +165,6 @@ final class ShardSession {
   }
 
   private int firstNewPointer() {
-    return briefing.wholeShard() ? 0 : index.firstNewPointer();
+    return init.wholeShard() ? 0 : index.firstNewPointer();
   }
 }

@@ -19,7 +19,7 @@ final class BaseState implements AutoCloseable {
   private final ListFile.@Nullable Reader file;
   private final int[] newNumbers;
   private final boolean keepsNumbers;
-  private final long[] guestEditions;
+  private final long[] guestStateIds;
 
   /** Empty if either file is missing or damaged in any part. */
   BaseState(Path path, Path wideTable, List<OfficePlan> plans) throws IOException {
@@ -34,10 +34,10 @@ final class BaseState implements AutoCloseable {
     List<ListFile.Office> earlier = file == null ? List.of() : file.offices();
     newNumbers = earlier.stream().mapToInt(o -> continuing.getOrDefault(o.name(), GONE)).toArray();
     keepsNumbers = Arrays.equals(newNumbers, Handles.range(0, newNumbers.length));
-    guestEditions = new long[plans.size()];
+    guestStateIds = new long[plans.size()];
     for (int office = 0; office < newNumbers.length; office++) {
       if (newNumbers[office] != GONE) {
-        guestEditions[newNumbers[office]] = earlier.get(office).guests();
+        guestStateIds[newNumbers[office]] = earlier.get(office).guests();
       }
     }
   }
@@ -46,8 +46,8 @@ final class BaseState implements AutoCloseable {
     return file == null;
   }
 
-  long guestEdition(int office) {
-    return guestEditions[office];
+  long guestStateId(int office) {
+    return guestStateIds[office];
   }
 
   /** How many offices the base run had. */

@@ -17,8 +17,8 @@ import nearjoin.join.postings.messages.RefinementStep;
 
 /**
  * Takes the open lists up the {@link RefinementLevels}, a {@link RefinementStep} a round. A posting
- * leaves the climb once all its partners are refuted, and those still in doubt at the end are the
- * shard's candidates.
+ * leaves the refinement once all its partners are refuted, and those still in doubt at the end are
+ * the shard's candidates.
  */
 final class CandidateRefiner {
   /** In a longer list, chance alone brings pairs that look like matches. */
@@ -27,7 +27,7 @@ final class CandidateRefiner {
   private final ShardRpcClient conversation;
   private final Rows rows;
   private final Bounds bounds;
-  private final MixedLevelFilter sieve;
+  private final MixedLevelFilter filter;
   private final Survivors survivors;
 
   /** The survivors that more bits of their own could refute. None, once their list has stopped. */
@@ -37,17 +37,17 @@ final class CandidateRefiner {
   private final byte[] levels;
 
   private final IntLongHashMap names = new IntLongHashMap();
-  private int[] climbing;
+  private int[] refining;
 
   CandidateRefiner(ShardRpcClient conversation, Rows rows, Bounds bounds) {
     this.conversation = conversation;
     this.rows = rows;
     this.bounds = bounds;
-    this.sieve = new MixedLevelFilter(bounds, rows, rows::level);
+    this.filter = new MixedLevelFilter(bounds, rows, rows::level);
     this.survivors = new Survivors(rows);
     this.lagging = new Survivors(rows);
     this.levels = new byte[rows.lists()];
-    this.climbing = Handles.range(0, rows.lists());
+    this.refining = Handles.range(0, rows.lists());
   }
 
   /** Goes on from the first round. */
@@ -55,8 +55,8 @@ final class CandidateRefiner {
     Round round = first;
     long laggards =
         cores.compute(() -> compare(list -> Handles.range(rows.start(list), rows.end(list))));
-    while (climbing.length > 0) {
-      round = climb(round, pricing.next(laggards), cores);
+    while (refining.length > 0) {
+      round = refine(round, pricing.next(laggards), cores);
       laggards = cores.compute(() -> compare(survivors::of));
     }
   }
@@ -92,14 +92,14 @@ final class CandidateRefiner {
     survivors.set(list, doubted);
   }
 
-  private Round climb(Round before, RefinementStep stride, ComputePool cores)
+  private Round refine(Round before, RefinementStep step, ComputePool cores)
       throws InterruptedException {
-    boolean isLast = stride.equals(RefinementStep.TO_THE_TOP);
+    boolean isLast = step.equals(RefinementStep.TO_THE_TOP);
     // This round should be the last, so nobody waits in it, and it brings the names too.
     Round round = cores.compute(() -> select(before, isLast));
     IntStream toName = isLast ? rowsInDoubt().filter(this::isWorthNaming) : IntStream.empty();
     VersionIdLookup naming = cores.compute(() -> new VersionIdLookup(conversation, rows, toName));
-    List<RangeDecoder> named = round.exchange(stride, naming.ranks());
+    List<RangeDecoder> named = round.exchange(step, naming.ranks());
     cores.run(
         () -> {
           round.absorb(rows, bounds);
@@ -110,7 +110,7 @@ final class CandidateRefiner {
 
   private Round select(Round before, boolean isLast) {
     Round round = before.next();
-    for (int list : climbing) {
+    for (int list : refining) {
       int[] asked = isLast ? worthAsking(survivors.of(list), survivors.of(list)) : lagging.of(list);
       for (int row : asked) {
         round.ask(rows.office(row), row);
@@ -120,19 +120,19 @@ final class CandidateRefiner {
     return round;
   }
 
-  /** Drops what is refuted, and returns how many rows lag in the lists that climb on. */
+  /** Drops what is refuted, and returns how many rows lag in the lists that go on. */
   private long compare(IntFunction<int[]> rowsOf) {
     long laggards =
-        Arrays.stream(climbing)
+        Arrays.stream(refining)
             .parallel()
             .mapToLong(list -> refute(list, rowsOf.apply(list)))
             .sum();
-    climbing = Handles.where(climbing, lagging::anyIn);
+    refining = Handles.where(refining, lagging::anyIn);
     return laggards;
   }
 
   private int refute(int list, int[] before) {
-    MixedLevelFilter.Doubts doubts = sieve.sift(before);
+    MixedLevelFilter.Doubts doubts = filter.sift(before);
     int[] doubted = doubts.all();
     survivors.set(list, doubted);
     levels[list] = (byte) doubts.level();

@@ -6,9 +6,9 @@ import nearjoin.join.postings.messages.Selection;
 import nearjoin.join.postings.owner.TokenList.Entry;
 
 /**
- * Who climbs first: in the open lists that have no host, every posting of which nothing is saved.
- * The census alone decides that, so the round need not wait for the {@link Push}, and fetches its
- * guests.
+ * Who is refined first: in the open lists that have no host, every posting of which nothing is
+ * saved. The census alone decides that, so the round need not wait for the {@link Push}, and
+ * fetches its guests.
  */
 final class FirstRound {
   private FirstRound() {}

@@ -35,13 +35,13 @@ final class KeyCountMerge {
         Parallel.mapToTheEnd(
             conversation.officeCount(),
             office -> {
-              long edition = base.guestEdition(office);
+              long stateId = base.guestStateId(office);
               ByteReader in =
                   conversation.ask(
                       office,
                       JoinRoutes.CENSUS,
                       new CountAndChecksum(),
-                      out -> out.fixed(edition, Long.BYTES));
+                      out -> out.fixed(stateId, Long.BYTES));
               return new Answer(
                   in.flag(),
                   new CountedKeys.Reader(
@@ -52,12 +52,12 @@ final class KeyCountMerge {
     this.shedRanks = new DeletedRanks(answers.stream().map(Answer::shed).toList());
   }
 
-  /** The edition of the guests that this office still keeps, or 0. */
-  long guestEdition(int office) {
-    return answers.get(office).hasGuests() ? base.guestEdition(office) : 0;
+  /** The id of the state of guests that this office still keeps, or 0. */
+  long guestStateId(int office) {
+    return answers.get(office).hasGuests() ? base.guestStateId(office) : 0;
   }
 
-  /** Of the lists read so far, for the ledger. */
+  /** Of the lists read so far, for the completeness check. */
   List<CountAndChecksum> postings() {
     return postings;
   }

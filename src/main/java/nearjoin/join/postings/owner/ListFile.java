@@ -13,7 +13,7 @@ import nearjoin.join.scratch.ChunkWriter;
  * ListCode}.
  */
 final class ListFile {
-  /** An office of the run that wrote the file, and the edition of the guests that it keeps. */
+  /** An office of the run that wrote the file, and the id of the state of guests that it keeps. */
   record Office(String name, long guests) {}
 
   private ListFile() {}

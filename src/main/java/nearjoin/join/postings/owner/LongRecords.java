@@ -18,13 +18,14 @@ import nearjoin.join.scratch.MappedFiles;
 import nearjoin.join.shared.VersionId;
 
 /**
- * The last filter, for records that the ladder cannot tell apart. Each sends one {@link WideSketch}
- * for all its postings in the shard, so bytes grow with a record's length and not with its square.
+ * The last filter, for records that the refinement levels cannot tell apart. Each sends one {@link
+ * WideSketch} for all its postings in the shard, so bytes grow with a record's length and not with
+ * its square.
  */
 record LongRecords(
     ShardRpcClient conversation,
     Rows rows,
-    CandidateRefiner climb,
+    CandidateRefiner refine,
     Bounds bounds,
     WideTable table) {
   private static final int WORDS_AT_ONCE = 1 << 17;
@@ -33,20 +34,20 @@ record LongRecords(
     List<IntArrayList> spokesmen = placeRecords();
     cores.run(() -> table.map(files));
     Parallel.forEach(spokesmen.size(), office -> fetch(office, spokesmen.get(office)));
-    cores.run(() -> climb.listsInDoubt().parallel().forEach(this::refute));
+    cores.run(() -> refine.listsInDoubt().parallel().forEach(this::refute));
   }
 
   /** Some of a list's survivors, as they look with the wide sketches. */
   PostingList compare(int list, int[] survivors) {
-    return new PostingList(bounds, climb.level(list), wideRows(), survivors);
+    return new PostingList(bounds, refine.level(list), wideRows(), survivors);
   }
 
   private void refute(int list) {
-    int[] survivors = climb.survivors(list);
+    int[] survivors = refine.survivors(list);
     if (Handles.where(survivors, row -> width(row) > 0).length > 0) {
       int[] live = Handles.where(survivors, row -> rows.widePlace(row) != WideTable.DEAD);
-      climb.keepOnly(
-          list, new CandidateFilter(bounds, climb.level(list), wideRows()).inDoubt(live));
+      refine.keepOnly(
+          list, new CandidateFilter(bounds, refine.level(list), wideRows()).inDoubt(live));
     }
   }
 
@@ -56,7 +57,7 @@ record LongRecords(
     LongIntHashMap places = new LongIntHashMap();
     places.put(VersionIdLookup.DEAD, WideTable.DEAD);
     IntStream unplaced =
-        climb
+        refine
             .rowsInDoubt()
             .filter(row -> width(row) > 0 && rows.widePlace(row) == WideTable.NOT_ASKED);
     new VersionIdLookup(conversation, rows, unplaced)

@@ -57,7 +57,7 @@ final class Push {
   /** Chooses the list's host, if pushing is cheaper than pulling, and notes the guests it lacks. */
   void plan(TokenList list) {
     boolean hostHasOldGuests =
-        list.host != TokenList.NO_HOST && census.guestEdition(list.host) != 0;
+        list.host != TokenList.NO_HOST && census.guestStateId(list.host) != 0;
     boolean isOpen = list.isOpen();
     if (isOpen) {
       list.host = chooseHost(list, hostHasOldGuests);
@@ -86,17 +86,17 @@ final class Push {
     return ranks;
   }
 
-  /** Has each host check the guests that their homes revealed, and keep them as a new edition. */
-  void run(List<RangeDecoder> revealed, long newEdition) throws InterruptedException {
+  /** Has each host check the guests that their homes revealed, and keep them as a new state. */
+  void run(List<RangeDecoder> revealed, long newStateId) throws InterruptedException {
     List<PushedPostings> arrivals = readGuests(revealed);
     doubted =
         Parallel.map(
             mustCheck.length,
-            host -> mustCheck[host] ? check(host, arrivals.get(host), newEdition) : new BitSet());
+            host -> mustCheck[host] ? check(host, arrivals.get(host), newStateId) : new BitSet());
   }
 
-  long guestEdition(int office, long newEdition) {
-    return mustCheck[office] ? newEdition : census.guestEdition(office);
+  long guestStateId(int office, long newStateId) {
+    return mustCheck[office] ? newStateId : census.guestStateId(office);
   }
 
   boolean isDoubted(int host, int rank) {
@@ -149,17 +149,17 @@ final class Push {
     return arrivals;
   }
 
-  private BitSet check(int host, PushedPostings arrivals, long newEdition)
+  private BitSet check(int host, PushedPostings arrivals, long newStateId)
       throws InterruptedException {
     byte[] guests = arrivals.encode(order, shard);
-    long kept = census.guestEdition(host);
+    long kept = census.guestStateId(host);
     byte[] ranks =
         conversation
             .ask(
                 host,
                 JoinRoutes.PUSH,
                 arrivals.tally(),
-                out -> out.fixed(kept, Long.BYTES).fixed(newEdition, Long.BYTES).bytes(guests))
+                out -> out.fixed(kept, Long.BYTES).fixed(newStateId, Long.BYTES).bytes(guests))
             .bytes();
     return Ranks.read(ranks, (int) census.postings().get(host).count());
   }

@@ -12,7 +12,7 @@ import nearjoin.join.postings.messages.RefinementStep;
 import nearjoin.join.postings.messages.Selection;
 
 /**
- * The postings that are to climb: as each office's request, and as the owner's rows.
+ * The postings that are to be refined: as each office's request, and as the owner's rows.
  *
  * <p>Each office's messages are coded apart from the others', so that is shared out among cores.
  * One office's rows lie far apart, though, and would each cost a wait for memory. So a core takes a
@@ -26,7 +26,7 @@ final class Round {
   private final List<Selection.Builder> selections;
   private final int[] laneOfOffice;
   private final List<RowSet> askedByLane = Stream.generate(RowSet::new).limit(LANES).toList();
-  private RefinementStep stride = RefinementStep.TO_THE_TOP;
+  private RefinementStep step = RefinementStep.TO_THE_TOP;
   private List<ShardRpcClient.Reply> replies = List.of();
 
   Round(int number, ShardRpcClient conversation) {
@@ -60,17 +60,17 @@ final class Round {
         .forEach(lane -> select(before.askedByLane.get(lane), askedByLane.get(lane), rows));
   }
 
-  /** Asks the offices. Returns their answers to the errands, which ride with the round. */
-  List<RangeDecoder> exchange(RefinementStep chosen, List<Ranks> errands)
+  /** Asks the offices. Returns their answers to the look-ups that are piggybacked on the round. */
+  List<RangeDecoder> exchange(RefinementStep chosen, List<Ranks> piggybacks)
       throws InterruptedException {
-    stride = chosen;
-    replies = conversation.climb(selections, stride, errands);
-    return replies.stream().map(ShardRpcClient.Reply::errand).toList();
+    step = chosen;
+    replies = conversation.refine(selections, step, piggybacks);
+    return replies.stream().map(ShardRpcClient.Reply::piggyback).toList();
   }
 
   /** Raises the rows by the offices' answers. */
   void absorb(Rows rows, Bounds bounds) {
-    List<PostingCode> codes = conversation.forEachOffice(() -> new PostingCode(bounds, stride));
+    List<PostingCode> codes = conversation.forEachOffice(() -> new PostingCode(bounds, step));
     askedByLane.parallelStream().forEach(lane -> absorb(lane, rows, codes));
     replies = List.of();
   }

@@ -6,7 +6,7 @@ import nearjoin.join.postings.messages.RefinementStep;
 
 /**
  * Weighs bits against rounds. A round costs about 330 bytes an office in packets, TLS and
- * envelopes, however little it says. Where postings are few, it is cheaper to climb several levels
+ * envelopes, however little it says. Where postings are few, it is cheaper to gain several levels
  * at once, though some would have dropped out on the way. No choice here can change a result.
  *
  * <p>The limits are postings for the average office, in one round of one shard.
@@ -14,7 +14,7 @@ import nearjoin.join.postings.messages.RefinementStep;
 record RoundPlanner(int offices, long records) {
   private static final int MOST_FOR_A_BOLD_GUESS = 1500;
   private static final int MOST_FOR_ANY_GUESS = 8000;
-  private static final int MOST_FOR_TWO_RUNGS = 600;
+  private static final int MOST_FOR_TWO_LEVELS = 600;
   private static final int MOST_FOR_THE_TOP = 15;
 
   /** With this bias, about one posting in seven needs more than the guess. */
@@ -37,10 +37,13 @@ record RoundPlanner(int offices, long records) {
     return new RefinementStep(1, exceeds(postings, MOST_FOR_A_BOLD_GUESS) ? bias - 2 : bias);
   }
 
-  /** Those that give their lead now were left in doubt by a guest, so they will climb far. */
+  /**
+   * Those that give their lead now were left in doubt by a guest, so they will need many levels.
+   */
   RefinementStep next(long laggards) {
     return exceeds(laggards, MOST_FOR_THE_TOP)
-        ? new RefinementStep(exceeds(laggards, MOST_FOR_TWO_RUNGS) ? 1 : 2, RefinementStep.MAX_BIAS)
+        ? new RefinementStep(
+            exceeds(laggards, MOST_FOR_TWO_LEVELS) ? 1 : 2, RefinementStep.MAX_BIAS)
         : RefinementStep.TO_THE_TOP;
   }
 

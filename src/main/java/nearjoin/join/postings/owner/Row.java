@@ -66,7 +66,7 @@ final class Row {
     row.place = (int) (head >>> PLACE_SHIFT);
     row.level = (int) head & LEVEL_MASK;
     if (head >>> PLACE_SHIFT > Integer.MAX_VALUE || row.level > RefinementLevels.TOP) {
-      throw ByteReader.malformed("a posting on no level of the ladder, or with no rank");
+      throw ByteReader.malformed("a posting on no level, or with no rank");
     }
     if ((head & IS_WIDE) != 0) {
       row.widePlace = in.smallNumber();

@@ -9,7 +9,7 @@ import nearjoin.join.postings.owner.TokenList.Entry;
 /**
  * Lays out a row for each posting of an open list of which nothing is saved, unless it stays at
  * home. Guests and the {@link FirstRound} have answered already. Those that a host has left in
- * doubt join the climb after that.
+ * doubt join the refinement after that.
  */
 final class RowLoader {
   private final Rows.Writer rows;

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.postings.owner.TokenList.Entry;
 
-/** Makes an open list's {@link Bands} anew: from the bands that were left asleep, and its rows. */
+/** Makes an open list's {@link Bands} anew: from the bands that were left encoded, and its rows. */
 final class RowSaver {
   private final Rows rows;
   private final Row buffer = new Row();
@@ -25,7 +25,7 @@ final class RowSaver {
   /** The open lists must come in their order. */
   void saveInto(TokenList open) {
     if (open.bands.length > 0) {
-      keepAsleep(new Bands(open.bands), SavedPostingLoader.leastLeadAwake(rows, list, open));
+      keepEncoded(new Bands(open.bands), SavedPostingLoader.leastLeadAwake(rows, list, open));
     }
     int row = rows.start(list);
     for (int i = 0; i < open.size(); i++) {
@@ -35,7 +35,7 @@ final class RowSaver {
     list++;
   }
 
-  private void keepAsleep(Bands saved, int leastAwake) {
+  private void keepEncoded(Bands saved, int leastAwake) {
     while (saved.lead() != Bands.END) {
       int lead = saved.lead();
       byte[] sleepers = saved.take();

@@ -32,7 +32,7 @@ final class SavedPostingLoader {
 
   /**
    * A saved posting with a smaller lead than this is refuted by every new one of the list. A host's
-   * postings have not given their leads yet, so a list with a host wakes whole.
+   * postings have not given their leads yet, so a list with a host is loaded whole.
    */
   static int leastLeadAwake(Rows rows, int list, TokenList open) {
     boolean hasLeads = FirstRound.covers(open);
@@ -46,7 +46,7 @@ final class SavedPostingLoader {
   }
 
   /** The open lists must come in their order. */
-  void wake(TokenList open) throws IOException {
+  void load(TokenList open) throws IOException {
     out.startList(open.key);
     wasAsked = FirstRound.covers(open);
     List<Row> awake = new ArrayList<>();

@@ -29,12 +29,12 @@ public final class ShardJoin {
   private final TokenOrder order;
 
   /** Names all that this attempt saves, here and at hosts, so that no other is mistaken for it. */
-  private final long edition = new SecureRandom().nextLong() | 1;
+  private final long stateId = new SecureRandom().nextLong() | 1;
 
   /** Holds what is of no use after this attempt. */
   private final Path scratch;
 
-  private final ShardSpillFile draft;
+  private final ShardSpillFile spill;
 
   public record Outcome(ShardReport report, Candidates candidates) {}
 
@@ -43,8 +43,8 @@ public final class ShardJoin {
     this.task = task;
     this.order = order;
     this.scratch =
-        Files.createDirectory(node.workspace().create(task.generation(), name("attempt", edition)));
-    this.draft = new ShardSpillFile(scratch.resolve("draft"), task.offices().size());
+        Files.createDirectory(node.workspace().create(task.generation(), name("attempt", stateId)));
+    this.spill = new ShardSpillFile(scratch.resolve("spill"), task.offices().size());
   }
 
   public Outcome run(RetryingOfficeClient offices, int attempt)
@@ -62,12 +62,12 @@ public final class ShardJoin {
       Round first = new Round(Selection.FIRST_ROUND, conversation);
       Push push = cores.compute(() -> plan(conversation, census, first));
       Rows tonight = gather(conversation, push, first, pricing.first(first.selected()), mapped);
-      CandidateRefiner climb = climb(conversation, tonight, first, pricing, base, mapped);
-      Rows rows = climb.rows();
+      CandidateRefiner refine = refine(conversation, tonight, first, pricing, base, mapped);
+      Rows rows = refine.rows();
 
       WideTable table =
           new WideTable(base.isMissing() ? null : baseTable, scratch.resolve("table"));
-      LongRecords longRecords = new LongRecords(conversation, rows, climb, order.bounds(), table);
+      LongRecords longRecords = new LongRecords(conversation, rows, refine, order.bounds(), table);
       longRecords.refute(mapped, cores);
 
       // Nothing changes the rows from here on, so they are saved while the offices give names.
@@ -75,13 +75,13 @@ public final class ShardJoin {
           Parallel.both(
                   () ->
                       cores.compute(
-                          new Proposals(conversation, rows, climb, longRecords)::candidates),
+                          new Proposals(conversation, rows, refine, longRecords)::candidates),
                   () -> cores.compute(() -> saveState(rows, push, table)))
               .first();
       cores.run(mapped::requireWrittenBack);
       ShardReport report =
           new ShardReport(
-              edition,
+              stateId,
               base.isMissing(),
               census.postingPairs(),
               census.postings(),
@@ -101,12 +101,13 @@ public final class ShardJoin {
   }
 
   /**
-   * Writes the census into the draft, and on the way chooses each list's host and who climbs first.
+   * Writes the census into the spill file, and on the way chooses each list's host and who is
+   * refined first.
    */
   private Push plan(ShardRpcClient conversation, KeyCountMerge census, Round first)
       throws IOException {
     Push push = new Push(conversation, census, order, task.shard());
-    try (ShardSpillFile.Writer out = new ShardSpillFile.Writer(draft)) {
+    try (ShardSpillFile.Writer out = new ShardSpillFile.Writer(spill)) {
       for (TokenList list = census.next(); list != null; list = census.next()) {
         if (list.size() > 0) {
           push.plan(list);
@@ -123,25 +124,21 @@ public final class ShardJoin {
 
   /** Runs the first round and the push, and lays out a row for each posting that they bring. */
   private Rows gather(
-      ShardRpcClient conversation,
-      Push push,
-      Round first,
-      RefinementStep stride,
-      MappedFiles mapped)
+      ShardRpcClient conversation, Push push, Round first, RefinementStep step, MappedFiles mapped)
       throws IOException, InterruptedException {
     ComputePool cores = node.cores();
     long selected = first.selected();
     try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("tonight"))) {
       if (selected > node.tuning().postingsInALongRound() * conversation.officeCount()) {
         Parallel.all(
-            () -> pushDuring(first, stride, push, conversation),
+            () -> pushDuring(first, step, push, conversation),
             () -> cores.run(() -> rows.reserve(selected)));
       } else {
-        push.run(first.exchange(stride, push.guestRanks()), edition);
+        push.run(first.exchange(step, push.guestRanks()), stateId);
       }
       return cores.compute(
           () -> {
-            draft.forEachOpen(new RowLoader(rows, push, first)::load);
+            spill.forEachOpen(new RowLoader(rows, push, first)::load);
             Rows tonight = rows.finish();
             first.absorb(tonight, order.bounds());
             return tonight;
@@ -150,17 +147,19 @@ public final class ShardJoin {
   }
 
   /** A long round keeps only the link busy. With the guests fetched ahead, hosts work meanwhile. */
-  private void pushDuring(
-      Round first, RefinementStep stride, Push push, ShardRpcClient conversation)
+  private void pushDuring(Round first, RefinementStep step, Push push, ShardRpcClient conversation)
       throws InterruptedException {
     List<RangeDecoder> guests = conversation.askAbout(JoinRoutes.GUESTS, push.guestRanks());
     Parallel.all(
-        () -> first.exchange(stride, conversation.forEachOffice(Ranks::new)),
-        () -> push.run(guests, edition));
+        () -> first.exchange(step, conversation.forEachOffice(Ranks::new)),
+        () -> push.run(guests, stateId));
   }
 
-  /** Tonight's leads come first, since they decide which saved postings must wake and climb too. */
-  private CandidateRefiner climb(
+  /**
+   * Tonight's leads come first, since they decide which saved postings must be loaded and refined
+   * too.
+   */
+  private CandidateRefiner refine(
       ShardRpcClient conversation,
       Rows tonight,
       Round first,
@@ -169,27 +168,27 @@ public final class ShardJoin {
       MappedFiles mapped)
       throws InterruptedException {
     ComputePool cores = node.cores();
-    // Waking gives the rows new numbers, so the round that named them is written anew.
+    // Loading gives the rows new numbers, so the round that named them is written anew.
     Round renumbered = base.isMissing() ? first : new Round(Selection.FIRST_ROUND, conversation);
-    Rows rows = base.isMissing() ? tonight : cores.compute(() -> wake(tonight, renumbered, mapped));
-    CandidateRefiner climb = new CandidateRefiner(conversation, rows, order.bounds());
-    climb.run(renumbered, pricing, cores);
-    return climb;
+    Rows rows = base.isMissing() ? tonight : cores.compute(() -> load(tonight, renumbered, mapped));
+    CandidateRefiner refine = new CandidateRefiner(conversation, rows, order.bounds());
+    refine.run(renumbered, pricing, cores);
+    return refine;
   }
 
-  private Rows wake(Rows tonight, Round leads, MappedFiles mapped) throws IOException {
+  private Rows load(Rows tonight, Round leads, MappedFiles mapped) throws IOException {
     try (Rows.Writer rows = new Rows.Writer(mapped, scratch.resolve("awake"))) {
-      SavedPostingLoader waking = new SavedPostingLoader(tonight, rows, leads, draft.offices());
-      draft.forEachOpen(waking::wake);
+      SavedPostingLoader loader = new SavedPostingLoader(tonight, rows, leads, spill.offices());
+      spill.forEachOpen(loader::load);
       return rows.finish();
     }
   }
 
   private Path saveState(Rows rows, Push push, WideTable table) throws IOException {
-    Path state = scratch.resolveSibling(name("shard", edition));
+    Path state = scratch.resolveSibling(name("shard", stateId));
     try (ListFile.Writer out = new ListFile.Writer(state, offices(push))) {
       RowSaver saver = new RowSaver(rows);
-      draft.forEach(
+      spill.forEach(
           list -> {
             if (list.isOpen()) {
               saver.saveInto(list);
@@ -199,7 +198,7 @@ public final class ShardJoin {
           out::copy);
       out.finish();
     }
-    table.save(scratch.resolveSibling(name("wide", edition)));
+    table.save(scratch.resolveSibling(name("wide", stateId)));
     return state;
   }
 
@@ -208,7 +207,7 @@ public final class ShardJoin {
         .mapToObj(
             office ->
                 new ListFile.Office(
-                    task.offices().get(office).name(), push.guestEdition(office, edition)))
+                    task.offices().get(office).name(), push.guestStateId(office, stateId)))
         .toList();
   }
 

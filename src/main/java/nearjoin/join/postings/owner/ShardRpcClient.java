@@ -32,10 +32,13 @@ final class ShardRpcClient {
   /** Stands in for the answer of an office that had nothing to be asked. */
   private static final byte[] NOTHING = new RangeEncoder().finish();
 
-  /** An office's answer in a round: the bits of its postings, and what the errand asked for. */
-  record Reply(RangeDecoder bits, RangeDecoder errand) {
-    Reply(byte[] bits, byte[] errand) {
-      this(new RangeDecoder(bits), new RangeDecoder(errand.length == 0 ? NOTHING : errand));
+  /**
+   * An office's answer in a round: the bits of its postings, and what the piggybacked look-up asked
+   * for.
+   */
+  record Reply(RangeDecoder bits, RangeDecoder piggyback) {
+    Reply(byte[] bits, byte[] piggyback) {
+      this(new RangeDecoder(bits), new RangeDecoder(piggyback.length == 0 ? NOTHING : piggyback));
     }
   }
 
@@ -96,24 +99,25 @@ final class ShardRpcClient {
         });
   }
 
-  /** Has each office's selection climb, and asks about an errand's ranks as well. */
-  List<Reply> climb(List<Selection.Builder> selections, RefinementStep stride, List<Ranks> errands)
+  /** Has each office's selection refined, and asks about the piggybacked ranks as well. */
+  List<Reply> refine(
+      List<Selection.Builder> selections, RefinementStep step, List<Ranks> piggybacks)
       throws InterruptedException {
     return Parallel.map(
         officeCount(),
-        office -> climb(office, selections.get(office), stride, errands.get(office)));
+        office -> refine(office, selections.get(office), step, piggybacks.get(office)));
   }
 
-  private Reply climb(int office, Selection.Builder builder, RefinementStep stride, Ranks errand)
+  private Reply refine(int office, Selection.Builder builder, RefinementStep step, Ranks piggyback)
       throws InterruptedException {
     CountAndChecksum asked = new CountAndChecksum();
     asked.add(builder.tally());
-    asked.add(errand.tally());
+    asked.add(piggyback.tally());
     if (asked.count() == 0) {
       return new Reply(NOTHING, NOTHING);
     }
-    Selection selection = builder.build(stride);
-    byte[] errandRanks = errand.finish();
+    Selection selection = builder.build(step);
+    byte[] piggybackRanks = piggyback.finish();
     List<Selection> rounds = history.get(office);
     rounds.add(selection);
     Route route =
@@ -122,7 +126,7 @@ final class ShardRpcClient {
         failures ->
             out ->
                 out.list(failures > 0 ? rounds : List.of(selection), s -> s.write(out))
-                    .raw(errandRanks);
+                    .raw(piggybackRanks);
     ByteReader answer = exchange(office, route, asked, body);
     return new Reply(answer.bytes(), answer.raw(answer.remaining()));
   }
@@ -150,10 +154,10 @@ final class ShardRpcClient {
     return answer;
   }
 
-  private Envelope envelope(int office, boolean briefed) {
-    Envelope.Briefing briefing =
-        Envelope.Briefing.of(plan(office), office, task.orderSources(), wholeShard);
+  private Envelope envelope(int office, boolean initialised) {
+    Envelope.SessionInit init =
+        Envelope.SessionInit.of(plan(office), office, task.orderSources(), wholeShard);
     return new Envelope(
-        task.generation(), task.orderDigest(), task.shard(), attempt, briefed ? briefing : null);
+        task.generation(), task.orderDigest(), task.shard(), attempt, initialised ? init : null);
   }
 }

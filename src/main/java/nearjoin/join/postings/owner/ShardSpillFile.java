@@ -71,9 +71,9 @@ record ShardSpillFile(Path path, int offices) {
     private final int[] endRanks;
     private int previousKey;
 
-    Writer(ShardSpillFile draft) throws IOException {
-      file = new ChunkWriter(draft.path());
-      endRanks = new int[draft.offices()];
+    Writer(ShardSpillFile spill) throws IOException {
+      file = new ChunkWriter(spill.path());
+      endRanks = new int[spill.offices()];
     }
 
     void write(TokenList list) throws IOException {

@@ -12,7 +12,7 @@
  * <p>A night decodes that stream once. Lists with no new posting then go through the {@link
  * nearjoin.join.postings.owner.ShardSpillFile} as bytes, and so do the {@link
  * nearjoin.join.postings.owner.Bands} of postings that no new one can reach. The few others become
- * {@link nearjoin.join.postings.owner.Rows}, and climb: {@link
+ * {@link nearjoin.join.postings.owner.Rows}, and are refined: {@link
  * nearjoin.join.postings.owner.RowLoader} lays out those of which nothing is saved, {@link
  * nearjoin.join.postings.owner.SavedPostingLoader} adds the saved ones in reach, and {@link
  * nearjoin.join.postings.owner.RowSaver} turns them all into bands again.

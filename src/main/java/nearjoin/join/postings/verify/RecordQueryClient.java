@@ -51,14 +51,14 @@ public record RecordQueryClient(
     return differences(names, noPivot).stream().map(Member::extra).toList();
   }
 
-  <Q, A> List<A> ask(RecordQuery<Q, A> inquiry, long[] names, List<Q> questions)
+  <Q, A> List<A> ask(RecordQuery<Q, A> query, long[] names, List<Q> questions)
       throws InterruptedException {
     List<List<A>> byOffice =
         Parallel.map(
             plans.size(),
             office -> {
               List<A> answers = new ArrayList<>();
-              askOffice(inquiry, office, names, questions, answers::add);
+              askOffice(query, office, names, questions, answers::add);
               return answers;
             });
     return byOffice.stream().flatMap(List::stream).toList();
@@ -66,45 +66,40 @@ public record RecordQueryClient(
 
   /** Asks about those of the names that are the office's. */
   private <Q, A> void askOffice(
-      RecordQuery<Q, A> inquiry, int office, long[] names, List<Q> questions, Consumer<A> answers)
+      RecordQuery<Q, A> query, int office, long[] names, List<Q> questions, Consumer<A> answers)
       throws InterruptedException {
     OfficePlan plan = plans.get(office);
     int end = firstOf(names, office + 1);
     for (int from = firstOf(names, office); from < end; ) {
       int count = Math.min(RECORDS_PER_REQUEST, end - from);
-      ByteWriter request = request(inquiry, plan, names, questions, from, from + count);
+      ByteWriter request = request(query, plan, names, questions, from, from + count);
       while (request.size() > REQUEST_BYTES && count > 1) {
         count /= 2;
-        request = request(inquiry, plan, names, questions, from, from + count);
+        request = request(query, plan, names, questions, from, from + count);
       }
       byte[] answer =
           offices.ask(
               plan.name(),
-              RecordQueryHandler.routeOf(inquiry),
-              Packing.pack(inquiry.isText(), request));
-      ByteReader in = Packing.unpack(inquiry.isText(), answer);
+              RecordQueryHandler.routeOf(query),
+              Packing.pack(query.isText(), request));
+      ByteReader in = Packing.unpack(query.isText(), answer);
       int answered = in.below(count + 1);
       if (answered == 0) {
         throw ByteReader.malformed("no answer from " + plan.name());
       }
       for (int last = from + answered; from < last; from++) {
         long sequence = VersionId.sequence(names[from]);
-        answers.accept(inquiry.readAnswer(questions.get(from), plan.name(), sequence, in));
+        answers.accept(query.readAnswer(questions.get(from), plan.name(), sequence, in));
       }
     }
   }
 
   private <Q> ByteWriter request(
-      RecordQuery<Q, ?> inquiry,
-      OfficePlan plan,
-      long[] names,
-      List<Q> questions,
-      int from,
-      int to) {
+      RecordQuery<Q, ?> query, OfficePlan plan, long[] names, List<Q> questions, int from, int to) {
     ByteWriter out = SettingsCode.write(new ByteWriter(), settings);
     plan.write(out);
     out.ascending(Arrays.stream(names, from, to).map(VersionId::sequence).toArray());
-    inquiry.writeQuestions(questions.subList(from, to), out);
+    query.writeQuestions(questions.subList(from, to), out);
     return out;
   }
 

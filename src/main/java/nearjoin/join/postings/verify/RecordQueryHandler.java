@@ -20,18 +20,18 @@ import nearjoin.records.tokens.Tokeniser;
 
 /** Answers inquiries from the office's snapshot. It keeps nothing between them. */
 public final class RecordQueryHandler {
-  /** An answer stops here, and the inquirer asks again for the rest. */
+  /** An answer stops here, and the caller asks again for the rest. */
   private static final int ENOUGH_BYTES = 1 << 20;
 
   private RecordQueryHandler() {}
 
   public static void serve(JoinContext node) {
-    for (RecordQuery<?, ?> inquiry :
+    for (RecordQuery<?, ?> query :
         List.of(new Sums(), new Remainders(), new Ids(), new Differences())) {
       node.transport()
           .serve(
-              routeOf(inquiry),
-              (_, request) -> node.cores().compute(() -> answer(node, inquiry, request)));
+              routeOf(query),
+              (_, request) -> node.cores().compute(() -> answer(node, query, request)));
     }
   }
 
@@ -44,27 +44,27 @@ public final class RecordQueryHandler {
     };
   }
 
-  private static <Q> byte[] answer(JoinContext node, RecordQuery<Q, ?> inquiry, byte[] request) {
-    ByteReader in = Packing.unpack(inquiry.isText(), request);
+  private static <Q> byte[] answer(JoinContext node, RecordQuery<Q, ?> query, byte[] request) {
+    ByteReader in = Packing.unpack(query.isText(), request);
     MatchSettings settings = SettingsCode.read(in);
     OfficePlan plan = OfficePlan.read(in);
     long[] sequences = in.ascending();
     Page<Q> page =
-        new Page<>(inquiry, settings, sequences, inquiry.readQuestions(in, sequences.length));
+        new Page<>(query, settings, sequences, query.readQuestions(in, sequences.length));
     node.snapshots().at(plan.cutoff()).read(sequences, page::add);
-    return Packing.pack(inquiry.isText(), page.finish());
+    return Packing.pack(query.isText(), page.finish());
   }
 
   private static final class Page<Q> {
-    private final RecordQuery<Q, ?> inquiry;
+    private final RecordQuery<Q, ?> query;
     private final RecordQuery.Context context;
     private final long[] sequences;
     private final List<Q> questions;
     private final ByteWriter answers = new ByteWriter();
     private int answered;
 
-    Page(RecordQuery<Q, ?> inquiry, MatchSettings settings, long[] sequences, List<Q> questions) {
-      this.inquiry = inquiry;
+    Page(RecordQuery<Q, ?> query, MatchSettings settings, long[] sequences, List<Q> questions) {
+      this.query = query;
       this.context = new RecordQuery.Context(settings.threshold(), new Tokeniser(settings));
       this.sequences = sequences;
       this.questions = questions;
@@ -72,7 +72,7 @@ public final class RecordQueryHandler {
 
     void add(Version version) {
       if (answers.size() < ENOUGH_BYTES && version.sequence() == sequences[answered]) {
-        inquiry.answer(questions.get(answered++), version, context, answers);
+        query.answer(questions.get(answered++), version, context, answers);
       }
     }
 

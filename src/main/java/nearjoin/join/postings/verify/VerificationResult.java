@@ -13,9 +13,9 @@ import nearjoin.join.postings.messages.CountAndChecksum;
  * @param verified how many distinct pairs needed a verdict
  */
 public record VerificationResult(List<CountAndChecksum> received, int verified, Matches matches) {
-  public static byte[] encode(Optional<VerificationResult> rulings) {
-    ByteWriter out = new ByteWriter().flag(rulings.isPresent());
-    rulings.ifPresent(
+  public static byte[] encode(Optional<VerificationResult> result) {
+    ByteWriter out = new ByteWriter().flag(result.isPresent());
+    result.ifPresent(
         given -> {
           out.list(given.received, tally -> tally.write(out)).number(given.verified);
           given.matches.write(out);

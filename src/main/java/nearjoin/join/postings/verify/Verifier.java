@@ -28,7 +28,7 @@ final class Verifier {
 
   private record Located(int pair, char[] locator) {}
 
-  private final RecordQueryClient inquirer;
+  private final RecordQueryClient queryClient;
   private final Candidates candidates;
   private final Bounds bounds;
   private final int[] overlaps;
@@ -36,17 +36,17 @@ final class Verifier {
   private final IntArrayList undecided = new IntArrayList();
   private List<Sums.Answer> sums = List.of();
 
-  Verifier(RecordQueryClient inquirer, Candidates candidates) {
-    this.inquirer = inquirer;
+  Verifier(RecordQueryClient queryClient, Candidates candidates) {
+    this.queryClient = queryClient;
     this.candidates = candidates;
-    this.bounds = new Bounds(inquirer.settings().threshold());
+    this.bounds = new Bounds(queryClient.settings().threshold());
     this.overlaps = new int[candidates.pairs().length];
     this.unions = new int[overlaps.length];
   }
 
   Matches decide(ComputePool cores) throws InterruptedException {
     long[] names = candidates.names();
-    sums = inquirer.ask(new Sums(), names, PlainRecordQuery.questions(names.length));
+    sums = queryClient.ask(new Sums(), names, PlainRecordQuery.questions(names.length));
     compareRemainders(cores.compute(this::locateDifferences));
     int[] pairs = undecided.toArray();
     for (int from = 0; from < pairs.length; from += PAIRS_SHIPPED_AT_ONCE) {
@@ -84,7 +84,7 @@ final class Verifier {
     }
     int[] asked = questions.keySet().stream().mapToInt(Integer::intValue).toArray();
     List<Iterator<Remainder>> answers =
-        inquirer.ask(new Remainders(), names(asked), List.copyOf(questions.values())).stream()
+        queryClient.ask(new Remainders(), names(asked), List.copyOf(questions.values())).stream()
             .map(List::iterator)
             .toList();
     for (Located each : located) {
@@ -101,7 +101,7 @@ final class Verifier {
 
   private void compareTokens(int[] pairs) throws InterruptedException {
     int[] asked = Arrays.stream(pairs).flatMap(this::ends).sorted().distinct().toArray();
-    List<List<String>> tokens = inquirer.tokens(names(asked));
+    List<List<String>> tokens = queryClient.tokens(names(asked));
     for (int pair : pairs) {
       List<String> a = tokens.get(Arrays.binarySearch(asked, candidates.first(pair)));
       List<String> b = tokens.get(Arrays.binarySearch(asked, candidates.second(pair)));
@@ -111,7 +111,7 @@ final class Verifier {
 
   private void rule(int pair, int overlap) {
     int union = ends(pair).map(end -> sums.get(end).size()).sum() - overlap;
-    if (inquirer.settings().threshold().isMetBy(overlap, union)) {
+    if (queryClient.settings().threshold().isMetBy(overlap, union)) {
       overlaps[pair] = overlap;
       unions[pair] = union;
     }

@@ -19,7 +19,7 @@ record Baseline(long run, Result result, PublishedState state, String whyNothing
     if (base == null) {
       return nothing("there is no earlier run to build on");
     }
-    return PublishedState.decode(base.carry()).stream()
+    return PublishedState.decode(base.checkpoint()).stream()
         .filter(state -> state.settings() == SampleRequest.digestOf(settings))
         .map(state -> new Baseline(base.run(), base.result(), state, ""))
         .findAny()

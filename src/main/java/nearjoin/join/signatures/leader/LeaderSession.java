@@ -132,10 +132,11 @@ final class LeaderSession implements AutoCloseable {
             timeline.reach(Timeline.Phase.RESULT).toString(), "", owners(), Map.of()));
     int[] reached = window.offices().stream().mapToInt(_ -> index + 1).toArray();
     Map<String, ResultDelta> deltas = cores.compute(() -> RuleSession.deltas(rules, reached));
-    byte[] carry = PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
+    byte[] checkpoint =
+        PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
     Map<String, String> notes = RunNotes.of(rules, run, window, timeline);
     rules.forEach(rule -> rule.accounts.noteCompleted(run, window));
-    return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, carry, notes));
+    return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
   }
 
   private void report(boolean rests, boolean preparing, boolean more) {

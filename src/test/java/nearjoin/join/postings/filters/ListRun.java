@@ -42,7 +42,7 @@ final class ListRun {
     this.levels = levels;
     int[] present = where(handle -> list.isNight || !list.isAddedAtNight(handle));
     add(Figure.POSTINGS, present.length);
-    climb(awake(isHosted() ? pushed(present) : present));
+    refine(awake(isHosted() ? pushed(present) : present));
   }
 
   private boolean isHosted() {
@@ -107,7 +107,7 @@ final class ListRun {
     return pairs;
   }
 
-  private void climb(int[] awake) {
+  private void refine(int[] awake) {
     int[] doubted = awake;
     for (int level = RefinementLevels.LEAD; level <= RefinementLevels.TOP; level++) {
       for (int handle : doubted) {

@@ -22,12 +22,12 @@ class PostingCodeTest {
       Posting whole = posting(1 + random.nextInt(200));
       Posting known = Posting.UNKNOWN;
       for (int level = RefinementLevels.COUNTED; level < RefinementLevels.TOP; ) {
-        int rungs = 1 + random.nextInt(trial % 2 == 0 ? 2 : RefinementLevels.TOP);
-        RefinementStep stride =
-            new RefinementStep(rungs, random.nextInt(RefinementStep.MAX_BIAS + 1));
+        int levels = 1 + random.nextInt(trial % 2 == 0 ? 2 : RefinementLevels.TOP);
+        RefinementStep step =
+            new RefinementStep(levels, random.nextInt(RefinementStep.MAX_BIAS + 1));
         RangeEncoder out = new RangeEncoder();
-        int reached = new PostingCode(bounds, stride).write(out, 0, level, whole);
-        PostingCode reader = new PostingCode(bounds, stride);
+        int reached = new PostingCode(bounds, step).write(out, 0, level, whole);
+        PostingCode reader = new PostingCode(bounds, step);
         known = reader.read(new RangeDecoder(out.finish()), 0, level, known);
         assertThat(reader.target(level, known)).isEqualTo(reached).isGreaterThan(level);
         level = reached;

@@ -16,10 +16,10 @@ class RefinementStepTest {
   @ParameterizedTest
   @ValueSource(ints = {RefinementLevels.COUNTED, RefinementLevels.LEAD})
   void aRecordThatTurnsOutToBeLongStopsAtItsSize(int from) {
-    RefinementStep stride = new RefinementStep(2, RefinementStep.MAX_BIAS);
-    assertThat(stride.target(from, new Posting(2, 131, Sketch.EMPTY), BOUNDS))
+    RefinementStep step = new RefinementStep(2, RefinementStep.MAX_BIAS);
+    assertThat(step.target(from, new Posting(2, 131, Sketch.EMPTY), BOUNDS))
         .isGreaterThan(RefinementLevels.SIZE);
-    assertThat(stride.target(from, new Posting(2, 132, Sketch.EMPTY), BOUNDS))
+    assertThat(step.target(from, new Posting(2, 132, Sketch.EMPTY), BOUNDS))
         .isEqualTo(RefinementLevels.SIZE);
   }
 }

@@ -60,8 +60,8 @@ class ShardStateFuzzTest {
 
   @Test
   void aMangledDraftNeverGivesOtherLists() throws IOException {
-    ShardSpillFile draft = new ShardSpillFile(folder.resolve("draft"), OFFICES);
-    try (ShardSpillFile.Writer out = new ShardSpillFile.Writer(draft)) {
+    ShardSpillFile spill = new ShardSpillFile(folder.resolve("draft"), OFFICES);
+    try (ShardSpillFile.Writer out = new ShardSpillFile.Writer(spill)) {
       int[] nextRank = new int[OFFICES];
       for (int key = 0; key < 12; key++) {
         TokenList list = list(key * key, key % 3);
@@ -70,13 +70,13 @@ class ShardStateFuzzTest {
       }
       out.finish();
     }
-    List<String> intact = read(draft);
+    List<String> intact = read(spill);
     assertThat(intact).hasSize(12);
     Fuzz.ON_DISK.check(
-        Files.readAllBytes(draft.path()),
+        Files.readAllBytes(spill.path()),
         bytes -> {
-          Files.write(draft.path(), bytes);
-          assertThat(read(draft)).isEqualTo(intact);
+          Files.write(spill.path(), bytes);
+          assertThat(read(spill)).isEqualTo(intact);
         });
   }
 
@@ -105,9 +105,9 @@ class ShardStateFuzzTest {
         });
   }
 
-  private static List<String> read(ShardSpillFile draft) throws IOException {
+  private static List<String> read(ShardSpillFile spill) throws IOException {
     List<String> items = new ArrayList<>();
-    draft.forEach(
+    spill.forEach(
         list -> items.add(list.key + " " + list.entry(1).firstRank + " " + list.entry(1).added),
         (quiet, lastKey) -> items.add(lastKey + Arrays.toString(quiet)));
     return items;

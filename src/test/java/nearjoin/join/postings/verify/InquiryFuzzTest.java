@@ -47,21 +47,21 @@ class InquiryFuzzTest {
     new Fuzz(1000, 17 << 20).check(packed, bytes -> Packing.unpack(new Ids().isText(), bytes));
   }
 
-  private <Q> void fuzzQuestions(RecordQuery<Q, ?> inquiry, Q question) {
+  private <Q> void fuzzQuestions(RecordQuery<Q, ?> query, Q question) {
     ByteWriter valid = new ByteWriter();
-    inquiry.writeQuestions(List.of(question, question), valid);
+    query.writeQuestions(List.of(question, question), valid);
     Fuzz.DEFAULT.check(
         valid.toBytes(),
         bytes ->
-            inquiry
+            query
                 .readQuestions(new ByteReader(bytes), 2)
-                .forEach(asked -> inquiry.answer(asked, RECORD, context, new ByteWriter())));
+                .forEach(asked -> query.answer(asked, RECORD, context, new ByteWriter())));
   }
 
-  private <Q> void fuzzAnswer(RecordQuery<Q, ?> inquiry, Q question) {
+  private <Q> void fuzzAnswer(RecordQuery<Q, ?> query, Q question) {
     ByteWriter valid = new ByteWriter();
-    inquiry.answer(question, RECORD, context, valid);
+    query.answer(question, RECORD, context, valid);
     Fuzz.DEFAULT.check(
-        valid.toBytes(), bytes -> inquiry.readAnswer(question, "a", 7, new ByteReader(bytes)));
+        valid.toBytes(), bytes -> query.readAnswer(question, "a", 7, new ByteReader(bytes)));
   }
 }

@@ -7,8 +7,8 @@ import java.util.Arrays;
  *
  * @param partners by class, how many of those pairs each of its members is in
  */
-record TwinCounts(PairTotals totals, int[] partners) {
-  TwinCounts absorb(TwinCounts other) {
+record ClassPairCounts(PairTotals totals, int[] partners) {
+  ClassPairCounts absorb(ClassPairCounts other) {
     totals.add(other.totals, 1);
     Arrays.setAll(partners, at -> partners[at] + other.partners[at]);
     return this;

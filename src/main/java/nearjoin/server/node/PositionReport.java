@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param follows the {@link #tag} of the logged position that the office has found in its history.
  *     If another is logged by now, the office must check that one first
  */
-record Lodgement(Position position, int follows) {
+record PositionReport(Position position, int follows) {
   static final Route ROUTE = Route.toAnyProcess(48, "positions");
 
   private static final int VERSION = 1;
@@ -34,11 +34,11 @@ record Lodgement(Position position, int follows) {
         .toBytes();
   }
 
-  static Lodgement decode(byte[] bytes) {
+  static PositionReport decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     if (in.oneByte() != VERSION) {
-      throw ByteReader.malformed("a lodgement of another version");
+      throw ByteReader.malformed("a position report of another version");
     }
-    return new Lodgement(Position.read(in), (int) in.fixed(Integer.BYTES));
+    return new PositionReport(Position.read(in), (int) in.fixed(Integer.BYTES));
   }
 }

@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 import nearjoin.records.tokens.Threshold;
 
 /**
- * Compares each class of twins that is in focus with every later class, on all cores. That is
+ * Compares each equivalence class that is in focus with every later class, on all cores. That is
  * quadratic, but takes only about two nanoseconds a pair.
  */
-final class TwinJoin {
+final class ClassJoin {
   private static final long COMPARISONS_WORTH_A_THREAD = 2_000_000;
 
   private final List<EquivalenceClasses> classes;
@@ -23,7 +23,7 @@ final class TwinJoin {
   /** For each class, where the run of classes with its size ends. */
   private final int[] runEnds;
 
-  TwinJoin(TokenSets sets, List<EquivalenceClasses> classes, Threshold threshold) {
+  ClassJoin(TokenSets sets, List<EquivalenceClasses> classes, Threshold threshold) {
     this.classes = classes;
     this.threshold = threshold;
     BitSet focus = new BitSet();
@@ -44,7 +44,7 @@ final class TwinJoin {
     }
   }
 
-  TwinCounts run() {
+  ClassPairCounts run() {
     int inFocus = (int) classes.stream().filter(EquivalenceClasses::inFocus).count();
     long comparisons = (long) inFocus * classes.size();
     int stripes =
@@ -55,7 +55,7 @@ final class TwinJoin {
     return IntStream.range(0, stripes)
         .parallel()
         .mapToObj(stripe -> new Stripe().compare(stripe, inFocus, stripes))
-        .reduce(TwinCounts::absorb)
+        .reduce(ClassPairCounts::absorb)
         .orElseThrow();
   }
 
@@ -70,7 +70,7 @@ final class TwinJoin {
 
     private final long[] checksumsBySlot = new long[countsBySlot.length];
 
-    TwinCounts compare(int firstRow, int endRow, int step) {
+    ClassPairCounts compare(int firstRow, int endRow, int step) {
       for (int row = firstRow; row < endRow; row += step) {
 
         rows.fill(row, row + 1, overlaps);
@@ -78,7 +78,7 @@ final class TwinJoin {
           compareWithRun(row, from, runEnds[from]);
         }
       }
-      return new TwinCounts(totals, partners);
+      return new ClassPairCounts(totals, partners);
     }
 
     /** Within a run the score follows from the overlap alone, so pairs are summed by overlap. */
