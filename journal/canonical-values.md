@@ -67,3 +67,20 @@ to 18 characters, then exhausted a heap of 48 MB. It now fits in 40 MB, and the 
 
 A mistyped field gave "complete: 0 pairs". The count is made by the office and sent with its cutoff, so that it is the same under each join protocol.
 Reading each new record up to its first word takes 3 to 5 µs under C1, which would have stood before the whole join. So the office counts when a load or a pass ends, and at the cutoff reads only what came since.
+
+## A second tokeniser
+
+The oracle and the audit share the tokeniser with the nodes, so neither can find a fault in it. `NaiveTokeniser` was therefore written from the manual's rules, with regular expressions,
+before its author had read the tokeniser's code. `TokeniserDuelTest` gives both values that are of a form that a rule names, or one slip away from it.
+
+The first comparison differed on more than 40 of 20,000 values, and nearly always the manual had said too little:
+
+| The manual did not say | Example |
+|---|---|
+| A tag may have spaces before its end, and a shape several between its numbers | `<br />`, `POINT(1  2)` |
+| References ignore letter case, and an unknown one still loses its `amp;` | `&AMP;#39;`, `_X0041_` |
+| A fraction sign is parted from a digit that folding itself has made | `①①` is two tokens |
+| A time that is midnight once it is in UTC leaves the date alone | `2019-03-14 1:00 +01:00` |
+
+One difference was in the code. The glance that spares most values the date patterns passed over a few that the patterns take, such as `2020-May-007t09:30`. It now covers them.
+After that the two agreed on 2.1 million values of other seeds. The test cannot show that a rule is a good one, only that the manual states it.
