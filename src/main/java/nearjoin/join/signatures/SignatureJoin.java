@@ -29,11 +29,12 @@ public final class SignatureJoin implements OverlappingJoin, AutoCloseable {
    * @param onPrepare runs whenever a leader has this office prepare for a run
    */
   public SignatureJoin(SignatureContext node, Runnable onPrepare) {
-    SlotMultiplexer transports = new SlotMultiplexer(node.transport());
+    SlotMultiplexer transports = new SlotMultiplexer(node);
     LeaderFence fence = new LeaderFence(node);
     Consumer<PrepareRequest> follow =
         request -> {
           fence.admit(request.newestRun(), 0);
+          node.rules().set(request.liveSlots());
           keepOnly(request.liveSlots());
           onPrepare.run();
         };

@@ -12,7 +12,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.join.postings.PrefixJoin;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.signatures.SignatureJoin;
-import nearjoin.join.signatures.runtime.HeapTurns;
+import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Rate;
 import nearjoin.net.transport.Transport;
@@ -56,7 +56,7 @@ public interface JoinFactory {
                     node.timing(),
                     link.kilobitsPerSecond() * 1000,
                     leastCells,
-                    new HeapTurns()),
+                    new LiveRules()),
                 () -> dropPostingFiles(node.workFolder())));
   }
 

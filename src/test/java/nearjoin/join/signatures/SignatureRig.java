@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
-import nearjoin.join.signatures.runtime.HeapTurns;
+import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Traffic;
@@ -102,7 +102,7 @@ final class SignatureRig implements AutoCloseable {
             TIMING,
             10_000_000,
             cells,
-            new HeapTurns());
+            new LiveRules());
     counters.add(network.traffic(office));
     joins.put(office, new SignatureJoin(node, () -> {}));
     cut(office);

@@ -24,7 +24,6 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Sampler;
-import nearjoin.join.signatures.runtime.HeapTurns;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PlanCache;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -112,9 +111,8 @@ public final class OfficeService {
   private OfficeStatement prepare(PrepareRequest request, String leader)
       throws InterruptedException {
     Plan plan = plans.get(request.planDigest(), request.planSource(), leader);
-    return HeapTurns.take(
-        node.turns().preparing(),
-        () -> state.prepare(new Preparation(node, files, plan, request), cores));
+    return node.rules()
+        .prepareInTurn(() -> state.prepare(new Preparation(node, files, plan, request), cores));
   }
 
   private BatchPage batches(BatchRequest request) throws InterruptedException {

@@ -13,7 +13,6 @@ import nearjoin.join.signatures.cell.SignatureTable;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
 import nearjoin.join.signatures.plan.Plan;
-import nearjoin.join.signatures.runtime.HeapTurns;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.PeerCalls;
@@ -196,12 +195,12 @@ final class CellSession implements AutoCloseable {
                     Map.of(),
                     counts));
     dirty =
-        HeapTurns.take(
-            node.turns().joining(),
-            () -> {
-              state.join(progress);
-              return true;
-            });
+        node.rules()
+            .joinInTurn(
+                () -> {
+                  state.join(progress);
+                  return true;
+                });
   }
 
   private void commit() {

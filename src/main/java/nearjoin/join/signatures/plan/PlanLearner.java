@@ -3,12 +3,14 @@ package nearjoin.join.signatures.plan;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
 /**
  * Learns a plan in at most two rounds of questions: first what is common at some offices, for the
- * order, and then, if cuts might pay, which common words some records have.
+ * order, and then, if cuts might pay, which common words some records have. For a rule, a round
+ * before them asks how many records it covers.
  */
 public final class PlanLearner {
   /** Below this, a sample costs more than it saves. */
@@ -49,7 +51,10 @@ public final class PlanLearner {
       SampleSource source,
       int leastCells)
       throws InterruptedException {
-    Survey survey = new Survey(offices, source);
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    offices.forEach((office, cutoff) -> sizes.put(office, cutoff.records()));
+    Survey all = new Survey(sizes, source);
+    Survey survey = settings.coverage() == null ? all : all.ofCovered();
     long records = survey.records();
     OrderLearner.Learnt learnt = order(survey, offices.size());
     RankOrder order = learnt.order();
@@ -70,7 +75,14 @@ public final class PlanLearner {
       cells =
           Cells.byHash(candidates.stream().limit(leastCells).map(OwnerCapacity::office).toList());
     }
-    return new Plan(settings, records, order, margin, cells);
+    return new Plan(
+        settings,
+        all.records(),
+        order,
+        margin,
+        records == all.records()
+            ? cells
+            : cells.scaledBy((double) records / (double) all.records()));
   }
 
   private static OrderLearner.Learnt order(Survey survey, int offices) throws InterruptedException {

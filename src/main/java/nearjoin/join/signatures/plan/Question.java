@@ -10,6 +10,14 @@ sealed interface Question {
   /** How many records to sample, if the office has as many. */
   int records();
 
+  /** Answered by a number: about how many of all the office's records have tokens. */
+  record Covered() implements Question {
+    @Override
+    public int records() {
+      return 0;
+    }
+  }
+
   /** Answered by {@link TokenCounts}. */
   record Counts(int records, int keyBits, boolean withStems) implements Question {}
 
@@ -17,20 +25,24 @@ sealed interface Question {
   record Records(int records, ListedTokens listed) implements Question {}
 
   default byte[] encode() {
-    ByteWriter out = new ByteWriter().flag(this instanceof Counts).number(records());
+    ByteWriter out = new ByteWriter();
     switch (this) {
-      case Counts counts -> out.number(counts.keyBits() - 1).flag(counts.withStems());
-      case Records asked -> asked.listed().write(out);
+      case Records asked -> asked.listed().write(out.number(0).number(records()));
+      case Counts counts ->
+          out.number(1).number(records()).number(counts.keyBits() - 1).flag(counts.withStems());
+      case Covered _ -> out.number(2).number(records());
     }
     return out.toBytes();
   }
 
   static Question decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    boolean counts = in.flag();
+    int kind = in.below(3);
     int records = in.below(MOST_RECORDS + 1);
-    return counts
-        ? new Counts(records, in.below(ListedTokens.MOST_SLOT_BITS) + 1, in.flag())
-        : new Records(records, ListedTokens.read(in));
+    return switch (kind) {
+      case 0 -> new Records(records, ListedTokens.read(in));
+      case 1 -> new Counts(records, in.below(ListedTokens.MOST_SLOT_BITS) + 1, in.flag());
+      default -> new Covered();
+    };
   }
 }

@@ -1,8 +1,11 @@
 package nearjoin.join.signatures.plan;
 
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
@@ -17,25 +20,54 @@ public final class Sampler {
 
   private static final int USUAL_BYTES_PER_TOKEN = 8;
   private static final int MOST_DRAWS = 1 << 17;
+  private static final int FIRST_DRAWS = 256;
+  private static final int ENOUGH_COVERED = 16;
 
   private Sampler() {}
 
   public static byte[] answer(
       Snapshot records, Position at, MatchSettings settings, byte[] question) {
     Question asked = Question.decode(question);
-    List<TokenSet> sample = sample(records, at, new Tokeniser(settings), asked.records());
+    Tokeniser tokeniser = new Tokeniser(settings);
+    double share = settings.coverage() == null ? 1 : coveredShare(records, at, tokeniser);
+    Supplier<List<TokenSet>> sample = () -> sample(records, at, tokeniser, asked.records(), share);
     return switch (asked) {
-      case Question.Counts counts -> TokenCounts.of(sample, counts).encode();
-      case Question.Records(int _, ListedTokens listed) -> SampledRecord.encode(sample, listed);
+      case Question.Covered _ ->
+          new ByteWriter().number((long) Math.ceil(share * (double) at.records())).toBytes();
+      case Question.Counts counts -> TokenCounts.of(sample.get(), counts).encode();
+      case Question.Records(int _, ListedTokens listed) ->
+          SampledRecord.encode(sample.get(), listed);
     };
   }
 
+  /** It looks further if few are covered, since a rule may be for a small class of records. */
+  private static double coveredShare(Snapshot records, Position at, Tokeniser tokeniser) {
+    IntSummaryStatistics covered = new IntSummaryStatistics();
+    for (int draws = FIRST_DRAWS;
+        covered.getSum() < ENOUGH_COVERED
+            && draws <= MOST_DRAWS
+            && covered.getCount() < at.records();
+        draws *= 8) {
+      IntSummaryStatistics round = new IntSummaryStatistics();
+      records.read(
+          draw(at, draws), version -> round.accept(tokeniser.hasTokens(version.fields()) ? 1 : 0));
+      covered = round;
+    }
+    return covered.getAverage();
+  }
+
   private static List<TokenSet> sample(
-      Snapshot records, Position at, Tokeniser tokeniser, int wanted) {
+      Snapshot records, Position at, Tokeniser tokeniser, int wanted, double share) {
+    double fit =
+        1
+            + (double) Math.max(1, at.records())
+                * MOST_TOKENS
+                * USUAL_BYTES_PER_TOKEN
+                / (double) Math.max(1, at.dataBytes());
     List<TokenSet> sample = new ArrayList<>();
     AtomicInteger tokensLeft = new AtomicInteger(MOST_TOKENS);
     records.read(
-        draw(at, wanted),
+        draw(at, share == 0 ? 0 : Math.min(wanted, fit) / share),
         version -> {
           if (tokensLeft.get() > 0) {
             TokenSet tokens = tokeniser.tokenise(version.fields());
@@ -49,11 +81,10 @@ public final class Sampler {
   }
 
   /** One write from each of equal stretches of the history, and more for those that have died. */
-  private static long[] draw(Position at, int wanted) {
+  private static long[] draw(Position at, double wanted) {
     double live = Math.max(1, at.records());
-    double fit =
-        1 + live * MOST_TOKENS * USUAL_BYTES_PER_TOKEN / (double) Math.max(1, at.dataBytes());
-    double draws = Math.ceil(Math.min(wanted, fit) * (double) at.sequence() / live);
+
+    double draws = Math.ceil(wanted * (double) at.sequence() / live);
     long[] sequences = new long[(int) Math.min((long) draws, Math.min(MOST_DRAWS, at.sequence()))];
     for (int i = 0; i < sequences.length; i++) {
       long from = at.sequence() * i / sequences.length;

@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.DoubleFunction;
-import nearjoin.records.store.Position;
+import nearjoin.common.codec.ByteReader;
 
-/** The learner's two rounds of questions. Each goes to some offices, drawn by their size. */
+/** The learner's rounds of questions. Each goes to some offices, drawn by their size. */
 final class Survey {
   private static final int OFFICES_FOR_COUNTS = 128;
   private static final int OFFICES_FOR_RECORDS = 48;
@@ -22,17 +22,41 @@ final class Survey {
   /** With fewer records in all, counting stems costs more than they save. */
   private static final int LEAST_RECORDS_FOR_STEMS = 5000;
 
-  private final SortedMap<String, Position> offices;
+  /** How many records each has. */
+  private final SortedMap<String, Long> offices;
+
   private final SampleSource source;
   private final long records;
 
   /** The answers of the offices that had records, with the bits of a token's key in them. */
   record Counts(List<OfficeSample> offices, int keyBits) {}
 
-  Survey(SortedMap<String, Position> offices, SampleSource source) {
+  Survey(SortedMap<String, Long> offices, SampleSource source) {
     this.offices = offices;
     this.source = source;
-    records = offices.values().stream().mapToLong(Position::records).sum();
+    records = offices.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * The survey of just the records that a rule covers. Offices that do not say are like the rest.
+   */
+  Survey ofCovered() throws InterruptedException {
+    Map<String, Double> drawn = draw(OFFICES_FOR_COUNTS);
+    Map<String, Double> shares = new TreeMap<>();
+    ask(drawn, _ -> new Question.Covered())
+        .forEach(
+            (office, answer) ->
+                shares.put(
+                    office,
+                    Math.clamp(
+                        (double) new ByteReader(answer).number() / offices.getOrDefault(office, 1L),
+                        0,
+                        1)));
+    double usual = shares.values().stream().mapToDouble(Double::doubleValue).average().orElse(1);
+    SortedMap<String, Long> covered = new TreeMap<>(offices);
+    covered.replaceAll(
+        (office, all) -> Math.round(shares.getOrDefault(office, usual) * (double) all));
+    return new Survey(covered, source);
   }
 
   long records() {
@@ -72,8 +96,8 @@ final class Survey {
   private Map<String, Double> draw(int most) {
     Map<String, Double> drawn = new TreeMap<>();
     double before = 0;
-    for (Map.Entry<String, Position> office : offices.entrySet()) {
-      double share = (double) office.getValue().records() / (double) records;
+    for (Map.Entry<String, Long> office : offices.entrySet()) {
+      double share = (double) office.getValue() / (double) records;
       double draws = Math.rint((before + share) * most) - Math.rint(before * most);
       double weight = offices.size() <= most ? share : draws / most;
       if (weight > 0) {

@@ -25,12 +25,12 @@ public record SignatureContext(
     Timing timing,
     long linkBitsPerSecond,
     int leastCells,
-    HeapTurns turns) {
+    LiveRules rules) {
 
   /** The same node, for the work under one rule. */
   public SignatureContext with(Transport ofSlot, Path slotFolder) {
     return new SignatureContext(
-        ofSlot, snapshots, disk, stamp, slotFolder, timing, linkBitsPerSecond, leastCells, turns);
+        ofSlot, snapshots, disk, stamp, slotFolder, timing, linkBitsPerSecond, leastCells, rules);
   }
 
   /** The unit of the protocol's waits: a second by default. No answer rests on a wait. */

@@ -1,31 +1,37 @@
 package nearjoin.join.signatures.runtime;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.common.codec.ByteReader;
-import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.Bundle;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
-import nearjoin.records.tokens.Rule;
 
 /**
  * Gives each slot a transport of its own, so that the protocol runs once for each rule over the
  * same connections. A slot is a rule's number on every node.
  *
- * <p>Slot 0 uses the routes as they are. The others add 128 to the route's id, and put their number
- * before the request.
+ * <p>Slot 0 alone uses the routes as they are. All else goes as a {@link Bundle}, on the route
+ * whose id is 128 higher.
  */
 public final class SlotMultiplexer {
-  private static final int LATER_SLOTS = 128;
+  private static final int BUNDLE_ROUTES = 128;
 
-  private final Transport transport;
+  /** The caller asks again for what a bundle's answer leaves out. */
+  private static final int ENOUGH_ANSWER_BYTES = 1 << 20;
+
+  private final SignatureContext node;
+  private final Bundler bundler;
   private final Map<Route, Map<Integer, Transport.Handler>> handlers = new ConcurrentHashMap<>();
 
-  public SlotMultiplexer(Transport transport) {
-    this.transport = transport;
+  public SlotMultiplexer(SignatureContext node) {
+    this.node = node;
+    bundler = new Bundler(node, this::send);
   }
 
   /** Runs {@code onRequest} before each of the slot's handlers. */
@@ -33,19 +39,15 @@ public final class SlotMultiplexer {
     return new Transport() {
       @Override
       public String self() {
-        return transport.self();
+        return node.transport().self();
       }
 
       @Override
       public byte[] call(String peer, Route route, byte[] request, Duration patience)
           throws InterruptedException {
-        return slot == 0
-            ? transport.call(peer, route, request, patience)
-            : transport.call(
-                peer,
-                later(route),
-                new ByteWriter().oneByte(slot).raw(request).toBytes(),
-                patience);
+        node.rules().noteLive(slot);
+        return bundler.call(
+            new Bundler.Destination(peer, route, patience), new Bundle.Item(slot, request));
       }
 
       @Override
@@ -55,31 +57,72 @@ public final class SlotMultiplexer {
               onRequest.run();
               return handler.answer(caller, request);
             };
+        handlers.computeIfAbsent(route, SlotMultiplexer.this::serveBundles).put(slot, noted);
         if (slot == 0) {
-          transport.serve(route, noted);
-        } else {
-          handlers.computeIfAbsent(route, SlotMultiplexer.this::serveLater).put(slot, noted);
+          node.transport().serve(route, noted);
         }
       }
     };
   }
 
-  private Map<Integer, Transport.Handler> serveLater(Route route) {
+  /** The answers to the first items. A lone item always gets one. */
+  private List<byte[]> send(Bundler.Destination to, List<Bundle.Item> items)
+      throws InterruptedException {
+    if (items.size() == 1 && items.getFirst().slot() == 0) {
+      return List.of(
+          node.transport().call(to.peer(), to.route(), items.getFirst().message(), to.patience()));
+    }
+    List<Bundle.Item> answers =
+        Bundle.decode(
+                node.transport()
+                    .call(
+                        to.peer(),
+                        forBundles(to.route()),
+                        new Bundle(items).encode(),
+                        to.patience()))
+            .items();
+    if (answers.size() > items.size() || (answers.isEmpty() && items.size() == 1)) {
+      throw ByteReader.malformed(answers.size() + " answers to " + items.size() + " requests");
+    }
+    return answers.stream().map(Bundle.Item::message).toList();
+  }
+
+  private Map<Integer, Transport.Handler> serveBundles(Route route) {
     Map<Integer, Transport.Handler> bySlot = new ConcurrentHashMap<>();
-    transport.serve(
-        later(route),
-        (caller, request) -> {
-          ByteReader in = new ByteReader(request);
-          Transport.Handler handler = bySlot.get(in.below(Rule.MOST));
-          if (handler == null) {
-            throw new NearjoinException(ErrorCode.NOT_READY, "The node is still starting.");
-          }
-          return handler.answer(caller, in.raw(in.remaining()));
-        });
+    node.transport()
+        .serve(
+            forBundles(route),
+            (caller, request) -> answer(bySlot, caller, Bundle.decode(request)).encode());
     return bySlot;
   }
 
-  private static Route later(Route route) {
-    return new Route(route.id() + LATER_SLOTS, route.phase(), route.anyProcess());
+  private static Bundle answer(Map<Integer, Transport.Handler> bySlot, String caller, Bundle asked)
+      throws Exception {
+    List<Bundle.Item> answers = new ArrayList<>();
+    long bytes = 0;
+    for (Bundle.Item item : asked.items()) {
+      Transport.Handler handler = bySlot.get(item.slot());
+      if (handler == null) {
+        throw new NearjoinException(ErrorCode.NOT_READY, "The node is still starting.");
+      }
+      try {
+        answers.add(new Bundle.Item(item.slot(), handler.answer(caller, item.message())));
+      } catch (NearjoinException refusal) {
+        // An error answers a whole message, so it is given only where one slot alone has asked.
+        if (asked.items().size() == 1) {
+          throw refusal;
+        }
+        break;
+      }
+      bytes += answers.getLast().message().length;
+      if (bytes >= ENOUGH_ANSWER_BYTES) {
+        break;
+      }
+    }
+    return new Bundle(answers);
+  }
+
+  private static Route forBundles(Route route) {
+    return new Route(route.id() + BUNDLE_ROUTES, route.phase(), route.anyProcess());
   }
 }

@@ -21,7 +21,7 @@ class PeerCallsTest {
     try (PeerCalls calls =
         new PeerCalls(
             new SignatureContext(
-                null, null, null, null, Path.of(""), TIMING, 0, 1, new HeapTurns()),
+                null, null, null, null, Path.of(""), TIMING, 0, 1, new LiveRules()),
             mailbox)) {
       for (int peer = 0; peer < 20; peer++) {
         calls.start(
