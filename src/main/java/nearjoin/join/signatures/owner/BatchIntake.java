@@ -21,12 +21,17 @@ import nearjoin.join.signatures.signature.SignatureList;
 
 /** Fetches offices' batches, and adds them to a cell. Fetching goes on while the cell is joined. */
 final class BatchIntake {
-  /** Pages that wait for the cell's thread may take an eighth of the heap. */
+  /**
+   * Pages that wait for the cell's thread may take an eighth of the heap, under all rules together.
+   */
   private static final int MOST_WAITING_BYTES =
       (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
 
-  /** Batches are decoded side by side, this many bytes at a time. They grow about fourfold. */
-  private static final int DECODED_AT_ONCE_BYTES = MOST_WAITING_BYTES / 8;
+  /**
+   * Batches are decoded side by side, one of so many parts of the room at a time. They grow about
+   * fourfold.
+   */
+  private static final int PARTS_OF_THE_ROOM = 8;
 
   private record Received(String office, long lineage, long from, BatchPage page, int bytes) {}
 
@@ -35,13 +40,16 @@ final class BatchIntake {
   private final SignatureContext node;
   private final Plan plan;
   private final int cell;
-  private final Semaphore room = new Semaphore(MOST_WAITING_BYTES, true);
+  private final int roomBytes;
+  private final Semaphore room;
   private final Queue<Received> received = new ConcurrentLinkedQueue<>();
 
   BatchIntake(SignatureContext node, Plan plan, int cell) {
     this.node = node;
     this.plan = plan;
     this.cell = cell;
+    roomBytes = MOST_WAITING_BYTES / node.rules().count();
+    room = new Semaphore(roomBytes, true);
   }
 
   /** On a thread of its own. */
@@ -55,7 +63,7 @@ final class BatchIntake {
       if (next == head) {
         throw ByteReader.malformed("a chain that stops short of what its office owes");
       }
-      int bytes = Math.min(message.length, MOST_WAITING_BYTES);
+      int bytes = Math.min(message.length, roomBytes);
       room.acquire(bytes);
       received.add(new Received(office, lineage, head, page, bytes));
       onPage.run();
@@ -78,7 +86,7 @@ final class BatchIntake {
               source ->
                   next.page().batches().forEach(it -> due.add(new Due(source, Batch.decode(it)))));
       bytes += next.bytes();
-      if (bytes >= DECODED_AT_ONCE_BYTES || received.isEmpty()) {
+      if (bytes >= roomBytes / PARTS_OF_THE_ROOM || received.isEmpty()) {
         lateDeaths |= add(due, state, cores);
         room.release(bytes);
         due.clear();

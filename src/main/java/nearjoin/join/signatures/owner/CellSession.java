@@ -108,7 +108,7 @@ final class CellSession implements AutoCloseable {
         || all.newCount() >= Math.max(MANY_NEW, all.count() / 2)) {
       join();
     }
-    dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates();
+    dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(node.rules().count());
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
     // Calls may have fallen silent only since, and then the other offices have not been asked.
     idle = quiet && calls.isQuiet() && !state.hasNew();

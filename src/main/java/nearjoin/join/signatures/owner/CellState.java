@@ -135,9 +135,11 @@ final class CellState implements AutoCloseable {
   }
 
   /** Moves candidates into verification while it has room. Returns whether there were any. */
-  boolean admitCandidates() {
+  boolean admitCandidates(int rulesSharingTheHeap) {
     boolean any = false;
-    for (; !backlog.isEmpty() && verifier.undecided() < MOST_UNDECIDED; any = true) {
+    for (;
+        !backlog.isEmpty() && verifier.undecided() < MOST_UNDECIDED / rulesSharingTheHeap;
+        any = true) {
       long[] pairs = backlog.take();
       for (int step = steps.size() - 1; step >= 0; step--) {
         pairs = admit(pairs, step);
