@@ -1,4 +1,12 @@
 package nearjoin.join.signatures.messages;
+import nearjoin.join.shared.Components;
+import nearjoin.results.coding.GroupCode;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.MixingCoder;
+import nearjoin.results.coding.PairGraphCode;
+import nearjoin.results.PairTable;
+import java.util.stream.Stream;
+import nearjoin.results.coding.Versions;
 
 import java.util.Arrays;
 import java.util.List;
@@ -17,77 +25,77 @@ import nearjoin.join.shared.VersionId;
  * @param groups versions that belong in one block, each group ascending
  */
 public record FindingsPage(Pairs pairs, List<long[]> groups) {
-  private static final int OFFICE = 0;
-  private static final int OVERLAP = 1;
-  private static final int DISTANCE = 2;
-  private static final int NAME_HIGH = 3;
-  private static final int NAME_LOW = 4;
-  private static final int LOW_BITS = 30;
-
-  /** In columns, by rising {@code first}. */
+  /** In columns. The two versions of a pair are of different offices. */
   public record Pairs(long[] first, long[] second, int[] overlap, int[] union) {
     public int size() {
       return first.length;
     }
   }
 
+  /** Each version is named once. A repeated pair comes back once, and groups that meet as one. */
   public byte[] encode() {
-    ByteWriter out = Versioned.writer(1);
-    writeVersions(out, pairs.first());
-    RangeEncoder coded = new RangeEncoder();
-    NumberModel numbers = new NumberModel(NAME_LOW + 1, 5);
-    for (int i = 0; i < pairs.size(); i++) {
-      long name = VersionId.sequence(pairs.second()[i]);
-      numbers.write(coded, OFFICE, VersionId.office(pairs.second()[i]));
-      numbers.write(coded, NAME_HIGH, (int) (name >>> LOW_BITS));
-      numbers.write(coded, NAME_LOW, (int) name & (1 << LOW_BITS) - 1);
-      numbers.write(coded, OVERLAP, pairs.overlap()[i]);
-      numbers.write(coded, DISTANCE, pairs.union()[i] - pairs.overlap()[i]);
-    }
-    return out.bytes(coded.finish()).list(groups, group -> writeVersions(out, group)).toBytes();
+    long[] named =
+        Stream.concat(Stream.of(pairs.first(), pairs.second()), groups.stream())
+            .flatMapToLong(Arrays::stream)
+            .sorted()
+            .distinct()
+            .toArray();
+    long[] offices = Arrays.stream(named).map(VersionId::office).distinct().toArray();
+    Versions versions = versionsOf(named, offices);
+    MixingCoder coded = MixingCoder.writer(named.length);
+    versions.write(coded);
+    PairGraphCode.write(pairsAmong(named), versions, coded);
+    GroupCode.code(groupsAmong(named), named.length, coded);
+    return Gaps.write(Versioned.writer(1), offices).raw(coded.finish()).toBytes();
   }
 
   public static FindingsPage decode(byte[] message) {
     ByteReader in = Versioned.reader(message, 1, FindingsPage.class);
-    long[] first = readVersions(in);
-    Pairs pairs =
-        new Pairs(first, new long[first.length], new int[first.length], new int[first.length]);
-    RangeDecoder coded = new RangeDecoder(in.bytes());
-    NumberModel numbers = new NumberModel(NAME_LOW + 1, 5);
-    for (int i = 0; i < first.length; i++) {
-      int office = numbers.read(coded, OFFICE);
-      long name = (long) numbers.read(coded, NAME_HIGH) << LOW_BITS | numbers.read(coded, NAME_LOW);
-      pairs.second()[i] = VersionId.of(office, name);
-      pairs.overlap()[i] = numbers.read(coded, OVERLAP);
-      pairs.union()[i] = pairs.overlap()[i] + numbers.read(coded, DISTANCE);
-    }
-    return new FindingsPage(pairs, in.list(() -> readVersions(in)));
-  }
-
-  /** The offices, and then the names of each as gaps that begin at 0 again. */
-  private static void writeVersions(ByteWriter out, long[] rising) {
-    long[] offices = Arrays.stream(rising).map(VersionId::office).toArray();
-    long[] sums = new long[rising.length];
-    long before = 0;
-    for (int i = 0; i < rising.length; i++) {
-      before = i > 0 && offices[i] != offices[i - 1] ? sums[i - 1] : before;
-      sums[i] = before + VersionId.sequence(rising[i]);
-    }
-    Gaps.write(Gaps.write(out, offices), sums);
-  }
-
-  private static long[] readVersions(ByteReader in) {
     long[] offices = Gaps.read(in);
-    long[] sums = Gaps.read(in);
-    if (sums.length != offices.length) {
-      throw ByteReader.malformed(sums.length + " names for " + offices.length + " versions");
+    MixingCoder coded = MixingCoder.reader(in.raw(in.remaining()));
+    Versions versions = Versions.read(coded);
+    if (versions.offices() != offices.length) {
+      throw ByteReader.malformed("versions of " + versions.offices() + " offices");
     }
-    long[] versions = new long[sums.length];
-    long before = 0;
-    for (int i = 0; i < sums.length; i++) {
-      before = i > 0 && offices[i] != offices[i - 1] ? sums[i - 1] : before;
-      versions[i] = VersionId.of((int) offices[i], sums[i] - before);
+    long[] named = new long[versions.size()];
+    Arrays.setAll(
+        named, at -> VersionId.of((int) offices[versions.officeOf(at)], versions.sequences()[at]));
+    PairTable table = PairGraphCode.read(versions, coded);
+    return new FindingsPage(
+        new Pairs(
+            IntStream.range(0, table.size()).mapToLong(i -> named[table.first(i)]).toArray(),
+            IntStream.range(0, table.size()).mapToLong(i -> named[table.second(i)]).toArray(),
+            IntStream.range(0, table.size()).map(table::overlap).toArray(),
+            IntStream.range(0, table.size()).map(table::union).toArray()),
+        GroupCode.code(List.of(), named.length, coded).stream()
+            .map(group -> Arrays.stream(group).mapToLong(at -> named[at]).toArray())
+            .toList());
+  }
+
+  /** No version has the name 0, so each search ends between two versions. */
+  private static Versions versionsOf(long[] named, long[] offices) {
+    IntStream starts =
+        Arrays.stream(offices).mapToInt(it -> ~Arrays.binarySearch(named, VersionId.of((int) it, 0)));
+    return new Versions(
+        IntStream.concat(starts, IntStream.of(named.length)).toArray(),
+        Arrays.stream(named).map(VersionId::sequence).toArray());
+  }
+
+  private PairTable pairsAmong(long[] named) {
+    PairTable.Builder table = new PairTable.Builder();
+    for (int i = 0; i < pairs.size(); i++) {
+      int a = Arrays.binarySearch(named, pairs.first()[i]);
+      int b = Arrays.binarySearch(named, pairs.second()[i]);
+      table.accept(Math.min(a, b), Math.max(a, b), pairs.overlap()[i], pairs.union()[i]);
     }
-    return versions;
+    return table.buildSorted(named.length);
+  }
+
+  private List<int[]> groupsAmong(long[] named) {
+    Components merged = new Components();
+    groups.forEach(group -> Arrays.stream(group).forEach(member -> merged.join(group[0], member)));
+    return merged.list().stream()
+        .map(group -> Arrays.stream(group).mapToInt(it -> Arrays.binarySearch(named, it)).toArray())
+        .toList();
   }
 }

@@ -11,15 +11,9 @@ import nearjoin.join.signatures.verify.Match;
 
 /** Puts a page of findings in the leader's terms: versions, where the owner has signatures. */
 record FindingsWriter(CellState state, List<String> members) {
-  private record Pair(long first, long second, int overlap, int union) {}
-
   byte[] encode(FindingsLog.Page page) {
     FindingsLog.Content content = state.findings.read(page);
-    List<Pair> pairs =
-        content.matches().stream()
-            .map(this::pairOf)
-            .sorted(Comparator.comparingLong(Pair::first))
-            .toList();
+    List<Match> pairs = content.matches();
     List<long[]> groups =
         content.groups().stream()
             .map(
@@ -31,18 +25,12 @@ record FindingsWriter(CellState state, List<String> members) {
             .toList();
     return new FindingsPage(
             new FindingsPage.Pairs(
-                pairs.stream().mapToLong(Pair::first).toArray(),
-                pairs.stream().mapToLong(Pair::second).toArray(),
-                pairs.stream().mapToInt(Pair::overlap).toArray(),
-                pairs.stream().mapToInt(Pair::union).toArray()),
+                pairs.stream().mapToLong(it -> version(it.idA(), it.nameA())).toArray(),
+                pairs.stream().mapToLong(it -> version(it.idB(), it.nameB())).toArray(),
+                pairs.stream().mapToInt(Match::overlap).toArray(),
+                pairs.stream().mapToInt(Match::union).toArray()),
             groups)
         .encode();
-  }
-
-  private Pair pairOf(Match match) {
-    long a = version(match.idA(), match.nameA());
-    long b = version(match.idB(), match.nameB());
-    return new Pair(Math.min(a, b), Math.max(a, b), match.overlap(), match.union());
   }
 
   private long version(long id, long name) {

@@ -50,7 +50,10 @@ class MessageFuzzTest {
     FindingsPage page =
         new FindingsPage(
             new FindingsPage.Pairs(
-                versions, versions, new int[] {1, 2, 70, 9}, new int[] {1, 2, 80, 10}),
+                new long[] {versions[0], versions[0], versions[1], versions[2]},
+                new long[] {versions[2], versions[3], versions[3], versions[3]},
+                new int[] {1, 2, 70, 9},
+                new int[] {1, 2, 80, 10}),
             List.of(versions));
     CellProgress progress =
         new CellProgress(
