@@ -7,7 +7,6 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.RangeDecoder;
 import nearjoin.common.codec.RangeEncoder;
 import nearjoin.join.shared.Packing;
-import nearjoin.join.shared.VersionId;
 
 /**
  * An office's answers, in the order of its {@link Questions}.
@@ -24,13 +23,10 @@ public record Answers(
   public byte[] encode(Questions asked) {
     ByteWriter out = Versioned.writer(1);
     out.list(refined, out::bytes);
-    long least = Arrays.stream(names).min().orElse(0);
-    int nameBits =
-        Long.SIZE - Long.numberOfLeadingZeros(Arrays.stream(names).max().orElse(0) - least);
     RangeEncoder coded = new RangeEncoder();
-    Arrays.stream(names).forEach(name -> coded.raw(name - least, nameBits));
+    NameCode.write(names, asked.namedPlaces(), out, coded);
     CheckAnswer.writeAll(checks, asked.checks(), coded);
-    out.number(least).number(nameBits).bytes(coded.finish());
+    out.bytes(coded.finish());
     ByteWriter text = new ByteWriter();
     tokens.forEach(set -> text.number(set.name()).list(set.tokens(), text::text));
     return out.raw(Packing.pack(!tokens.isEmpty(), text)).toBytes();
@@ -42,11 +38,9 @@ public record Answers(
     if (refined.size() != asked.refine().size()) {
       throw ByteReader.malformed("signatures of " + refined.size() + " steps");
     }
-    long least = in.number();
-    int nameBits = in.below(VersionId.SEQUENCE_BITS + 1);
+    NameCode code = NameCode.read(in);
     RangeDecoder coded = new RangeDecoder(in.bytes());
-    long[] names = new long[asked.namedPlaces().length];
-    Arrays.setAll(names, _ -> least + coded.raw(nameBits));
+    long[] names = code.names(asked.namedPlaces(), coded);
     List<CheckAnswer> checks = CheckAnswer.readAll(asked.checks(), coded);
     ByteReader text = Packing.unpack(asked.tokens().length > 0, in.raw(in.remaining()));
     List<Tokens> tokens =

@@ -11,21 +11,33 @@ import nearjoin.join.shared.PowerSums;
  * The answer to a {@link Check}. Only what that asked for is sent, and the rest is zero or empty.
  *
  * @param removed how many tokens were roots of the locator
+ * @param digest for a {@link Check.Confirm} that the office denies, the owner reads some other
+ *     digest than the one it asked about, and not the true one
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CheckAnswer(char[] sums, int removed, long digest) {
+  /** A {@link Check.Confirm} that could not be settled. The digest itself must be asked for. */
+  public static final CheckAnswer UNSETTLED = new CheckAnswer(new char[0], -1, 0);
+
   static void writeAll(List<CheckAnswer> answers, List<Check> asked, RangeEncoder out) {
     NumberModel removed = new NumberModel(PowerSums.MOST + 1, 2);
     for (int i = 0; i < answers.size(); i++) {
       CheckAnswer answer = answers.get(i);
-      for (char sum : answer.sums()) {
-        out.raw(sum, Character.SIZE);
-      }
-      if (asked.get(i).wanted() instanceof Check.Digest(char[] locator)) {
-        removed.write(out, locator.length, answer.removed());
-        out.raw(answer.digest(), Long.SIZE);
+      switch (asked.get(i).wanted()) {
+        case Check.Sums _ -> {
+          for (char sum : answer.sums()) {
+            out.raw(sum, Character.SIZE);
+          }
+        }
+        case Check.Digest(char[] locator) -> {
+          removed.write(out, locator.length, answer.removed());
+          out.raw(answer.digest(), Long.SIZE);
+        }
+        case Check.Confirm confirm ->
+            removed.write(out, confirm.locator().length, answer.removed());
       }
     }
+    Confirmations.write(answers, asked, out);
   }
 
   static List<CheckAnswer> readAll(List<Check> asked, RangeDecoder in) {
@@ -37,8 +49,11 @@ public record CheckAnswer(char[] sums, int removed, long digest) {
             case Check.Sums(int from, int to) -> new CheckAnswer(readSums(to - from, in), 0, 0);
             case Check.Digest(char[] locator) ->
                 new CheckAnswer(new char[0], removed.read(in, locator.length), in.raw(Long.SIZE));
+            case Check.Confirm(char[] locator, long digest, _) ->
+                new CheckAnswer(new char[0], removed.read(in, locator.length), digest);
           });
     }
+    Confirmations.read(answers, asked, in);
     return answers;
   }
 

@@ -1,21 +1,17 @@
 package nearjoin.join.signatures.messages;
-import nearjoin.join.shared.Components;
-import nearjoin.results.coding.GroupCode;
-import java.util.stream.IntStream;
-import nearjoin.common.codec.MixingCoder;
-import nearjoin.results.coding.PairGraphCode;
-import nearjoin.results.PairTable;
-import java.util.stream.Stream;
-import nearjoin.results.coding.Versions;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
-import nearjoin.common.codec.ByteWriter;
-import nearjoin.common.codec.NumberModel;
-import nearjoin.common.codec.RangeDecoder;
-import nearjoin.common.codec.RangeEncoder;
+import nearjoin.common.codec.MixingCoder;
+import nearjoin.join.shared.Components;
 import nearjoin.join.shared.VersionId;
+import nearjoin.results.PairTable;
+import nearjoin.results.coding.GroupCode;
+import nearjoin.results.coding.PairGraphCode;
+import nearjoin.results.coding.Versions;
 
 /**
  * Some of what an owner has found. A version is a {@link VersionId} whose office is its index among
@@ -75,7 +71,8 @@ public record FindingsPage(Pairs pairs, List<long[]> groups) {
   /** No version has the name 0, so each search ends between two versions. */
   private static Versions versionsOf(long[] named, long[] offices) {
     IntStream starts =
-        Arrays.stream(offices).mapToInt(it -> ~Arrays.binarySearch(named, VersionId.of((int) it, 0)));
+        Arrays.stream(offices)
+            .mapToInt(it -> ~Arrays.binarySearch(named, VersionId.of((int) it, 0)));
     return new Versions(
         IntStream.concat(starts, IntStream.of(named.length)).toArray(),
         Arrays.stream(named).map(VersionId::sequence).toArray());

@@ -38,7 +38,7 @@ public record Questions(
     ByteWriter out = Versioned.writer(1).number(cell).fixed(head, Long.BYTES);
     out.list(refine, places -> Gaps.write(out, places));
     Stream.of(name, tokens).forEach(places -> Gaps.write(out, places));
-    Check.writeAll(checks, out);
+    CheckCode.writeAll(checks, out);
     return out.toBytes();
   }
 
@@ -49,6 +49,6 @@ public record Questions(
     List<long[]> refine = in.list(() -> Gaps.read(in));
     long[] name = Gaps.read(in);
     long[] tokens = Gaps.read(in);
-    return new Questions(cell, head, refine, name, Check.readAll(in), tokens);
+    return new Questions(cell, head, refine, name, CheckCode.readAll(in), tokens);
   }
 }

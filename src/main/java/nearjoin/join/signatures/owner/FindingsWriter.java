@@ -2,7 +2,6 @@ package nearjoin.join.signatures.owner;
 
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;

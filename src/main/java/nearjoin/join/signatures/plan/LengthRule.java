@@ -13,7 +13,7 @@ import nearjoin.records.tokens.Threshold;
  * the record's own out of the first ranks.
  */
 public final class LengthRule {
-  static final int STEPS = 4;
+  public static final int STEPS = 4;
   static final int MOST_MARGIN = 64;
 
   private static final int WEIGHT = 16;

@@ -8,6 +8,7 @@ import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.shared.PowerSums;
 import nearjoin.join.signatures.messages.Check;
 import nearjoin.join.signatures.messages.CheckAnswer;
+import nearjoin.join.signatures.plan.LengthRule;
 import nearjoin.join.signatures.signature.PairFilter;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
@@ -99,16 +100,21 @@ final class Candidate {
     return stage == Stage.REMAINDERS && wantedSums > 0;
   }
 
+  /** Whether the digests now awaited nearly always agree. */
+  boolean expectsEqualDigests() {
+    return wantedSums > 0 || step == LengthRule.STEPS - 1;
+  }
+
   /** An answer goes to the side that asked, so it is lost if the pair has begun again since. */
   Side sideOf(Subject end) {
     return sides[sides[0].subject.id == end.id ? 0 : 1];
   }
 
   /** What it waits for from an end, in the stage of sums or of remainders. */
-  Check question(Subject end, boolean wantsName) {
+  Check question(Subject end) {
     Side side = sideOf(end);
     long place = SignatureId.place(end.id);
-    return new Check(place, step, side.drops.positions(), wanted(side), wantsName);
+    return new Check(place, step, side.drops.positions(), wanted(side), false);
   }
 
   /** Goes as far as the answers so far allow. An end whose tokens are here needs no asking. */

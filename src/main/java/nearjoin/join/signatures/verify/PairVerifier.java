@@ -17,6 +17,9 @@ import nearjoin.records.tokens.Threshold;
 
 /** An owner's undecided candidates. It does no I/O: it gives questions, and takes their answers. */
 public final class PairVerifier {
+  /** With fewer of an office's records in doubt, a further message costs more than it saves. */
+  private static final int MANY_SUBJECTS = 100;
+
   private final Threshold threshold;
   private final PairFilter filter;
   private final Consumer<Match> matches;
@@ -50,11 +53,12 @@ public final class PairVerifier {
   /** Stops once the office would have to read about so many tokens. */
   public PairQuestions questions(int office, IntPredicate isAway, long mostTokens) {
     PairQuestions questions = new PairQuestions();
+    boolean takesTurns = ofOffice(office).stream().skip(MANY_SUBJECTS).findAny().isPresent();
     for (Subject subject : ofOffice(office)) {
       if (questions.tokensRead() >= mostTokens) {
         break;
       }
-      questions.add(subject, isAway, mostTokens);
+      questions.add(subject, isAway, mostTokens, takesTurns);
     }
     return questions;
   }

@@ -18,6 +18,9 @@ final class Side {
   /** The answer about the candidate's present locator. */
   @Nullable CheckAnswer remainder;
 
+  /** Whether a confirmation was left unsettled, so that only the digest itself will do. */
+  boolean owesDigest;
+
   Side(Subject subject, Drops drops) {
     this.subject = subject;
     this.drops = drops;
@@ -31,6 +34,8 @@ final class Side {
     if (wanted instanceof Check.Sums(int from, int to)) {
       sums = Arrays.copyOf(sums, to);
       System.arraycopy(answer.sums(), 0, sums, from, to - from);
+    } else if (answer.equals(CheckAnswer.UNSETTLED)) {
+      owesDigest = true;
     } else {
       remainder = answer;
     }

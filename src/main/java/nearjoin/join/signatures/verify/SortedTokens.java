@@ -46,6 +46,7 @@ public final class SortedTokens {
       case Check.Sums(int from, int to) ->
           new CheckAnswer(Arrays.copyOfRange(PowerSums.of(hashes, to), from, to), 0, 0);
       case Check.Digest(char[] locator) -> remainder(locator);
+      case Check.Confirm confirm -> remainder(confirm.locator());
     };
   }
 

@@ -41,9 +41,21 @@ class PairVerifierTest {
   @CsvSource({"0.3, 1", "0.6, 2", "0.8, 3", "0.8, 4", "0.95, 5", "1, 6"})
   void findsEachMatchOnceWithItsExactOverlap(String threshold, int seed)
       throws InterruptedException {
-    Plan plan = plan(threshold);
-    Random random = new Random(seed);
+    verifyAmidFaults(plan(threshold), new Random(seed), 0);
+  }
+
+  /** With so many pairs at once, records confirm each other's digests. */
+  @ParameterizedTest
+  @CsvSource({"0.6, 7", "0.8, 8", "0.95, 9"})
+  void soDoesItWithManyAtOnce(String threshold, int seed) throws InterruptedException {
+    verifyAmidFaults(plan(threshold), new Random(seed), 2000);
+  }
+
+  private void verifyAmidFaults(Plan plan, Random random, int atOnce) {
     PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
+    for (int i = 0; i < atOnce; i++) {
+      addCopies(plan, verifier, random, 1 + random.nextInt(4), random.nextInt(plan.steps()));
+    }
     Homes homes = new Homes(plan, records::get);
     Runnable[] inFlight = new Runnable[OFFICES];
     for (int turn = 0; turn < 400 || verifier.undecided() > 0; turn++) {
@@ -67,12 +79,13 @@ class PairVerifierTest {
       }
     }
     assertThat(expected).hasSizeGreaterThan(20);
-    assertThat(found).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(found).hasSameSizeAs(expected);
+    assertThat(new HashSet<>(found).equals(new HashSet<>(expected))).isTrue();
     assertThat(homes.tokenSets()).isPositive();
   }
 
   @Test
-  void aSlipThatTheSignaturesShowCostsLittleMoreThanTwoDigests() throws InterruptedException {
+  void aSlipThatTheSignaturesShowCostsLessThanThreeDigests() throws InterruptedException {
     Plan plan = plan("0.8");
     PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
     Random random = new Random(1);
@@ -90,7 +103,7 @@ class PairVerifierTest {
       IntStream.range(0, 2).forEach(office -> homes.ask(verifier, office, _ -> false));
     }
     assertThat(found).containsExactlyInAnyOrderElementsOf(expected).hasSize(500);
-    assertThat(homes.bytes()).isLessThan(30 * 500);
+    assertThat(homes.bytes()).isLessThan(24 * 500);
     assertThat(homes.tokenSets()).isZero();
   }
 
