@@ -33,6 +33,7 @@ final class Channel {
 
   /** The end that dialled gets its ticket for the next handshake with the first frame. */
   private boolean ticketDue;
+  private volatile long writtenNanos;
 
   Channel(
       MeteredSocket socket,
@@ -42,6 +43,7 @@ final class Channel {
       TransportContext context)
       throws IOException {
     this.socket = socket;
+    this.writtenNanos = socket.heardNanos();
     this.in = new DataInputStream(secure.getInputStream());
     this.out = secure.getOutputStream();
     this.peer = Certificates.office(certificate);
@@ -79,11 +81,17 @@ final class Channel {
     return socket;
   }
 
+  /** Whether the peer has said nothing since the last frame that was sent to it. */
+  boolean isUnanswered() {
+    return writtenNanos - socket.heardNanos() > 0;
+  }
+
   void write(Frame frame, String phase) throws IOException {
     byte[] bytes = frame.encode();
     writing.lock();
     try {
       socket.countSentWith(sent -> traffic.add(peer, phase, sent, 0));
+      writtenNanos = System.nanoTime();
       out.write(bytes);
     } finally {
       writing.unlock();

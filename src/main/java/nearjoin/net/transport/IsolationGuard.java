@@ -21,7 +21,11 @@ final class IsolationGuard {
   private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int WAIT_TO_GAP = 8;
 
+  /** After so long, TCP may rest for many seconds before it repeats what was lost. */
+  private static final long OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Runnable probeSome;
+  private final Runnable onOutageEnd;
   private final Set<String> tried = new HashSet<>();
   private final Deque<Thread> waiting = new ArrayDeque<>();
   private volatile long heardNanos = System.nanoTime() - QUIET_NANOS;
@@ -30,8 +34,14 @@ final class IsolationGuard {
   private long nextTurnNanos;
   private boolean holding;
 
-  /** {@code probeSome} asks a few connected peers for a sign of life. It must not block. */
-  IsolationGuard(Runnable probeSome) {
+  /**
+   * Neither may block.
+   *
+   * @param probeSome asks a few connected peers for a sign of life
+   * @param onOutageEnd runs before the calls go on, if they were held for long
+   */
+  IsolationGuard(Runnable probeSome, Runnable onOutageEnd) {
+    this.onOutageEnd = onOutageEnd;
     this.probeSome = probeSome;
   }
 
@@ -88,6 +98,9 @@ final class IsolationGuard {
   }
 
   private synchronized void reopen() {
+    if (holding && System.nanoTime() - firstHeldNanos > OUTAGE_NANOS) {
+      onOutageEnd.run();
+    }
     anyTried = false;
     holding = false;
     tried.clear();

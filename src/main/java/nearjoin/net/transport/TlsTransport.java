@@ -73,7 +73,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     this.peers = peers;
     this.context =
         TransportContext.of(
-            options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome));
+            options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome, this::closeStalled));
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, context, acceptor.address());
@@ -191,6 +191,12 @@ public final class TlsTransport implements Transport, AutoCloseable {
         .sorted((one, other) -> Long.signum(other.getValue() - one.getValue()))
         .limit(PROBED_AT_ONCE)
         .forEach(heard -> heard.getKey().probe());
+  }
+
+  private void closeStalled() {
+    connections()
+        .filter(connection -> connection.channel().isUnanswered())
+        .forEach(connection -> connection.close("this node's link was down"));
   }
 
   private Channel dial(String peer, Duration patience) throws InterruptedException {

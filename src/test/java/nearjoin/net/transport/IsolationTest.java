@@ -81,7 +81,7 @@ class IsolationTest {
 
   @Test
   void aPeerGetsItsTurnAlthoughTheFirstFewAreDown() throws InterruptedException {
-    IsolationGuard guard = new IsolationGuard(() -> {});
+    IsolationGuard guard = new IsolationGuard(() -> {}, () -> {});
     for (String office : OFFICES.subList(0, IsolationGuard.FEW_PEERS)) {
       guard.await(office, Duration.ZERO);
     }
