@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import nearjoin.cluster.coordinator.Progress.Awaited;
 import nearjoin.cluster.resultstore.Waits;
@@ -24,6 +26,8 @@ final class ProgressBoard implements Waits {
   /** Those whom an overlapping join waits for, while the cutoff round waits for others. */
   private final Map<String, Awaited> awaitedByJoin = new TreeMap<>();
 
+  private final Set<String> everAwaited = new TreeSet<>();
+
   private String detail = "";
   private String phase = "cutoff";
   private List<String> owners = List.of();
@@ -31,6 +35,13 @@ final class ProgressBoard implements Waits {
   ProgressBoard(VoterContext context, long run) {
     this.context = context;
     this.run = run;
+  }
+
+  /** Those that are awaited now, and all that have been during this attempt. */
+  record Absences(Set<String> current, Set<String> ever) {}
+
+  synchronized Absences absences() {
+    return new Absences(Set.copyOf(awaited.keySet()), Set.copyOf(everAwaited));
   }
 
   synchronized Progress progress() {
@@ -137,8 +148,9 @@ final class ProgressBoard implements Waits {
     return List.copyOf(all.values());
   }
 
-  private static void note(
+  private void note(
       Map<String, Awaited> awaited, String node, String reason, long sinceMillis) {
+    everAwaited.add(node);
     awaited.merge(
         node,
         new Awaited(node, reason, sinceMillis),

@@ -161,10 +161,11 @@ final class RunDriver implements Runnable {
 
   private void publish(long number, Optional<Base> base, Join.Outcome outcome, TrafficCount count)
       throws InterruptedException {
+    ProgressBoard.Absences absences = board.absences();
     board.enter(PUBLISHING);
     RunReport run = report(number);
     Publisher.Prepared prepared = publisher.prepare(run, base, outcome.deltas());
-    RunTraffic traffic = count.collect(run, outcome.checkpoint().length);
+    RunTraffic traffic = count.collect(run, outcome.checkpoint().length, absences);
     Result result = prepared.result();
     Collection<Position> cutoffs = run.cutoffs().values();
     RunReport.Published facts =

@@ -37,17 +37,26 @@ final class TrafficCount {
   }
 
   /**
+   * All nodes are asked again if one turns out to have no count. So the absent ones are left out,
+   * and those that may have restarted are asked first.
+   *
    * @param checkpointBytes the size of what the join adds to the entry that publishes the run
    */
-  RunTraffic collect(RunReport run, int checkpointBytes) throws InterruptedException {
+  RunTraffic collect(RunReport run, int checkpointBytes, ProgressBoard.Absences absences) throws InterruptedException {
     List<String> voters = context.voters();
     Set<String> nodes = new TreeSet<>(run.cutoffs().keySet());
     nodes.addAll(voters);
-    Map<String, Reading> readings = read(run, nodes, doubtful);
-    Set<String> unmarked = new TreeSet<>(nodes);
-    unmarked.removeIf(node -> readings.containsKey(node) && readings.get(node).marked());
-    unmarked.addAll(doubtful);
-    if (!doubtful.containsAll(unmarked)) {
+    Set<String> unmarked = new TreeSet<>(doubtful);
+    absences.current().stream().filter(nodes::contains).forEach(unmarked::add);
+    nodes.removeAll(absences.current());
+    List<String> returned = absences.ever().stream().filter(nodes::contains).toList();
+    if (!returned.isEmpty()) {
+      Map<String, Reading> first = read(run, returned, unmarked);
+      addUnmarked(returned, first, unmarked);
+      nodes.removeIf(node -> returned.contains(node) && !first.containsKey(node));
+    }
+    Map<String, Reading> readings = read(run, nodes, unmarked);
+    if (addUnmarked(nodes, readings, unmarked)) {
       readings.putAll(read(run, readings.keySet(), unmarked));
     }
     // The entry that holds the count cannot be counted afterwards, so its size is added ahead.
@@ -56,11 +65,17 @@ final class TrafficCount {
     return sum(readings, unmarked, entryBytes * (voters.size() - 1));
   }
 
+  /** Returns whether there were any that had not been known. */
+  private static boolean addUnmarked(Collection<String> asked, Map<String, Reading> readings, Set<String> unmarked) {
+    return unmarked.addAll(
+        asked.stream().filter(node -> !readings.containsKey(node) || !readings.get(node).marked()).toList());
+  }
+
   /** The leader reads its own meter last, so that it counts this round too. */
   private Map<String, Reading> read(RunReport run, Collection<String> nodes, Set<String> unmarked)
       throws InterruptedException {
     String leader = unmarked.contains(context.self()) ? null : context.self();
-    Question question = new Question(run.run(), run.base(), leader, unmarked);
+    Question question = new Question(run.run(), run.base(), leader, Set.copyOf(unmarked));
     Map<String, Reading> readings =
         Parallel.askEach(
                 nodes,
