@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts and watches runs. A run is the JSON object that {@code nearjoin run --json} prints. */
 public final class RunsClient {
   private static final int WAIT_SECONDS = 1;
+  private static final int LONGEST_WAIT_SECONDS = 10;
 
   private final Connection voters;
 
@@ -50,12 +51,16 @@ public final class RunsClient {
 
   /** Shows {@code watcher} the run while it lasts, and returns it once complete or failed. */
   public JsonNode await(long run, Consumer<JsonNode> watcher) throws InterruptedException {
-    while (true) {
-      JsonNode view = voters.get(Target.of("runs", run).with("wait", WAIT_SECONDS));
+    JsonNode shown = Json.object();
+    for (int wait = WAIT_SECONDS; ; ) {
+      JsonNode view = voters.get(Target.of("runs", run).with("wait", wait));
       if (view.has("finished_at")) {
         return view;
       }
       watcher.accept(view);
+      // Each look costs bytes between the voters, and a run may wait days for an office.
+      wait = view.path("progress").equals(shown) ? Math.min(wait + 1, LONGEST_WAIT_SECONDS) : WAIT_SECONDS;
+      shown = view.path("progress");
     }
   }
 
