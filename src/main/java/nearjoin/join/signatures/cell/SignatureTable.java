@@ -161,10 +161,10 @@ public final class SignatureTable implements AutoCloseable {
 
   /**
    * A few bytes with which {@link #open} restores the table as it is now. Earlier ones stay valid
-   * until {@link #prune}. If a third of the rows on disk were removed, it compacts them first.
+   * until {@link #prune}. If a ninth of the rows on disk were removed, it compacts them first.
    */
   public byte[] checkpoint() {
-    if (store.endRow() - store.liveCount() > store.liveCount() / 2) {
+    if (store.endRow() - store.liveCount() > store.liveCount() / 8) {
       compact();
     }
     byte[] checkpoint = store.checkpoint();
