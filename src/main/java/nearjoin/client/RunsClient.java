@@ -59,7 +59,10 @@ public final class RunsClient {
       }
       watcher.accept(view);
       // Each look costs bytes between the voters, and a run may wait days for an office.
-      wait = view.path("progress").equals(shown) ? Math.min(wait + 1, LONGEST_WAIT_SECONDS) : WAIT_SECONDS;
+      wait =
+          view.path("progress").equals(shown)
+              ? Math.min(wait + 1, LONGEST_WAIT_SECONDS)
+              : WAIT_SECONDS;
       shown = view.path("progress");
     }
   }

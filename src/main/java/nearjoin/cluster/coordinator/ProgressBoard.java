@@ -148,8 +148,7 @@ final class ProgressBoard implements Waits {
     return List.copyOf(all.values());
   }
 
-  private void note(
-      Map<String, Awaited> awaited, String node, String reason, long sinceMillis) {
+  private void note(Map<String, Awaited> awaited, String node, String reason, long sinceMillis) {
     everAwaited.add(node);
     awaited.merge(
         node,

@@ -42,7 +42,8 @@ final class TrafficCount {
    *
    * @param checkpointBytes the size of what the join adds to the entry that publishes the run
    */
-  RunTraffic collect(RunReport run, int checkpointBytes, ProgressBoard.Absences absences) throws InterruptedException {
+  RunTraffic collect(RunReport run, int checkpointBytes, ProgressBoard.Absences absences)
+      throws InterruptedException {
     List<String> voters = context.voters();
     Set<String> nodes = new TreeSet<>(run.cutoffs().keySet());
     nodes.addAll(voters);
@@ -66,9 +67,12 @@ final class TrafficCount {
   }
 
   /** Returns whether there were any that had not been known. */
-  private static boolean addUnmarked(Collection<String> asked, Map<String, Reading> readings, Set<String> unmarked) {
+  private static boolean addUnmarked(
+      Collection<String> asked, Map<String, Reading> readings, Set<String> unmarked) {
     return unmarked.addAll(
-        asked.stream().filter(node -> !readings.containsKey(node) || !readings.get(node).marked()).toList());
+        asked.stream()
+            .filter(node -> !readings.containsKey(node) || !readings.get(node).marked())
+            .toList());
   }
 
   /** The leader reads its own meter last, so that it counts this round too. */

@@ -33,6 +33,7 @@ final class Channel {
 
   /** The end that dialled gets its ticket for the next handshake with the first frame. */
   private boolean ticketDue;
+
   private volatile long writtenNanos;
 
   Channel(

@@ -73,7 +73,10 @@ public final class TlsTransport implements Transport, AutoCloseable {
     this.peers = peers;
     this.context =
         TransportContext.of(
-            options.shaper(), traffic, options.memoryBytes(), new IsolationGuard(this::probeSome, this::closeStalled));
+            options.shaper(),
+            traffic,
+            options.memoryBytes(),
+            new IsolationGuard(this::probeSome, this::closeStalled));
     SSLContext tls = TlsContexts.mutual(options.identity(), options.authority());
     this.acceptor = new Acceptor(options.listen());
     this.handshake = new Handshake(tls, context, acceptor.address());

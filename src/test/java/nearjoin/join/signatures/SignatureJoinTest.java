@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import nearjoin.common.disk.FaultyDisk;
 import nearjoin.faults.Folders;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
@@ -205,6 +207,26 @@ class SignatureJoinTest {
     rig.start("d");
     rig.runExactly();
     assertThat(rig.bytes("signatures") - ofOthers).isLessThan(ofOthers * 2 / 3);
+  }
+
+  @Test
+  void anOwnerWithAFullDiskIsNamedAndFetchesFromOneOfficeAtATime() {
+    rig.owners = List.of("a");
+    rig.runExactly();
+    FaultyDisk disk = new FaultyDisk(1);
+    Arrays.stream(rig.work("a").toFile().listFiles((_, name) -> name.startsWith("cell-")))
+        .forEach(cell -> disk.limitRoom(cell.toPath(), 0));
+    rig.disks.put("a", disk);
+    rig.restart("a", _ -> {});
+    records.randomDay(500, 500);
+    long run = rig.begin(false);
+    rig.await(
+        "the cause", () -> rig.runs.standing.awaited().getOrDefault("a", "").contains("space"));
+    long before = rig.bytes("signatures");
+    LockSupport.parkNanos(1_000_000_000);
+    assertThat(rig.bytes("signatures") - before).isLessThan(before);
+    disk.heal();
+    rig.awaitComplete(run);
   }
 
   @Test

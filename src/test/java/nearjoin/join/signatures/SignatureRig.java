@@ -37,6 +37,10 @@ final class SignatureRig implements AutoCloseable {
   final SortedMap<String, RecordStore> stores = new TreeMap<>();
   final Registry registry;
   final Set<String> away = new TreeSet<>();
+
+  /** For working files, from the office's next start on. */
+  final Map<String, Disk> disks = new TreeMap<>();
+
   MatchSettings settings = MatchSettings.DEFAULT;
   List<String> owners;
 
@@ -96,7 +100,7 @@ final class SignatureRig implements AutoCloseable {
         new SignatureContext(
             network.join(office),
             stores.get(office),
-            Disk.REAL,
+            disks.getOrDefault(office, Disk.REAL),
             Stamps.of(office),
             work(office),
             TIMING,

@@ -43,7 +43,9 @@ final class CellSession implements AutoCloseable {
   private Assignment assignment;
   private boolean dirty;
   private boolean idle;
+  private int fetchesAtOnce;
   private boolean unsavedBatches;
+  private boolean hasSavedBatches;
   private long committedNanos = System.nanoTime();
   private long commitNanos;
 
@@ -54,7 +56,8 @@ final class CellSession implements AutoCloseable {
       ComputePool cores,
       Mailbox mailbox,
       StatusBoard board,
-      Assignment first) {
+      Assignment first,
+      boolean afterFailure) {
     this.node = node;
     this.plan = plan;
     this.cores = cores;
@@ -64,6 +67,7 @@ final class CellSession implements AutoCloseable {
     calls = new PeerCalls(node, mailbox);
     intake = new BatchIntake(node, plan, first.cell());
     assignment = first;
+    fetchesAtOnce = afterFailure ? 1 : Integer.MAX_VALUE;
   }
 
   boolean canFollow(Assignment next) {
@@ -98,8 +102,8 @@ final class CellSession implements AutoCloseable {
     boolean received = intake.addTo(state, assignment, cores);
     dirty |= received;
     unsavedBatches |= received;
-    assignment.offices().forEach(this::fetchIfBehind);
-    boolean quiet = calls.isQuiet();
+    boolean heldBack = fetch();
+    boolean quiet = calls.isQuiet() && !heldBack;
     if (dirty && !quiet && isCommitDue()) {
       commit();
     }
@@ -130,17 +134,40 @@ final class CellSession implements AutoCloseable {
     state.close();
   }
 
-  private void fetchIfBehind(String office, Assignment.Owed owed) {
-    long head = headOf(office);
-    if (isBehind(office) && calls.isFree(office)) {
-      long owedHead = owed.heads().getLast().hash();
-      Runnable onPage = () -> mailbox.post(() -> calls.noteNews(office));
-      calls.start(
-          office,
-          () -> intake.fetch(office, owed.lineage(), head, owedHead, onPage),
-          _ -> {},
-          e -> noteFailure(office, e));
+  /**
+   * A failure, such as a full disk, may come again and lose all that was fetched. So after one, it
+   * fetches from a single office, and from twice as many whenever their batches are saved. Returns
+   * whether that may have held any office back.
+   */
+  private boolean fetch() {
+    int room = fetchesAtOnce;
+    if (room < assignment.offices().size()) {
+      if (unsavedBatches) {
+        commit();
+      }
+      if (!calls.isQuiet()) {
+        return true;
+      }
+      fetchesAtOnce *= hasSavedBatches ? 2 : 1;
     }
+    for (Map.Entry<String, Assignment.Owed> entry : assignment.offices().entrySet()) {
+      String office = entry.getKey();
+      if (isBehind(office) && calls.isFree(office) && (calls.isAway(office) || room-- > 0)) {
+        fetch(office, entry.getValue());
+      }
+    }
+    return room < 0;
+  }
+
+  private void fetch(String office, Assignment.Owed owed) {
+    long head = headOf(office);
+    long owedHead = owed.heads().getLast().hash();
+    Runnable onPage = () -> mailbox.post(() -> calls.noteNews(office));
+    calls.start(
+        office,
+        () -> intake.fetch(office, owed.lineage(), head, owedHead, onPage),
+        _ -> {},
+        e -> noteFailure(office, e));
   }
 
   private void askIfOwing(Source source) {
@@ -209,6 +236,7 @@ final class CellSession implements AutoCloseable {
     committedNanos = System.nanoTime();
     commitNanos = committedNanos - start;
     dirty = false;
+    hasSavedBatches |= unsavedBatches;
     unsavedBatches = false;
   }
 

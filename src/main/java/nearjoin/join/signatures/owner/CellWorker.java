@@ -115,7 +115,7 @@ final class CellWorker implements AutoCloseable {
   private void runSession() throws InterruptedException {
     mailbox = new Mailbox();
     try (CellSession session =
-        new CellSession(node, plan, files, cores, mailbox, board, assignment)) {
+        new CellSession(node, plan, files, cores, mailbox, board, assignment, failures > 0)) {
       long followed = 0;
       for (Assignment next = assignment; !closed && session.canFollow(next); next = assignment) {
         if (next.token() != followed) {
@@ -149,7 +149,11 @@ final class CellWorker implements AutoCloseable {
         LOG.log(Level.WARNING, e.getMessage());
       }
     }
-    int longest = failure.code() == ErrorCode.DISK_FAILED ? 10 : LONGEST_PAUSE_TICKS;
+    // Room on a disk should be noticed soon, but each try fetches a batch in vain.
+    int longest =
+        failure.code() == ErrorCode.DISK_FAILED
+            ? Math.clamp(failures / 2, 10, LONGEST_PAUSE_TICKS)
+            : LONGEST_PAUSE_TICKS;
     Thread.sleep(
         new RetryPolicy(node.ticks(1).dividedBy(4), node.ticks(longest)).pause(failures++));
   }
