@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Where to find each {@link Fix} of one run, as of one event, in 20 bytes. It never changes. */
-public final class FixedRecords {
+public final class FixedRecords implements LatestState.State {
   private static final OfOffice NONE = new Found().sorted();
 
   private final long serial;
@@ -50,7 +50,8 @@ public final class FixedRecords {
         .orElseThrow();
   }
 
-  long serial() {
+  @Override
+  public long serial() {
     return serial;
   }
 

@@ -58,6 +58,25 @@ public record RunSubjects(RunReport report, Result result) {
     return first == RecordTable.ABSENT ? Optional.empty() : findFrom(first, history);
   }
 
+  /** Like {@link #find} for each, in no order. Going segment by segment keeps its index cached. */
+  List<Subject> findAll(List<VerdictHistory> histories) {
+    List<byte[]> ids =
+        histories.stream().map(it -> StoredIds.of(it.names().getFirst().id())).toList();
+    return result.segments().all().parallelStream()
+        .<Subject>mapMulti(
+            (segment, found) -> {
+              RecordFinder finder = new RecordFinder(List.of(segment));
+              for (int at = 0; at < ids.size(); at++) {
+                VerdictHistory history = histories.get(at);
+                int first = finder.withId(history.names().getFirst().office(), ids.get(at));
+                if (first != RecordTable.ABSENT && history.rule().equals(segment.rule())) {
+                  findFrom(first, history).ifPresent(found);
+                }
+              }
+            })
+        .toList();
+  }
+
   /** Takes the run's record for the history's first name. */
   Optional<Subject> findFrom(int first, VerdictHistory history) {
     LiveSegment home = result.segments().ofRecord(first);

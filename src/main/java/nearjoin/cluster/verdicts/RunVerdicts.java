@@ -3,24 +3,28 @@ package nearjoin.cluster.verdicts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
 
 /**
  * The {@link SegmentVerdicts} of one result, as of one event. It never changes.
  *
  * @param incarnations the offices' that are not 0, since whether a verdict holds depends on them
- * @param bySegment by {@link LiveSegment#identity}
+ * @param segments the {@link LiveSegment#identity} of each, in the result's order
  */
 public record RunVerdicts(
-    long serial, Map<String, Integer> incarnations, Map<List<String>, SegmentVerdicts> bySegment) {
-  static final RunVerdicts UNKNOWN = new RunVerdicts(0, Map.of(), Map.of());
+    long serial,
+    Map<String, Integer> incarnations,
+    List<List<String>> segments,
+    List<SegmentVerdicts> bySegment)
+    implements LatestState.State {
+  static final RunVerdicts UNKNOWN = new RunVerdicts(0, Map.of(), List.of(), List.of());
 
   public SegmentVerdicts of(LiveSegment segment) {
-    return Objects.requireNonNull(bySegment.get(segment.identity()));
+    return bySegment.get(segment.place());
   }
 
   /** The clusters that have such a verdict on the whole. */
@@ -47,19 +51,25 @@ public record RunVerdicts(
         .cutoffs()
         .forEach((office, cutoff) -> now.put(office, cutoff.incarnation()));
     now.values().removeIf(incarnation -> incarnation == 0);
-    Map<List<String>, SegmentVerdicts> known = now.equals(incarnations) ? bySegment : Map.of();
+    Segments result = reader.run().result().segments();
+    Map<Integer, List<Subject>> changedBySegment =
+        reader
+            .run()
+            .findAll(changed.stream().filter(it -> it.mayHoldOtherwiseAfter(serial)).toList())
+            .stream()
+            .collect(Collectors.groupingBy(it -> result.ofRecord(it.records()[0]).place()));
+
     return new RunVerdicts(
         reader.view().serial(),
         now,
-        reader.run().result().segments().all().parallelStream()
-            .collect(
-                Collectors.toMap(
-                    LiveSegment::identity,
-                    it -> {
-                      SegmentVerdicts earlier = known.get(it.identity());
-                      return earlier == null
-                          ? SegmentVerdicts.unknown(it).movedTo(reader, it, List.of())
-                          : earlier.movedTo(reader, it, changed);
-                    })));
+        result.all().stream().map(LiveSegment::identity).toList(),
+        result.all().parallelStream()
+            .map(
+                it -> {
+                  int earlier = now.equals(incarnations) ? segments.indexOf(it.identity()) : -1;
+                  return (earlier < 0 ? SegmentVerdicts.unknown(it) : bySegment.get(earlier))
+                      .movedTo(reader, it, changedBySegment.getOrDefault(it.place(), List.of()));
+                })
+            .toList());
   }
 }

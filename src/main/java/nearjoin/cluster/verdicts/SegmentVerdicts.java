@@ -16,7 +16,6 @@ import nearjoin.results.RecordTable;
 import nearjoin.results.query.OfficeCounts;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RankedBits;
-import nearjoin.results.segment.RecordFinder;
 
 /**
  * What the verdicts say of one segment's live clusters, in the segment's own numbers. Finding that
@@ -66,16 +65,15 @@ public final class SegmentVerdicts {
   /**
    * The state for a reader's run and view.
    *
-   * @param changed the histories that differ between this state's view and the reader's
+   * @param changed the segment's subjects whose verdicts may differ between this state's view and
+   *     the reader's
    */
-  SegmentVerdicts movedTo(VerdictReader reader, LiveSegment segment, List<VerdictHistory> changed) {
-    RecordFinder finder = new RecordFinder(List.of(segment));
+  SegmentVerdicts movedTo(VerdictReader reader, LiveSegment segment, List<Subject> changed) {
     BitSet stale = new BitSet();
     List<VerdictReader.Applied> applied = new ArrayList<>();
     LongHashSet stalePairs = new LongHashSet();
-    for (VerdictHistory history : changed) {
-      Subject subject = reader.run().find(history, finder).orElse(null);
-      if (subject != null && live.contains(clusterOf(segment, subject.records()))) {
+    for (Subject subject : changed) {
+      if (live.contains(clusterOf(segment, subject.records()))) {
         if (isWholeCluster(segment, subject.records())) {
           stale.set(clusterOf(segment, subject.records()));
         } else {

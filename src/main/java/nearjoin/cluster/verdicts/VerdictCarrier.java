@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.TokenDigests;
+import nearjoin.common.concurrent.ComputePool;
 import nearjoin.results.query.Result;
 
 /**
@@ -42,12 +43,13 @@ final class VerdictCarrier {
       Optional<Sighting> then,
       Optional<Sighting> now) {}
 
-  VerdictCarrier(VerdictStore store, List<RunSubjects> kept, VerdictView view) {
+  VerdictCarrier(VerdictStore store, List<RunSubjects> kept, VerdictView view)
+      throws InterruptedException {
     this.store = store;
     this.kept = kept;
     latest = kept.getFirst();
     lastLateSerial = view.head().lastLateSerial();
-    pending = UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view));
+    pending = ComputePool.apart(() -> UncarriedVerdicts.anchors(view, latest, lastCarriedTo(view)));
   }
 
   /** Whether it can go on with a pass, instead of a new carrier searching all verdicts again. */

@@ -77,6 +77,12 @@ public final class VerdictHistory {
     return events.getFirst().event().rule();
   }
 
+  /** A lapse changes nothing in any run: it only notes that the versions have gone. */
+  boolean mayHoldOtherwiseAfter(long serial) {
+    return events.stream()
+        .anyMatch(it -> it.serial() > serial && it.event().kind() != VerdictEvent.Kind.LAPSED);
+  }
+
   boolean hasEverLapsed() {
     return events.stream().anyMatch(it -> it.event().kind() == VerdictEvent.Kind.LAPSED);
   }

@@ -4,13 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import nearjoin.cluster.resultstore.Turns;
-import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.ComputePool;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps, for the few results that were read last, what lists and counts by verdict need. Each state
- * follows the events since it was made, forwards or backwards, so it fits a reader's view exactly.
+ * is derived from the one before, and the events since.
  */
 final class VerdictIndex {
   private static final int RESULTS = 3;
@@ -26,74 +25,56 @@ final class VerdictIndex {
 
   private record Key(long run, String digest) {}
 
-  private static final class Slot {
-    private final Turns marking = new Turns();
-    private final Turns fixing = new Turns();
-    private @Nullable RunVerdicts verdicts;
-    private @Nullable FixedRecords fixed;
+  private record Slot(LatestState<RunVerdicts> verdicts, LatestState<FixedRecords> fixed) {}
+
+  Indexed<RunVerdicts> verdicts(VerdictReader reader) throws InterruptedException {
+    return slotOf(reader.run()).verdicts().forReader(reader, this::move);
   }
 
-  RunVerdicts verdicts(VerdictReader reader) throws InterruptedException {
-    Slot slot = slotOf(reader.run());
-    return slot.marking.take(
-        () -> {
-          RunVerdicts known = slot.verdicts;
-          if (known != null && known.serial() == reader.view().serial()) {
-            return known;
-          }
-          RunVerdicts from = known == null ? lastMade : known;
-          RunVerdicts moved = Parallel.onPlatformThread(() -> move(from, reader));
-
-          if (known == null || moved.serial() > known.serial()) {
-            slot.verdicts = moved;
-            lastMade = moved;
-          }
-          return moved;
-        });
+  Indexed<FixedRecords> fixed(VerdictReader reader) throws InterruptedException {
+    return slotOf(reader.run()).fixed().forReader(reader, VerdictIndex::moveFixed);
   }
 
-  FixedRecords fixed(VerdictReader reader) throws InterruptedException {
-    Slot slot = slotOf(reader.run());
-    return slot.fixing.take(
-        () -> {
-          FixedRecords known = slot.fixed;
-          if (known != null && known.serial() == reader.view().serial()) {
-            return known;
-          }
-          FixedRecords moved =
-              Parallel.onPlatformThread(
-                  () ->
-                      known == null
-                          ? FixedRecords.of(reader)
-                          : changedSince(known.serial(), reader)
-                              .map(changed -> known.movedTo(reader, changed))
-                              .orElseGet(() -> FixedRecords.of(reader)));
-          slot.fixed = known == null || moved.serial() > known.serial() ? moved : known;
-          return moved;
-        });
+  private RunVerdicts move(VerdictReader reader, @Nullable RunVerdicts known)
+      throws InterruptedException {
+    RunVerdicts from = known == null ? lastMade : known;
+    Optional<List<VerdictHistory>> changed =
+        from.bySegment().isEmpty() || from.serial() > reader.view().serial()
+            ? Optional.empty()
+            : changedSince(from.serial(), reader);
+    RunVerdicts moved;
+    if (changed.isEmpty()) {
+      moved = ComputePool.apart(() -> RunVerdicts.UNKNOWN.movedTo(reader, List.of()));
+    } else if (known == null) {
+      moved = ComputePool.apart(() -> from.movedTo(reader, changed.get()));
+    } else {
+      moved = from.movedTo(reader, changed.get());
+    }
+    lastMade = moved;
+    return moved;
   }
 
-  private static RunVerdicts move(RunVerdicts from, VerdictReader reader)
+  private static FixedRecords moveFixed(VerdictReader reader, @Nullable FixedRecords known)
       throws InterruptedException {
     Optional<List<VerdictHistory>> changed =
-        from.bySegment().isEmpty() ? Optional.empty() : changedSince(from.serial(), reader);
-    return (changed.isEmpty() ? RunVerdicts.UNKNOWN : from)
-        .movedTo(reader, changed.orElse(List.of()));
+        known == null ? Optional.empty() : changedSince(known.serial(), reader);
+    return known != null && changed.isPresent()
+        ? known.movedTo(reader, changed.get())
+        : ComputePool.apart(() -> FixedRecords.of(reader));
   }
 
-  /** Empty if there are too many. Of the two moments, the reader's may be the earlier. */
-  private static Optional<List<VerdictHistory>> changedSince(long serial, VerdictReader reader)
-      throws InterruptedException {
-    VerdictView later = serial > reader.view().serial() ? reader.store().view() : reader.view();
-    long earlier = Math.min(serial, reader.view().serial());
-    return later.serial() - earlier > MOST_EVENTS
+  /** Empty if there are too many. */
+  private static Optional<List<VerdictHistory>> changedSince(long serial, VerdictReader reader) {
+    return reader.view().serial() - serial > MOST_EVENTS
         ? Optional.empty()
-        : Optional.of(later.changedAfter(earlier).parallel().toList());
+        : Optional.of(reader.view().changedAfter(serial).parallel().toList());
   }
 
   private synchronized Slot slotOf(RunSubjects run) {
     Slot slot =
-        slots.computeIfAbsent(new Key(run.report().run(), run.result().digest()), _ -> new Slot());
+        slots.computeIfAbsent(
+            new Key(run.report().run(), run.result().digest()),
+            _ -> new Slot(new LatestState<>(), new LatestState<>()));
     if (slots.size() > RESULTS) {
       slots.pollFirstEntry();
     }

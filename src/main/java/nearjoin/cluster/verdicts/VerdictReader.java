@@ -60,12 +60,16 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
   }
 
   /** For lists and counts by verdict. */
-  public RunVerdicts index() throws InterruptedException {
+  public Indexed<RunVerdicts> index() throws InterruptedException {
     return store.index().verdicts(this);
   }
 
-  public FixedRecords fixed() throws InterruptedException {
+  public Indexed<FixedRecords> fixed() throws InterruptedException {
     return store.index().fixed(this);
+  }
+
+  VerdictReader with(VerdictView other) {
+    return new VerdictReader(store, other, run);
   }
 
   Stream<Applied> within(LiveSegment segment) {

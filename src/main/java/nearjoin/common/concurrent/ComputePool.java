@@ -28,6 +28,13 @@ public final class ComputePool implements AutoCloseable {
     return Parallel.await(task);
   }
 
+  /** For rare, long work, which would hold up the short parallel streams of the common pool. */
+  public static <T> T apart(Callable<T> work) throws InterruptedException {
+    try (ComputePool own = new ComputePool()) {
+      return own.compute(work);
+    }
+  }
+
   public void run(Work work) throws InterruptedException {
     compute(
         () -> {

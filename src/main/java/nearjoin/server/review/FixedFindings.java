@@ -2,6 +2,7 @@ package nearjoin.server.review;
 
 import nearjoin.cluster.verdicts.Fix;
 import nearjoin.cluster.verdicts.FixedRecords;
+import nearjoin.cluster.verdicts.Indexed;
 import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.server.review.Findings.Finding;
 
@@ -10,8 +11,8 @@ record FixedFindings(VerdictReader reader, FixedRecords records)
     implements FindingsByOffice.Source {
   static FixedFindings of(Review review) throws InterruptedException {
     review.requireComplete("which findings are fixed");
-    VerdictReader reader = review.verdicts().reader();
-    return new FixedFindings(reader, reader.fixed());
+    Indexed<FixedRecords> found = review.verdicts().reader().fixed();
+    return new FixedFindings(found.reader(), found.index());
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.Indexed;
 import nearjoin.cluster.verdicts.Mark;
 import nearjoin.cluster.verdicts.RunSubjects;
 import nearjoin.cluster.verdicts.RunVerdicts;
@@ -34,6 +35,7 @@ public final class Verdicts {
   private final VerdictStore store;
   private final RunSubjects run;
   private @Nullable VerdictReader reader;
+  private @Nullable RunVerdicts index;
 
   /**
    * One line of a subject's history.
@@ -94,8 +96,14 @@ public final class Verdicts {
     return index().unreviewed();
   }
 
-  RunVerdicts index() {
-    return uninterrupted(reader()::index);
+  /** It may be newer than what was read so far, and all later reads then are too. */
+  synchronized RunVerdicts index() {
+    if (index == null) {
+      Indexed<RunVerdicts> found = uninterrupted(reader()::index);
+      reader = found.reader();
+      index = found.index();
+    }
+    return index;
   }
 
   /** See {@link VerdictWriter#put}. */
@@ -149,6 +157,7 @@ public final class Verdicts {
   /** What is read after a write must show it. */
   private synchronized VerdictWriter writer() {
     reader = null;
+    index = null;
     return new VerdictWriter(store, run);
   }
 

@@ -49,7 +49,10 @@ class VerdictIndexTest {
     }
   }
 
-  private static void check(VerdictReader reader) throws InterruptedException {
+  private static void check(VerdictReader asking) throws InterruptedException {
+    Indexed<RunVerdicts> indexed = asking.index();
+    VerdictReader reader = indexed.reader();
+    assertThat(reader.view().serial()).isGreaterThanOrEqualTo(asking.view().serial());
     Result result = reader.run().result();
     Set<Integer> confirmed = new HashSet<>();
     reader
@@ -69,7 +72,7 @@ class VerdictIndexTest {
       }
     }
 
-    RunVerdicts index = reader.index();
+    RunVerdicts index = indexed.index();
     assertThat(result.clusters().select(index.having(it -> it.assignee() != null)).numbers())
         .containsExactlyElementsOf(assigned);
     List<LiveSegment> segments = result.segments().all();

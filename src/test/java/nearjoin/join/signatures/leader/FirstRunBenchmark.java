@@ -64,7 +64,7 @@ final class FirstRunBenchmark {
       VerdictReader reader = VerdictFilesTest.reader(restarted);
       time("after a start, indexed the verdicts", reader::index);
       time("and the fixes", reader::fixed);
-      FixedRecords fixed = reader.fixed();
+      FixedRecords fixed = reader.fixed().index();
       System.out.printf("%,d records are fixed%n", OFFICES.stream().mapToInt(fixed::count).sum());
     }
   }
