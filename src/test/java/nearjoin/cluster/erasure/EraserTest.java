@@ -19,11 +19,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.verdicts.Subject.Name;
+import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
+import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.RulesJson;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.Blocks;
 import nearjoin.results.query.ClusterFilter;
@@ -93,6 +96,31 @@ class EraserTest {
     write("b", "member", "form", IN_BLOCK);
     completeRun();
     assertKeptRunsAreExact();
+  }
+
+  @Test
+  void aRecordLeavesEveryRule() throws Exception {
+    start(Protocol.SIGNATURES);
+    List<Rule> rules =
+        RulesJson.parse(
+            Json.MAPPER.readTree("[{\"name\":\"x\"},{\"name\":\"y\",\"threshold\":0.7}]"));
+    TestCluster.persistently(
+        () -> cluster.control("a").changeSettings(old -> old.withRules(rules)));
+    completeRun();
+    assertThat(Review.at(cluster, "a").pinned().result().records().versionsOf("b", "member"))
+        .hasSize(2);
+
+    assertThat(eraseAll("a", "b", "member").rewrittenRuns()).containsExactly(1L, 2L);
+
+    assertThat(filesWith(IN_BLOCK)).isEmpty();
+    write("b", "late", "form", "y");
+    completeRun();
+    for (long run = 2; run <= 3; run++) {
+      Result result = Review.at(cluster, "c", OptionalLong.of(run)).pinned().result();
+      for (Rule rule : rules) {
+        assertThat(pairsOf(result.ofRule(rule.name())).equals(bruteForce(run))).isTrue();
+      }
+    }
   }
 
   @Test

@@ -81,6 +81,11 @@ class MessageFuzzTest {
             OfficeStatement::encode,
             OfficeStatement::decode),
         Message.of(new Batch(7, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
+        Message.of(
+            new Bundle(
+                List.of(new Bundle.Item(3, new byte[] {1}), new Bundle.Item(0, new byte[0]))),
+            Bundle::encode,
+            Bundle::decode),
         Message.of(new BatchRequest(2, 0, -9), BatchRequest::encode, BatchRequest::decode),
         Message.of(
             new BatchPage(11, List.of(new byte[] {1}, new byte[3])),
