@@ -4,11 +4,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import nearjoin.config.BootstrapConfig;
+import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 
 /** A cluster whose machines, links and disks a test controls. */
 public interface Cluster {
   Service service();
+
+  ReviewService review();
 
   /** Until then a run log of the same authority and voters cannot be told from its own. */
   default boolean isFounded() {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -43,6 +44,10 @@ final class HttpService implements Service, AutoCloseable {
   private final Path folder;
   private final List<String> voters;
   private final AtomicInteger turn = new AtomicInteger();
+
+  /** Counts the beginnings and ends of erasures, so it is odd during one. */
+  private final AtomicInteger erasureEdges = new AtomicInteger();
+
   private volatile ClusterClient client;
 
   HttpService(Path folder) {
@@ -102,6 +107,7 @@ final class HttpService implements Service, AutoCloseable {
   @Override
   public Optional<Reading> readLatest(String voter) throws InterruptedException {
     Connection node = only(voter);
+    int edges = erasureEdges.get();
     JsonNode page;
     try {
       page = node.get(Target.of("clusters").with("limit", CLUSTERS_A_PAGE));
@@ -114,7 +120,9 @@ final class HttpService implements Service, AutoCloseable {
     long run = page.path("run").asLong();
     long paged = pairsOnAllPages(node, page);
     List<Pair> pairs = streamPairs(node, run);
-    if (paged != pairs.size()) {
+    // An erasure changes a run between two requests.
+    boolean erasing = edges % 2 == 1 || edges != erasureEdges.get();
+    if (paged != pairs.size() && !erasing) {
       throw new AssertionError(
           "Run %d has %d pairs on its pages, but streams %d".formatted(run, paged, pairs.size()));
     }
@@ -146,6 +154,21 @@ final class HttpService implements Service, AutoCloseable {
     nextVoter().send("PATCH", Target.of("settings"), Map.of("threshold", decimal));
   }
 
+  /** Stays with one voter and one key, so that no forgotten try goes on behind a later one. */
+  JsonNode erase(String office, String id) throws InterruptedException {
+    Connection node = client.office(nextVoterName()).connection();
+    String key = UUID.randomUUID().toString();
+    erasureEdges.updateAndGet(edges -> edges | 1);
+    JsonNode receipt;
+    do {
+      receipt = node.send("POST", Target.of("erasures"), Map.of("office", office, "id", id), key);
+    } while (!receipt.has("complete"));
+    if (receipt.path("complete").asBoolean()) {
+      erasureEdges.incrementAndGet();
+    }
+    return receipt;
+  }
+
   /** As the next voter sees it. */
   Optional<String> leader() throws InterruptedException {
     return nextVoter()
@@ -170,10 +193,14 @@ final class HttpService implements Service, AutoCloseable {
   }
 
   private Connection nextVoter() throws InterruptedException {
-    return only(voters.get(turn.getAndIncrement() % voters.size()));
+    return only(nextVoterName());
   }
 
-  private Connection only(String office) throws InterruptedException {
+  private String nextVoterName() {
+    return voters.get(turn.getAndIncrement() % voters.size());
+  }
+
+  Connection only(String office) throws InterruptedException {
     return client.office(office).connection().with(ONE_TRY);
   }
 

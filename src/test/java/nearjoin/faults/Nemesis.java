@@ -33,6 +33,7 @@ public final class Nemesis {
   private final Set<String> stricken = new HashSet<>();
   private final List<CompletableFuture<Void>> undoings = new ArrayList<>();
   private final Map<String, Integer> copiesTaken = new HashMap<>();
+  private final Set<String> givenOldFiles = new HashSet<>();
   private CountDownLatch healing = new CountDownLatch(0);
   private boolean copyHarmedTonight;
   private boolean runMayFail;
@@ -58,6 +59,7 @@ public final class Nemesis {
     synchronized (this) {
       this.runMayFail = runMayFail;
       copyHarmedTonight = false;
+      givenOldFiles.clear();
       healing = new CountDownLatch(1);
     }
   }
@@ -75,6 +77,9 @@ public final class Nemesis {
     List<String> victims = new ArrayList<>(toAll ? copiesTaken.keySet() : List.of(victim));
     victims.removeAll(stricken);
     note(fault + " " + victims + " for " + lasting.toMillis() + " ms " + occasion);
+    if (fault == Fault.ROLL_BACK || fault == Fault.FOREIGN_WORK) {
+      givenOldFiles.add(victim);
+    }
     for (String office : victims) {
       stricken.add(office);
       undoLater(office, lasting, inflict(fault, office, random));
@@ -84,6 +89,11 @@ public final class Nemesis {
 
   public synchronized boolean isNight() {
     return healing.getCount() > 0;
+  }
+
+  /** Since this night began. */
+  synchronized boolean gaveOldFilesTo(String office) {
+    return givenOldFiles.contains(office);
   }
 
   /** Ends all faults now, and allows no more tonight. */

@@ -22,6 +22,7 @@ import nearjoin.cli.Main;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
+import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
@@ -42,6 +43,10 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   private final Map<String, NodeConfig> configs = new ConcurrentHashMap<>();
   private final Map<String, StartedProcess> processes = new ConcurrentHashMap<>();
   private final Set<StartedProcess> starvedWhileStarting = ConcurrentHashMap.newKeySet();
+
+  /** Those that came up during a shortage, so that their logs may not say so. */
+  private final Set<StartedProcess> answered = ConcurrentHashMap.newKeySet();
+
   private final Path logs;
 
   ProcessCluster(Path folder, LocalPlan plan) throws IOException {
@@ -70,8 +75,17 @@ final class ProcessCluster implements Cluster, AutoCloseable {
   }
 
   @Override
+  public ReviewService review() {
+    return new HttpReview(service);
+  }
+
+  @Override
   public void crash(String office) {
-    processes.get(office).handle().destroyForcibly();
+    StartedProcess process = processes.get(office);
+    if (!process.handle().isAlive() && !starvedWhileStarting.contains(process)) {
+      throw process.endedByItself();
+    }
+    process.handle().destroyForcibly();
   }
 
   /** Not by {@code onExit}, which waits for a stranger if the pid has been used again. */
@@ -158,7 +172,7 @@ final class ProcessCluster implements Cluster, AutoCloseable {
         throw e;
       }
     }
-    if (begins && !process.hasStarted()) {
+    if (begins && !answered.contains(process) && !process.hasStarted()) {
       starvedWhileStarting.add(process);
     } else if (!begins && starvedWhileStarting.remove(process)) {
       restartUnlessItComesUp(office);
@@ -173,12 +187,14 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     long endNanos = System.nanoTime() + LONGEST_START.toNanos();
     while (process.handle().isAlive()) {
       if (answers(office)) {
+        answered.add(process);
         return;
       } else if (System.nanoTime() - endNanos > 0) {
         throw new AssertionError(office + " neither starts nor ends. See " + process.log());
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(EXIT_CHECK_MS));
     }
+    System.out.println(office + " gave up its start during the shortage, and is started again.");
     start(office);
   }
 

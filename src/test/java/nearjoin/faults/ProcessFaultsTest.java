@@ -26,6 +26,7 @@ class ProcessFaultsTest {
           Integer.getInteger("cluster.members", 100));
   private static final Protocol PROTOCOL =
       Protocol.valueOf(System.getProperty("protocol", "signatures").toUpperCase(Locale.ROOT));
+  private static final boolean REVIEWED = Boolean.getBoolean("reviewed");
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
 
@@ -51,7 +52,8 @@ class ProcessFaultsTest {
       Nemesis nemesis = new Nemesis(cluster, folder.resolve("old"), System.out::println);
       try (TimedStriker striker =
           new TimedStriker(cluster, nemesis, FAULTS_A_ROUND, LONGEST_GAP, SEED)) {
-        History history = new Scenario(cluster, nemesis, SIZE, TIMING, SEED).play(striker);
+        Scenario scenario = new Scenario(cluster, nemesis, SIZE, TIMING, SEED);
+        History history = (REVIEWED ? scenario.reviewed(SEED) : scenario).play(striker);
         System.out.println(history);
         assertThat(nemesis.diary()).as("the faults").contains(" is back");
       }

@@ -8,7 +8,9 @@ import java.util.concurrent.Callable;
 import nearjoin.config.ClusterAccess;
 import nearjoin.history.Checker;
 import nearjoin.history.Clients;
+import nearjoin.history.Disks;
 import nearjoin.history.History;
+import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Violation;
@@ -22,7 +24,8 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     mixinStandardHelpOptions = true,
     description =
-        "Writes to an empty cluster, starts runs and reads results, then checks all that it saw."
+        "Writes to an empty cluster, starts runs, reads results, gives verdicts and erases records,"
+            + " then checks all that it saw."
             + " Break the cluster meanwhile, and heal it in the end.")
 public final class RemoteLoad implements Callable<Integer> {
   private static final int LATER_DAYS_SMALLER_BY = 20;
@@ -62,8 +65,11 @@ public final class RemoteLoad implements Callable<Integer> {
           return 2;
         }
       }
-      load(clients, history.members(), pace.patience());
+      Reviewers reviewers =
+          new Reviewers(clients, history, new HttpReview(service), Disks.OUT_OF_REACH, seed);
+      load(reviewers, history.members(), pace.patience());
       clients.finish();
+      reviewers.finish();
     }
     List<Violation> violations = Checker.check(history);
     violations.forEach(System.out::println);
@@ -71,12 +77,15 @@ public final class RemoteLoad implements Callable<Integer> {
     return violations.isEmpty() ? 0 : 1;
   }
 
-  private void load(Clients clients, List<String> offices, Duration deadline) {
+  private void load(Reviewers reviewers, List<String> offices, Duration deadline)
+      throws InterruptedException {
     Script script = new Script(seed);
     Instant end = Instant.now().plusSeconds(seconds);
     for (int divisor = 1; Instant.now().isBefore(end); divisor = LATER_DAYS_SMALLER_BY) {
       RunFacts run =
-          clients.night(script.day(offices, records / divisor, clusterMembers / divisor), deadline);
+          reviewers.night(
+              script.day(offices, records / divisor, clusterMembers / divisor), deadline, () -> {});
+      reviewers.morning();
       System.err.println(Instant.now() + " " + run.outline());
     }
   }

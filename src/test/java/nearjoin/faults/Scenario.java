@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
@@ -13,6 +14,7 @@ import nearjoin.history.Checker;
 import nearjoin.history.Clients;
 import nearjoin.history.Edit;
 import nearjoin.history.History;
+import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Service;
@@ -65,6 +67,7 @@ public final class Scenario {
   private final Script script;
   private final History history;
   private final Clients clients;
+  private Optional<Reviewers> reviewers = Optional.empty();
 
   public Scenario(Cluster cluster, Nemesis nemesis, Size size, Timing timing, long seed) {
     this.cluster = cluster;
@@ -78,6 +81,13 @@ public final class Scenario {
     this.clients = new Clients(service, history, timing.pace());
   }
 
+  /** Adds auditors who give verdicts and an admin who erases records, under the same faults. */
+  public Scenario reviewed(long seed) {
+    NodeDisks disks = new NodeDisks(cluster, nemesis, history);
+    reviewers = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
+    return this;
+  }
+
   /** Throws, with the diary of faults, if a promise was broken or the cluster got stuck. */
   public History play(Striker striker) throws InterruptedException {
     try (clients) {
@@ -85,6 +95,9 @@ public final class Scenario {
         faultyNight(night, striker);
       }
       clients.finish();
+      if (reviewers.isPresent()) {
+        reviewers.get().finish();
+      }
       List<Violation> violations = Checker.check(history);
       if (!violations.isEmpty()) {
         throw new AssertionError("Broken promises: " + violations);
@@ -107,7 +120,10 @@ public final class Scenario {
     if (night > 0) {
       reorganise();
     }
-    RunFacts run = clients.night(day(night), deadline, () -> beginRun(striker));
+    RunFacts run =
+        reviewers.isPresent()
+            ? reviewers.get().night(day(night), deadline, () -> beginRun(striker))
+            : clients.night(day(night), deadline, () -> beginRun(striker));
     nemesis.note(run.outline());
     nemesis.heal();
     if (!outage) {
@@ -116,6 +132,9 @@ public final class Scenario {
     // Their answers also show that every harmed copy is repaired before the next night.
     clients.readFromEveryVoter();
     clients.audit();
+    if (reviewers.isPresent()) {
+      reviewers.get().morning();
+    }
   }
 
   private void beginRun(Striker striker) {

@@ -1,6 +1,7 @@
 package nearjoin.history;
 
 import static nearjoin.history.Violation.Kind.LOST_WRITE;
+import static nearjoin.history.Violation.Kind.NOT_ERASED;
 import static nearjoin.history.Violation.Kind.STALE_READ;
 import static nearjoin.history.Violation.Kind.UNPUBLISHED_READ;
 import static nearjoin.history.Violation.Kind.WRONG_CUTOFF;
@@ -33,6 +34,8 @@ public final class Checker {
       history.audits.forEach(checker::checkAudit);
       history.outcomes.stream().filter(RunFacts::complete).forEach(checker::checkRun);
       history.reads.forEach(checker::checkRead);
+      history.remains.forEach(checker::checkRemains);
+      checker.violations.addAll(new VerdictChecker(history).check());
       history.interimReads.forEach(checker::checkInterimRead);
       history
           .interims()
@@ -73,7 +76,8 @@ public final class Checker {
     rightPairs.put(run.run(), pairs);
     long records = live.values().stream().mapToLong(Map::size).sum();
     if (run.records() != records
-        || run.pairs() != pairs.size()
+        || run.pairs() > pairs.size()
+        || run.pairs() < without(history.erasedFromOutcome.get(run.run()), pairs).size()
         || run.threshold().compareTo(request.threshold()) != 0) {
       report(
           WRONG_RESULT,
@@ -103,8 +107,30 @@ public final class Checker {
     List<Pair> right = read.run() == History.NO_RUN ? List.of() : rightPairs.get(read.run());
     if (right == null) {
       report(UNPUBLISHED_READ, what + " never became complete");
-    } else if (!right.equals(read.pairs())) {
+      return;
+    }
+    // An erasure takes all of a record's pairs from a run at once.
+    Set<String> gone = new HashSet<>(read.erased().perhaps());
+    for (Pair pair : gone.isEmpty() ? List.<Pair>of() : read.pairs()) {
+      gone.remove(pair.first());
+      gone.remove(pair.second());
+    }
+    if (!gone.containsAll(read.erased().surely())) {
+      report(NOT_ERASED, what + " has pairs of " + examples(read.erased().surely(), gone));
+    }
+    right = without(gone, right);
+    if (!right.equals(read.pairs())) {
       report(WRONG_RESULT, what + difference(right, read.pairs()));
+    }
+  }
+
+  private static List<Pair> without(Set<String> records, List<Pair> pairs) {
+    return records.isEmpty() ? pairs : pairs.stream().filter(it -> !it.hasAnyOf(records)).toList();
+  }
+
+  private void checkRemains(String record, List<String> files) {
+    if (!files.isEmpty()) {
+      report(NOT_ERASED, "the text of " + record + " is still in " + files);
     }
   }
 

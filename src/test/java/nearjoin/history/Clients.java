@@ -125,6 +125,15 @@ public final class Clients implements AutoCloseable {
     fetches.forEach((office, records) -> history.audited(office, records.join()));
   }
 
+  List<String> voters() {
+    return service.voters();
+  }
+
+  /** Up to this many of the pace's pauses. */
+  void rest(int pauses) throws InterruptedException {
+    Thread.sleep(ThreadLocalRandom.current().nextLong(pace.pause().toMillis() * pauses + 1));
+  }
+
   public <T> T insist(String aim, Call<T> call) throws InterruptedException {
     return insistOnValue(aim, () -> Optional.of(call.make()));
   }
@@ -186,9 +195,10 @@ public final class Clients implements AutoCloseable {
 
   private long read(String voter) throws InterruptedException {
     long newestSeen = history.newestSeen();
+    History.Erased erased = history.erased();
     Service.Reading reading =
         service.readLatest(voter).orElse(new Service.Reading(History.NO_RUN, List.of()));
-    history.read(voter, newestSeen, reading);
+    history.read(voter, newestSeen, erased, reading);
     return reading.run();
   }
 

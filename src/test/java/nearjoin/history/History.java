@@ -3,9 +3,11 @@ package nearjoin.history;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,7 +24,15 @@ public final class History {
   /** What was true for certain when a run was asked for. */
   record Request(Map<String, Long> acknowledged, Set<String> members, BigDecimal threshold) {}
 
-  record Read(String voter, long newestSeenBefore, long run, List<Pair> pairs) {}
+  /**
+   * The records whose pairs and notes an answer lacks.
+   *
+   * @param surely those whose erasure was complete before the question
+   * @param perhaps those whose erasure had been asked for before the answer
+   */
+  record Erased(Set<String> surely, Set<String> perhaps) {}
+
+  record Read(String voter, long newestSeenBefore, Erased erased, long run, List<Pair> pairs) {}
 
   record InterimRead(String voter, long newestSeenBefore, long run) {}
 
@@ -38,6 +48,13 @@ public final class History {
   final List<Audit> audits = new ArrayList<>();
   final List<InterimRead> interimReads = new ArrayList<>();
   final Set<String> lostWork = new TreeSet<>();
+  final VerdictRecord verdicts = new VerdictRecord();
+
+  /** By run, the records that may have been erased from it before its outcome was read. */
+  final Map<Long, Set<String>> erasedFromOutcome = new HashMap<>();
+
+  /** By erased record, the files that still had its text. */
+  final Map<String, List<String>> remains = new TreeMap<>();
 
   private final Map<String, Long> acknowledged = new HashMap<>();
   private final Set<String> members = new TreeSet<>();
@@ -45,6 +62,7 @@ public final class History {
   private final Set<InterimReading> interims = new LinkedHashSet<>();
   private BigDecimal threshold = new BigDecimal("0.8");
   private long newestSeen = NO_RUN;
+  private Erased erased = new Erased(Set.of(), Set.of());
 
   public History(List<String> offices) {
     offices.forEach(this::joined);
@@ -99,6 +117,7 @@ public final class History {
 
   synchronized void finished(RunFacts outcome) {
     outcomes.add(outcome);
+    erasedFromOutcome.put(outcome.run(), erased.perhaps());
     if (outcome.complete()) {
       newestSeen = Math.max(newestSeen, outcome.run());
     }
@@ -108,11 +127,51 @@ public final class History {
     return newestSeen;
   }
 
+  synchronized void erasing(String record) {
+    erased = new Erased(erased.surely(), with(erased.perhaps(), record));
+  }
+
+  synchronized void erased(String record) {
+    erased = new Erased(with(erased.surely(), record), erased.perhaps());
+  }
+
+  synchronized Erased erased() {
+    return erased;
+  }
+
+  /** For an answer that has just come, to a question asked when {@code before} held. */
+  synchronized Erased erasedSince(Erased before) {
+    return new Erased(before.surely(), erased.perhaps());
+  }
+
+  synchronized void searched(String record, List<String> filesWithItsText) {
+    remains.put(record, filesWithItsText);
+  }
+
+  synchronized Optional<Read> lastRead() {
+    return reads.isEmpty() ? Optional.empty() : Optional.of(reads.getLast());
+  }
+
+  /** As of the last acknowledged write. */
+  synchronized Map<String, Edit> live(String office) {
+    return live(office, acknowledged.getOrDefault(office, 0L));
+  }
+
+  synchronized boolean isAcknowledged(String office, Edit edit) {
+    int place = sent.get(office).lastIndexOf(edit);
+    return place >= 0 && place < acknowledged.getOrDefault(office, 0L);
+  }
+
   synchronized void read(String voter, long newestSeenBefore, Service.Reading reading) {
+    read(voter, newestSeenBefore, erased, reading);
+  }
+
+  synchronized void read(
+      String voter, long newestSeenBefore, Erased before, Service.Reading reading) {
     List<Pair> sorted =
         sortedResults.computeIfAbsent(
             reading.pairs(), pairs -> pairs.stream().sorted(Pair.ORDER).toList());
-    reads.add(new Read(voter, newestSeenBefore, reading.run(), sorted));
+    reads.add(new Read(voter, newestSeenBefore, erasedSince(before), reading.run(), sorted));
     newestSeen = Math.max(newestSeen, reading.run());
   }
 
@@ -133,9 +192,25 @@ public final class History {
     audits.add(new Audit(office, acknowledged.getOrDefault(office, 0L), records));
   }
 
+  /** How much of each kind there is to check. */
+  public synchronized Map<String, Long> counts() {
+    return Map.of(
+        "writes", (long) acknowledgements.size(),
+        "complete runs", outcomes.stream().filter(RunFacts::complete).count(),
+        "reads", (long) reads.size(),
+        "verdicts", (long) verdicts.acknowledged.size(),
+        "erasures", (long) remains.size());
+  }
+
+  private static Set<String> with(Set<String> records, String record) {
+    Set<String> more = new HashSet<>(records);
+    more.add(record);
+    return more;
+  }
+
   @Override
   public synchronized String toString() {
-    return "%,d edits in %,d acknowledged writes; %d complete and %d failed runs; %,d full reads of up to %,d pairs; %,d reads of %d interim results"
+    return "%,d edits in %,d acknowledged writes; %d complete and %d failed runs; %,d full reads of up to %,d pairs; %,d reads of %d interim results; %,d verdicts and %,d reads of them; %d erasures"
         .formatted(
             acknowledged.values().stream().mapToLong(Long::longValue).sum(),
             acknowledgements.size(),
@@ -144,6 +219,9 @@ public final class History {
             reads.size(),
             reads.stream().mapToInt(read -> read.pairs().size()).max().orElse(0),
             interimReads.size(),
-            interims.size());
+            interims.size(),
+            verdicts.acknowledged.size(),
+            verdicts.reads.size(),
+            erased.surely().size());
   }
 }

@@ -1,5 +1,7 @@
 package nearjoin.history;
 
+import static nearjoin.history.Pair.idOf;
+import static nearjoin.history.Pair.officeOf;
 import static nearjoin.history.Violation.Kind.WRONG_CUTOFF;
 import static nearjoin.history.Violation.Kind.WRONG_INTERIM;
 
@@ -119,14 +121,6 @@ final class InterimChecker {
 
   private long cutoff(String office) {
     return interim.cutoffs().getOrDefault(office, 0L);
-  }
-
-  private static String officeOf(String name) {
-    return name.substring(0, name.indexOf('/'));
-  }
-
-  private static String idOf(String name) {
-    return name.substring(name.indexOf('/') + 1);
   }
 
   private void reportAny(String fault, Stream<Pair> pairs) {

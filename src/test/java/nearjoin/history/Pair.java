@@ -1,6 +1,7 @@
 package nearjoin.history;
 
 import java.util.Comparator;
+import java.util.Set;
 
 /** A reported pair. Each record is named {@code office/id}, and the first office is the lesser. */
 public record Pair(String first, String second, int overlap, int union) {
@@ -10,6 +11,22 @@ public record Pair(String first, String second, int overlap, int union) {
   public static Pair of(
       String officeA, String idA, String officeB, String idB, int overlap, int union) {
     return new Pair(name(officeA, idA), name(officeB, idB), overlap, union);
+  }
+
+  public static String officeOf(String name) {
+    return name.substring(0, name.indexOf('/'));
+  }
+
+  public static String idOf(String name) {
+    return name.substring(name.indexOf('/') + 1);
+  }
+
+  Pair withoutScore() {
+    return new Pair(first, second, 0, 0);
+  }
+
+  boolean hasAnyOf(Set<String> records) {
+    return records.contains(first) || records.contains(second);
   }
 
   /** Interned, since a big cluster repeats each name thousands of times in every read. */

@@ -88,7 +88,7 @@ final class Texts {
     return "14-" + (100_000 + identifiers++);
   }
 
-  private static String letters(int number) {
+  static String letters(int number) {
     return (number < 26 ? "" : letters(number / 26)) + (char) ('A' + number % 26);
   }
 }

@@ -16,6 +16,12 @@ public record Violation(Kind kind, String detail) {
     /** A read of a run that is not complete. */
     UNPUBLISHED_READ,
     /** An interim result with a false or repeated pair, or without one that it must have. */
-    WRONG_INTERIM
+    WRONG_INTERIM,
+    /** A verdict that was acknowledged or read, and is later missing or out of its place. */
+    LOST_VERDICT,
+    /** A verdict that nobody gave, or that is shown on other tokens than those judged. */
+    WRONG_VERDICT,
+    /** A pair, note or word that outlasts its record's erasure. */
+    NOT_ERASED
   }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.faults.Fault;
+import nearjoin.history.History;
 
 /** Where faults struck, over many scenarios. */
 final class Coverage {
@@ -14,6 +15,15 @@ final class Coverage {
   private final Map<String, Integer> strikesByStep = new TreeMap<>();
   private final Map<String, Integer> runsByMode = new TreeMap<>();
   private final Map<Fault, Integer> strikesByFault = new EnumMap<>(Fault.class);
+  private final Map<String, Long> checked = new TreeMap<>();
+
+  synchronized void checked(History history) {
+    history.counts().forEach((what, count) -> checked.merge(what, count, Long::sum));
+  }
+
+  synchronized long timesChecked(String what) {
+    return checked.getOrDefault(what, 0L);
+  }
 
   synchronized void seen(String step) {
     nightsByStep.merge(step, 1, Integer::sum);
@@ -51,7 +61,8 @@ final class Coverage {
   @Override
   public synchronized String toString() {
     StringBuilder table =
-        new StringBuilder("Faults: " + strikesByFault + "\nRuns: " + runsByMode + "\n");
+        new StringBuilder(
+            "Faults: " + strikesByFault + "\nRuns: " + runsByMode + "\nChecked: " + checked + "\n");
     nightsByStep.forEach(
         (step, nights) ->
             table.append(

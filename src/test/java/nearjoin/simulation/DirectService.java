@@ -170,8 +170,7 @@ final class DirectService implements Service {
         });
   }
 
-  private <T> Optional<T> find(String voter, SimulatedNode.Request<T> request)
-      throws InterruptedException {
+  <T> Optional<T> find(String voter, SimulatedNode.Request<T> request) throws InterruptedException {
     try {
       return Optional.of(cluster.ask(voter, request));
     } catch (NearjoinException e) {
@@ -182,7 +181,7 @@ final class DirectService implements Service {
     }
   }
 
-  private <T> T askNextVoter(SimulatedNode.Request<T> request) throws InterruptedException {
+  <T> T askNextVoter(SimulatedNode.Request<T> request) throws InterruptedException {
     return cluster.ask(voters.get(turn.getAndIncrement() % voters.size()), request);
   }
 

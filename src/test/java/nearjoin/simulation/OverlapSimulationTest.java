@@ -1,7 +1,6 @@
 package nearjoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +48,7 @@ class OverlapSimulationTest {
     List<String> diary = new CopyOnWriteArrayList<>();
     try (SeedLog log = new SeedLog()) {
       try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
-        History history = assertTimeoutPreemptively(HUNG, scenario::play);
+        History history = ThreadDump.onTimeout(HUNG, scenario::play);
         interims.addAndGet(history.interims().size());
         System.out.printf(
             "Seed %d: %s; %d absences and %d restarts%n",

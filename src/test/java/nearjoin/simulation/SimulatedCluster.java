@@ -18,6 +18,7 @@ import nearjoin.common.disk.FaultyDisk;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Cluster;
+import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
@@ -131,6 +132,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   @Override
   public Service service() {
     return service;
+  }
+
+  @Override
+  public ReviewService review() {
+    return new DirectReview(this);
   }
 
   @Override

@@ -8,6 +8,7 @@ import nearjoin.config.Protocol;
 import nearjoin.faults.Nemesis;
 import nearjoin.faults.Scenario;
 import nearjoin.history.Clients;
+import nearjoin.history.History;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.net.transport.MemoryNetwork.Faults;
 
@@ -29,7 +30,8 @@ final class Simulation {
 
   private Simulation() {}
 
-  static void play(Protocol protocol, long seed, Path folder, Coverage coverage)
+  static History play(
+      Protocol protocol, boolean reviewed, long seed, Path folder, Coverage coverage)
       throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed).split();
     Scenario.Size size =
@@ -55,8 +57,10 @@ final class Simulation {
       }
       cluster.watch(striker);
       cluster.startAll();
-      new Scenario(cluster, nemesis, size, TIMING, seed).play(striker);
+      Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed);
+      History history = (reviewed ? scenario.reviewed(seed) : scenario).play(striker);
       cluster.reports().forEach(coverage::ran);
+      return history;
     }
   }
 }

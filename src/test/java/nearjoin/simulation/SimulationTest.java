@@ -1,7 +1,6 @@
 package nearjoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Fault;
 import nearjoin.faults.Folders;
@@ -18,11 +18,12 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dsnapshots.every} and {@code -Dat.once}; see
- * docs/promises.md.
+ * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Dsnapshots.every}
+ * and {@code -Dat.once}; see docs/testing.md.
  */
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 200);
+  private static final int REVIEWED_SEEDS = Integer.getInteger("reviewed.seeds", 12);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
 
   /**
@@ -42,7 +43,7 @@ class SimulationTest {
   private final Coverage coverage = new Coverage();
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
-  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS > 1);
+  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS > 1 && REVIEWED_SEEDS > 1);
 
   @Test
   void everyPromiseHoldsWhereverFaultsStrikeSignatures(
@@ -56,15 +57,36 @@ class SimulationTest {
     playAll(Protocol.POSTINGS, folder);
   }
 
-  private void playAll(Protocol protocol, Path folder) {
-    try (ExecutorService threads = Executors.newFixedThreadPool(Math.min(AT_ONCE, SEEDS))) {
-      for (long i = 0; i < SEEDS; i++) {
+  /** Every fourth seed takes the posting protocol. */
+  @Test
+  void verdictsAndErasuresHoldWhereverFaultsStrike(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playSeeds(
+        REVIEWED_SEEDS,
+        seed -> seed % 4 == 0 ? Protocol.POSTINGS : Protocol.SIGNATURES,
+        true,
+        folder);
+    if (REVIEWED_SEEDS > 1) {
+      assertThat(coverage.timesChecked("verdicts")).isPositive();
+      assertThat(coverage.timesChecked("erasures")).isPositive();
+    }
+  }
+
+  private void playSeeds(
+      int seeds, LongFunction<Protocol> protocols, boolean reviewed, Path folder) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(Math.min(AT_ONCE, seeds))) {
+      for (long i = 0; i < seeds; i++) {
         long seed = FIRST_SEED + i;
-        threads.execute(() -> play(protocol, seed, folder.resolve("seed-" + seed)));
+        threads.execute(
+            () -> play(protocols.apply(seed), reviewed, seed, folder.resolve("seed-" + seed)));
       }
     }
     System.out.println(coverage);
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
+  }
+
+  private void playAll(Protocol protocol, Path folder) {
+    playSeeds(SEEDS, _ -> protocol, false, folder);
     assertThat(coverage.spared(OFTEN_NIGHTS)).as("steps that no fault struck").isEmpty();
     if (SEEDS >= ENOUGH_SEEDS) {
       assertThat(coverage.faults()).containsExactlyInAnyOrder(Fault.values());
@@ -74,10 +96,12 @@ class SimulationTest {
   }
 
   /** A failure is printed at once, with its faults and its nodes' log, and its folder is kept. */
-  private void play(Protocol protocol, long seed, Path folder) {
+  private void play(Protocol protocol, boolean reviewed, long seed, Path folder) {
     try (SeedLog log = new SeedLog()) {
       try {
-        assertTimeoutPreemptively(HUNG, () -> Simulation.play(protocol, seed, folder, coverage));
+        coverage.checked(
+            ThreadDump.onTimeout(
+                HUNG, () -> Simulation.play(protocol, reviewed, seed, folder, coverage)));
         Folders.wipe(folder);
       } catch (Throwable e) {
         failures.put(seed, e.toString().lines().findFirst().orElseThrow());

@@ -1,0 +1,50 @@
+package nearjoin.faults;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import nearjoin.cluster.erasure.TextSearch;
+import nearjoin.history.Disks;
+import nearjoin.history.History;
+
+/** Searches all but what docs/erasure.md says may stay. */
+record NodeDisks(Cluster cluster, Nemesis nemesis, History history) implements Disks {
+  private static final Pattern TO_DELETE = Pattern.compile("Delete (.*)\\.$");
+
+  @Override
+  public void deleteWhatItNames(String reason) {
+    Matcher folders = TO_DELETE.matcher(reason);
+    if (folders.find()) {
+      List.of(folders.group(1).split(" and ", -1)).forEach(it -> Folders.wipe(Path.of(it)));
+    }
+  }
+
+  @Override
+  public List<String> filesWith(String word) {
+    List<String> files = new ArrayList<>();
+    for (String office : history.members()) {
+      if (!nemesis.gaveOldFilesTo(office)) {
+        boolean votes = cluster.service().voters().contains(office);
+        search(word, cluster.mirrorFolder(office))
+            .forEach(it -> files.add(office + "'s mirror/" + it));
+        search(word, cluster.dataFolder(office)).stream()
+            .filter(it -> !it.startsWith("run-log"))
+            .filter(it -> votes || it.startsWith("store") || it.startsWith("work"))
+            .forEach(it -> files.add(office + "'s " + it));
+      }
+    }
+    return files;
+  }
+
+  private static List<String> search(String word, Path folder) {
+    try {
+      return TextSearch.filesWith(word, folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
