@@ -2,6 +2,7 @@ package nearjoin.cluster.erasure;
 
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +50,7 @@ final class ErasureAttempt {
   private final SortedSet<Long> failedRuns = new TreeSet<>();
   private final SortedMap<String, String> notReached = new TreeMap<>();
   private long versions;
-  private int notesErased;
+  private final Set<Subject.Key> notesErased = new HashSet<>();
 
   ErasureAttempt(
       StoreContext context,
@@ -81,7 +82,7 @@ final class ErasureAttempt {
         versions,
         List.copyOf(rewrittenRuns),
         List.copyOf(failedRuns),
-        notesErased,
+        notesErased.size(),
         notReached);
   }
 
@@ -110,10 +111,14 @@ final class ErasureAttempt {
     versions = deletion.versions();
     note(name.office(), erased.get());
     var _ = ask(context.log().read(ErasureAttempt::joinNodes), ErasureCalls.FORGET, name.office());
-    notesErased = notes.erase(name, keptRuns(), by);
+    List<RunSubjects> withTheRecord = keptRuns();
+    long newestVerdict = notes.serial();
+    notesErased.addAll(notes.erase(name, withTheRecord, by));
     List<ResultReplacement> replacements =
         new ResultEraser(results).prepare(name.office(), name.id(), lastRun);
     submitFailingRuns(new Entry.ReplaceResults(replacements, clock.millis()));
+    // Auditors could judge the record until now.
+    notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     replacements.stream()
         .filter(it -> !it.from().equals(it.facts().digest()))
         .forEach(it -> rewrittenRuns.add(it.run()));

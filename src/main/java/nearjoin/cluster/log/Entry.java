@@ -116,13 +116,16 @@ public sealed interface Entry {
    *
    * @param run the run that the events are about
    * @param imported the keys of the {@link PutVerdict}s that they replace
+   * @param judged for auditors' verdicts. They are refused once that result is gone, so that no
+   *     note on an erased record comes after the erasure
    */
   @JsonTypeName("AppendVerdicts")
   record AppendVerdicts(
       @JsonProperty("readAt") long readAt,
       @JsonProperty("run") long run,
       @JsonProperty("events") List<byte[]> events,
-      @JsonProperty("imported") List<String> imported)
+      @JsonProperty("imported") List<String> imported,
+      @JsonProperty("judged") @Nullable JudgedResult judged)
       implements Entry {}
 
   /**

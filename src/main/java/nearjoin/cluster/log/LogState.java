@@ -173,6 +173,7 @@ public final class LogState {
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure(String office, String id) -> openErasures.remove(office + "/" + id);
       case Entry.AppendVerdicts append -> {
+        Optional.ofNullable(append.judged()).ifPresent(judged -> judged.requireCurrent(runs));
         verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
         append.imported().forEach(key -> verdicts.put(key, null));
       }

@@ -19,6 +19,16 @@ public record NoteEraser(VerdictStore store) {
    */
   public Set<Subject.Key> notedSubjects(Subject.Name name, List<RunSubjects> kept)
       throws InterruptedException {
+    return notedAfter(0, name, kept);
+  }
+
+  /** That of the newest verdict. */
+  public long serial() throws InterruptedException {
+    return store.view().serial();
+  }
+
+  private Set<Subject.Key> notedAfter(long serial, Subject.Name name, List<RunSubjects> kept)
+      throws InterruptedException {
     Set<Subject.Key> clusters = new HashSet<>();
     for (RunSubjects run : kept) {
       Clusters all = run.result().clusters();
@@ -31,17 +41,28 @@ public record NoteEraser(VerdictStore store) {
     VerdictView view = store.view();
     return Parallel.onPlatformThread(
         () ->
-            view.changedAfter(0)
+            view.changedAfter(serial)
                 .filter(it -> it.names().contains(name) || clusters.contains(it.key()))
                 .filter(VerdictHistory::hasNotes)
                 .map(VerdictHistory::key)
                 .collect(Collectors.toSet()));
   }
 
-  /** Returns on how many subjects there were notes. The kept runs come oldest first. */
-  public int erase(Subject.Name name, List<RunSubjects> kept, String by)
+  /** Returns the subjects that had notes. The kept runs come oldest first. */
+  public Set<Subject.Key> erase(Subject.Name name, List<RunSubjects> kept, String by)
       throws InterruptedException {
-    Set<Subject.Key> subjects = notedSubjects(name, kept);
+    Set<Subject.Key> subjects = eraseAfter(0, name, kept, by);
+    if (subjects.isEmpty()) {
+      renewFileList();
+    }
+    return subjects;
+  }
+
+  /** The same, but only where a verdict has come after this {@link #serial}. */
+  public Set<Subject.Key> eraseAfter(
+      long serial, Subject.Name name, List<RunSubjects> kept, String by)
+      throws InterruptedException {
+    Set<Subject.Key> subjects = notedAfter(serial, name, kept);
     if (!subjects.isEmpty() && kept.isEmpty()) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, "Notes can be erased only once a run is complete.");
@@ -49,10 +70,7 @@ public record NoteEraser(VerdictStore store) {
     for (Subject.Key key : subjects) {
       new VerdictWriter(store, kept.getLast()).eraseNotes(key, by);
     }
-    if (subjects.isEmpty()) {
-      renewFileList();
-    }
-    return subjects.size();
+    return subjects;
   }
 
   /** A voter that has restarted keeps its old files until the list has another version. */

@@ -60,7 +60,8 @@ record VerdictImporter(VerdictStore store) {
                 store.view().serial(),
                 run.report().run(),
                 List.copyOf(events),
-                List.copyOf(keys)))) {
+                List.copyOf(keys),
+                null))) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, "A verdict was given while it was imported.");
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.JudgedResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunReport;
@@ -105,6 +106,26 @@ public final class VerdictStore {
    * @return how many, from the first on, are durable. Many events take several entries
    */
   int append(VerdictView read, long run, List<VerdictEvent> events) throws InterruptedException {
+    return append(read, run, events, null);
+  }
+
+  /** The same for auditors' verdicts, which are refused if the result that they judge is gone. */
+  int appendJudging(VerdictView read, RunSubjects run, List<VerdictEvent> events)
+      throws InterruptedException {
+    JudgedResult judged = new JudgedResult(run.report().run(), run.result().digest());
+    try {
+      return append(read, judged.run(), events, judged);
+    } catch (NearjoinException e) {
+      // A client repeats such a request, and the repeat opens the result as it now is.
+      throw e.code() == ErrorCode.NOT_FOUND
+          ? new NearjoinException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()), e)
+          : e;
+    }
+  }
+
+  private int append(
+      VerdictView read, long run, List<VerdictEvent> events, @Nullable JudgedResult judged)
+      throws InterruptedException {
     int done = 0;
     while (done < events.size()) {
       List<byte[]> batch = new ArrayList<>();
@@ -112,7 +133,8 @@ public final class VerdictStore {
         batch.add(events.get(done + batch.size()).encode());
         bytes += batch.getLast().length;
       }
-      if (!submit(new Entry.AppendVerdicts(read.serial(), carriedAs(run), batch, List.of()))) {
+      if (!submit(
+          new Entry.AppendVerdicts(read.serial(), carriedAs(run), batch, List.of(), judged))) {
         break;
       }
       done += batch.size();

@@ -45,7 +45,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
             ErrorCode.SUPERSEDED,
             "Someone else has changed this verdict since you read it. Nothing was saved.");
       }
-      boolean saved = store.append(view, run.report().run(), List.of(event)) == 1;
+      boolean saved = store.appendJudging(view, run, List.of(event)) == 1;
       long readAt = view.serial();
       view = store.view();
       if (saved) {
@@ -115,7 +115,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
           events.add(given(subject, verdict.keepingAssigneeOf(standing)));
         }
       }
-      int saved = store.append(view, run.report().run(), events);
+      int saved = store.appendJudging(view, run, events);
       given += saved;
       if (saved == events.size()) {
         return given;

@@ -2,6 +2,7 @@ package nearjoin.cluster.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ import nearjoin.server.node.PinnedResult;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.review.PairName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,6 +153,20 @@ class EraserTest {
     assertThat(Review.at(cluster, follower).noteOn("other")).contains("unrelated");
     completeRun();
     assertKeptRunsAreExact();
+  }
+
+  @Test
+  void noNoteIsSavedOnAResultThatWasOpenedBeforeTheErasure() throws Exception {
+    start(Protocol.SIGNATURES);
+    Review openedBefore = Review.at(cluster, "c");
+    eraseAll("a", "d", "pair");
+
+    assertThatThrownBy(() -> openedBefore.judge("pair", "Mrs " + PAIRED))
+        .hasMessageContaining("Nothing was saved");
+    Review.at(cluster, "c").judge("other", "unrelated");
+    assertThat(
+            Review.at(cluster, "a").verdicts().history(new PairName("a", "pair", "d", "pair", "")))
+        .isEmpty();
   }
 
   @Test
