@@ -75,7 +75,8 @@ record LoggedOpenRuns(
 
   @Override
   public void report(Standing standing) {
-    board.report(standing);
+    board.report(
+        standing, voter.log().read(state -> state.runs().withoutCutoff(attempt).isEmpty()));
   }
 
   private Window window(LogState state) {

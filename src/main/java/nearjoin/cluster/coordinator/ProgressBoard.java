@@ -18,6 +18,7 @@ import nearjoin.join.OpenRuns;
 /** Keeps track of where one run stands, and of who holds it up since when. */
 final class ProgressBoard implements Waits {
   private static final int NAMED_IN_A_REASON = 5;
+  private static final String CUTOFF = "cutoff";
 
   private final VoterContext context;
   private final long run;
@@ -29,7 +30,7 @@ final class ProgressBoard implements Waits {
   private final Set<String> everAwaited = new TreeSet<>();
 
   private String detail = "";
-  private String phase = "cutoff";
+  private String phase = CUTOFF;
   private List<String> owners = List.of();
 
   ProgressBoard(VoterContext context, long run) {
@@ -61,8 +62,9 @@ final class ProgressBoard implements Waits {
     detail = "";
   }
 
-  synchronized void report(OpenRuns.Standing standing) {
-    phase = standing.phase();
+  /** The join works on the cutoffs that are in, but a run is shown in its earliest open phase. */
+  synchronized void report(OpenRuns.Standing standing, boolean hasAllCutoffs) {
+    phase = hasAllCutoffs ? standing.phase() : CUTOFF;
     detail = standing.detail();
     owners = standing.owners();
     awaitedByJoin.keySet().retainAll(standing.awaited().keySet());

@@ -68,7 +68,7 @@ final class LeaderSession implements AutoCloseable {
       }
       boolean named = ownersRest && all(rule -> rule.naming.isAtRest());
       boolean preparing = !all(rule -> !rule.statements.isWorking());
-      report(named && !preparing, preparing, more);
+      report(preparing, more);
       interims.offerIfDue(window, named);
       mailbox.drain(node.ticks(1).dividedBy(named && !preparing ? 2 : 10));
     }
@@ -139,7 +139,7 @@ final class LeaderSession implements AutoCloseable {
     return new OverlappingJoin.Completed(run, new Join.Outcome(deltas, checkpoint, notes));
   }
 
-  private void report(boolean rests, boolean preparing, boolean more) {
+  private void report(boolean preparing, boolean more) {
     Map<String, String> awaited = new TreeMap<>();
     for (RuleSession rule : rules) {
       awaited.putAll(rule.naming.awaited());
@@ -160,11 +160,7 @@ final class LeaderSession implements AutoCloseable {
                 ? Timeline.Phase.CUTOFF
                 : preparing ? Timeline.Phase.SIGNATURES : earliest);
     runs.report(
-        new OpenRuns.Standing(
-            (rests && cutoffs < window.offices().size() ? Timeline.Phase.CUTOFF : phase).toString(),
-            Timeline.detail(rules, window),
-            owners(),
-            awaited));
+        new OpenRuns.Standing(phase.toString(), Timeline.detail(rules, window), owners(), awaited));
   }
 
   private List<String> owners() {
