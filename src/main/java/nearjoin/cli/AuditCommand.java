@@ -3,9 +3,7 @@ package nearjoin.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Locale;
-import java.util.UUID;
 import nearjoin.client.ClusterClient;
-import nearjoin.client.Target;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,22 +25,11 @@ final class AuditCommand extends ClusterCall {
 
   @Override
   void execute(Terminal terminal, ClusterClient client) throws Exception {
-    JsonNode report = await(terminal, client);
-    json.print(terminal, report, () -> print(terminal, report));
-    exitWith(report.path("agrees").asBoolean() ? ExitCode.OK : ExitCode.CHECK_FAILED);
-  }
-
-  private JsonNode await(Terminal terminal, ClusterClient client) throws InterruptedException {
     ObjectNode request =
         Json.object().put("run", which.number).put("sample", sample).put("seed", seed);
-    String key = UUID.randomUUID().toString();
-    while (true) {
-      JsonNode answer = client.voters().send("POST", Target.of("audits"), request, key);
-      if (answer.has("agrees")) {
-        return answer;
-      }
-      terminal.progress("The offices are scanning their records.");
-    }
+    JsonNode report = OfficeScan.await("audits", request, terminal, client);
+    json.print(terminal, report, () -> print(terminal, report));
+    exitWith(report.path("agrees").asBoolean() ? ExitCode.OK : ExitCode.CHECK_FAILED);
   }
 
   private static void print(Terminal terminal, JsonNode report) {

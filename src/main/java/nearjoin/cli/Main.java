@@ -44,6 +44,7 @@ public final class Main {
           EraseCommand.class,
           SettingsCommand.class,
           RulesCommand.class,
+          TrialCommand.class,
           OfficeCommand.class,
           VoterCommand.class,
           BackupCommand.class,

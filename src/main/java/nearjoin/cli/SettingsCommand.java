@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import nearjoin.client.ClusterClient;
@@ -14,6 +13,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Shows the cluster's settings, after changing those that are given. */
@@ -21,30 +21,7 @@ import picocli.CommandLine.Option;
     name = "settings",
     description = "Show or change the cluster's settings. A change holds from the next run.")
 final class SettingsCommand extends ClusterCall {
-  @Option(
-      names = "--threshold",
-      paramLabel = "T",
-      description = "The least similarity, such as 0.8.")
-  @Nullable String threshold;
-
-  @Option(names = "--tokeniser", paramLabel = "NAME", description = "words, or qgram:N.")
-  @Nullable String tokeniser;
-
-  @Option(
-      names = "--fields",
-      paramLabel = "NAME",
-      split = ",",
-      description = "The fields that count.")
-  @Nullable List<String> fields;
-
-  @Option(names = "--all-fields", description = "Let every field count.")
-  boolean allFields;
-
-  @Option(
-      names = "--values",
-      paramLabel = "canonical|as-written",
-      description = "Whether 18.00 is 18, and so for dates and truth values.")
-  @Nullable String values;
+  @Mixin MatchOptions match;
 
   @Option(
       names = "--protocol",
@@ -84,15 +61,11 @@ final class SettingsCommand extends ClusterCall {
   }
 
   private ObjectNode changes() {
-    require(!allFields || fields == null, "Give --fields or --all-fields, not both.");
+
     require(
         (nightly != null && !nightly.equals("off")) == (zone != null),
         "A schedule needs both a time and a zone: --nightly 02:30 --zone Europe/Lisbon");
     Map<String, @Nullable Object> given = new HashMap<>();
-    given.put("threshold", threshold);
-    given.put("tokeniser", tokeniser);
-    given.put("fields", allFields ? List.of() : fields);
-    given.put("values", values);
     given.put("protocol", protocol);
     given.put("keep_runs", keepRuns);
     given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
@@ -100,7 +73,7 @@ final class SettingsCommand extends ClusterCall {
     if (nightly != null) {
       given.put("nightly", zone == null ? null : Map.of("time", nightly, "zone", zone));
     }
-    return Json.MAPPER.valueToTree(given);
+    return match.given().setAll(Json.MAPPER.<ObjectNode>valueToTree(given));
   }
 
   private static void require(boolean condition, String otherwise) {

@@ -21,7 +21,8 @@ class ArchitectureTest {
   /** The top level, from the bottom up. Each may use only those before it. */
   private static final List<String> PACKAGES =
       List.of(
-          "common records net config results audit join cluster server client cli lab".split(" "));
+          "common records net config results audit join trial cluster server client cli lab"
+              .split(" "));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()

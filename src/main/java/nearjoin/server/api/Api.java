@@ -55,6 +55,7 @@ public final class Api {
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));
     new AuditEndpoint(node::openResult, node.audits()).addTo(router);
+    new TrialEndpoint(node).addTo(router);
     return router;
   }
 

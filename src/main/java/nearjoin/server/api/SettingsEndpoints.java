@@ -79,7 +79,7 @@ final class SettingsEndpoints {
     return Response.json(Flat.of(control.changeSettings(before -> merge(before, changes))));
   }
 
-  private static Settings merge(Settings before, ObjectNode changes) {
+  static Settings merge(Settings before, ObjectNode changes) {
     ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
     merged.setAll(changes);
     return JsonBinding.bind(merged, Flat.class).toSettings(before.match().rules());

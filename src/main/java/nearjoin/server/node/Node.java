@@ -27,6 +27,7 @@ import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.Health;
+import nearjoin.trial.Trials;
 
 /** A running node. It starts without waiting for any other; see {@link #problem}. */
 public final class Node implements AutoCloseable {
@@ -42,6 +43,7 @@ public final class Node implements AutoCloseable {
   private final VoterLifecycle voterRole;
   private final Control control;
   private final Audits audits;
+  private final Trials trials;
   private final ClusterCredentials credentials;
   private final VitalsProbe vitals;
 
@@ -90,13 +92,9 @@ public final class Node implements AutoCloseable {
     new ErasureRpcHandlers(parts, store, gate, joins)
         .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
     vitals = new VitalsProbe(parts);
-    audits =
-        own(
-            new Audits(
-                new AuthorizingTransport(parts.transport(), roster::requireVoter),
-                store,
-                parts.traffic(),
-                parts.timing()));
+    Transport forVoters = new AuthorizingTransport(parts.transport(), roster::requireVoter);
+    audits = own(new Audits(forVoters, store, parts.traffic(), parts.timing()));
+    trials = own(new Trials(forVoters, store, parts.traffic(), parts.timing()));
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 
@@ -164,8 +162,16 @@ public final class Node implements AutoCloseable {
     return audits;
   }
 
+  public Trials trials() {
+    return trials;
+  }
+
   public Traffic traffic() {
     return parts.traffic();
+  }
+
+  public void requireVoter() throws InterruptedException {
+    var _ = voterRole.require();
   }
 
   /** Throws if the office has lost records, is no member, or has yet to check its records. */

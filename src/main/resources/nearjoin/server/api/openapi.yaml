@@ -356,6 +356,45 @@ paths:
         "202":
           description: Still under way. Ask again with the same key, which this call requires.
         default: {$ref: "#/components/responses/Error"}
+  /v1/trials:
+    post:
+      summary: Estimate a run under other settings or rules, and publish nothing. Voters only
+      x-access: ADMIN
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Settings and rules that are left out are the cluster's.
+              properties:
+                threshold: {type: string}
+                tokeniser: {type: string}
+                fields: {type: array, items: {type: string}}
+                values: {type: string, enum: [canonical, as-written]}
+                rules: {type: array, items: {type: object}}
+                sample: {type: integer, minimum: 1, maximum: 10000, default: 2000}
+                seed: {type: integer, description: "Default: a random one."}
+                records: {type: integer, description: Estimate for a registry of this size.}
+                offices: {type: integer, description: "With records. Default: the members."}
+      responses:
+        "200":
+          description: The report. Each estimate is an object of low, expected and high.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  pairs: {type: object}
+                  first_run: {type: object, description: Its bytes and seconds.}
+                  night: {type: object, description: Its bytes and seconds.}
+                  rules: {type: array, items: {type: object}, description: Each rule's estimates and examples.}
+                  absent: {type: object, description: "The offices that are left out, and why."}
+                  bytes_moved: {type: integer, description: By the trial itself.}
+        "202":
+          description: Still under way. Ask again with the same key, which this call requires.
+        default: {$ref: "#/components/responses/Error"}
   /v1/runs:
     post:
       summary: Start a run

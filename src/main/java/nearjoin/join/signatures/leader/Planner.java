@@ -1,7 +1,6 @@
 package nearjoin.join.signatures.leader;
 
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,7 +8,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.CapacityReport;
@@ -70,11 +68,7 @@ record Planner(SignatureContext node, OpenRuns runs) {
         .filter(reports::containsKey)
         .map(
             office -> CapacityReport.decode(Objects.requireNonNull(reports.get(office))).capacity())
-        .sorted(
-            Comparator.comparingLong(OwnerCapacity::linkBitsPerSecond)
-                .thenComparingLong(OwnerCapacity::memoryBytes)
-                .thenComparingInt(OwnerCapacity::cores)
-                .reversed())
+        .sorted(OwnerCapacity.BEST_FIRST)
         .toList();
   }
 
@@ -95,16 +89,7 @@ record Planner(SignatureContext node, OpenRuns runs) {
     Plan plan =
         PlanLearner.learn(
             window.settings(), cutoffs, candidates, window.deadline(), samples, node.leastCells());
-    List<OwnerCapacity> owners =
-        IntStream.range(0, plan.cells())
-            .mapToObj(
-                cell ->
-                    candidates.stream()
-                        .filter(it -> it.office().equals(plan.owner(cell)))
-                        .findFirst()
-                        .orElseThrow())
-            .toList();
-    Layout layout = new Layout(plan, owners);
+    Layout layout = new Layout(plan, plan.ownersAmong(candidates));
     layout.log(runs);
     return layout;
   }

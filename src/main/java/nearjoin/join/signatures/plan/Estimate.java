@@ -13,6 +13,12 @@ import java.util.stream.IntStream;
  * @param bottleneck a sentence that says what limits a first run, and what would help
  */
 public record Estimate(Duration firstRun, Duration night, String bottleneck) {
+  /** The part of either time that does not depend on the records. */
+  public static final double FIXED_SECONDS = CostModel.FIXED_SECONDS;
+
+  /** The share of the records that the night is taken to bring. */
+  public static final double NEW_IN_A_NIGHT = CostModel.NEW_IN_A_NIGHT;
+
   public static Estimate of(Plan plan, long records, List<OwnerCapacity> ownerOfEachCell) {
     CostModel model = CostModel.of(plan.order(), plan.lengths(), records);
     List<CellLoad> loads =

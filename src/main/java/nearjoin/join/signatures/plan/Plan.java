@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.plan;
 
+import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
@@ -88,6 +89,18 @@ public final class Plan {
   /** The proposed owner. No office is proposed for two cells. */
   public String owner(int cell) {
     return cells.owners().get(cell);
+  }
+
+  /** Each cell's proposed owner, out of the candidates from which the plan was learnt. */
+  public List<OwnerCapacity> ownersAmong(List<OwnerCapacity> candidates) {
+    return cells.owners().stream()
+        .map(
+            owner ->
+                candidates.stream()
+                    .filter(it -> it.office().equals(owner))
+                    .findFirst()
+                    .orElseThrow())
+        .toList();
   }
 
   /**

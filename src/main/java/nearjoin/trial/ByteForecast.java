@@ -1,0 +1,75 @@
+package nearjoin.trial;
+
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.join.signatures.plan.Plan;
+import nearjoin.records.tokens.Threshold;
+
+/**
+ * What a first run sends for one rule, without what every run sends anyway. Signatures are priced
+ * by the join's own codes. The other prices are fitted to real runs: see journal/trials.md.
+ */
+record ByteForecast(Range signatures, Range crowds, Range verification, Range results) {
+  /** A crowded record is named in the question for its longer signature. */
+  private static final double PLACE_BYTES = 0.6;
+
+  private static final double CANDIDATE_BYTES = 8;
+
+  /** Each token by which a pair may differ takes a position or a power sum. */
+  private static final double CANDIDATE_BYTES_PER_DIFFERENCE = 1.5;
+
+  /** A finding, and its copies on the voters. */
+  private static final double PAIR_BYTES = 8;
+
+  /** An id, and its copies on the voters. */
+  private static final double RECORD_BYTES = 10;
+
+  private static final double BLOCK_BYTES_PER_TOKEN = 1;
+
+  static ByteForecast of(Observations seen) {
+    Plan plan = seen.plan();
+    double copies = IntStream.range(0, plan.cells()).mapToDouble(plan::share).sum();
+    Range signatures = Range.exactly(seen.bytesPerSignature(0) * (double) seen.records());
+    return new ByteForecast(
+        signatures.times(copies), crowds(seen).times(copies), verification(seen), results(seen));
+  }
+
+  Range total() {
+    return Range.sum(Stream.of(signatures, crowds, verification, results));
+  }
+
+  /** A record with too many candidates at one step sends the next. */
+  private static Range crowds(Observations seen) {
+    return Range.sum(
+        IntStream.range(1, seen.plan().steps())
+            .mapToObj(
+                step -> {
+                  int limit = seen.plan().crowdLimit(step - 1);
+                  double bytes = PLACE_BYTES + seen.bytesPerSignature(step);
+                  return seen.candidates(step - 1).total(count -> count >= limit ? bytes : 0);
+                }));
+  }
+
+  /** Few false candidates outlast the later steps, so this goes by the true partners. */
+  private static Range verification(Observations seen) {
+    Threshold threshold = seen.plan().settings().threshold();
+    double mayDiffer =
+        2 * seen.meanTokens() * (threshold.q() - threshold.p()) / (threshold.q() + threshold.p());
+    double bytes = CANDIDATE_BYTES + CANDIDATE_BYTES_PER_DIFFERENCE * mayDiffer;
+    return seen.partners().total(count -> isInBlock(seen, count) ? 0 : bytes * count / 2);
+  }
+
+  private static Range results(Observations seen) {
+    double member = BLOCK_BYTES_PER_TOKEN * seen.meanTokens();
+    return seen.partners()
+        .total(
+            count ->
+                count == 0
+                    ? 0
+                    : RECORD_BYTES + (isInBlock(seen, count) ? member : PAIR_BYTES * count / 2));
+  }
+
+  private static boolean isInBlock(Observations seen, double partners) {
+    return partners >= seen.plan().crowdLimit(seen.plan().steps() - 1);
+  }
+}

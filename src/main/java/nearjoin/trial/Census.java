@@ -1,0 +1,84 @@
+package nearjoin.trial;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import nearjoin.audit.OfficeCalls;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.CapacityReport;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+import nearjoin.records.store.Position;
+
+/**
+ * The offices that take part in a trial.
+ *
+ * @param owners those that may own a cell, the best first
+ * @param absent the others, each with the reason
+ */
+record Census(
+    SortedMap<String, CensusAnswer> offices,
+    List<OwnerCapacity> owners,
+    Map<String, String> absent) {
+
+  /** In a large registry some office is always away, so a trial goes on without it. */
+  static Census take(TrialSpec spec, OfficeCalls calls) throws InterruptedException {
+    Replies<byte[]> present =
+        Parallel.askEach(
+            spec.offices(),
+            office ->
+                calls
+                    .transport()
+                    .call(
+                        office,
+                        SignatureRoutes.CAPACITY,
+                        new byte[0],
+                        calls.timing().briefPatience()));
+    Map<String, String> absent = new TreeMap<>();
+    present
+        .failures()
+        .forEach((office, failure) -> absent.put(office, String.valueOf(failure.getMessage())));
+    List<OwnerCapacity> owners =
+        spec.owners().stream()
+            .map(present.answers()::get)
+            .filter(Objects::nonNull)
+            .map(report -> CapacityReport.decode(report).capacity())
+            .sorted(OwnerCapacity.BEST_FIRST)
+            .toList();
+    if (owners.isEmpty()) {
+      throw new NearjoinException(ErrorCode.UNREACHABLE, "No office that may own a cell answers.");
+    }
+    byte[] request = new CensusRequest(spec.settings().byRule()).encode();
+    SortedMap<String, CensusAnswer> offices = new TreeMap<>();
+    calls
+        .askEach(present.answers().keySet(), CensusRequest.ROUTE, _ -> request)
+        .forEach((office, answer) -> offices.put(office, CensusAnswer.decode(answer)));
+    return new Census(offices, owners, absent);
+  }
+
+  Size size() {
+    return new Size(total(Position::records), offices.size());
+  }
+
+  long total(ToLongFunction<Position> part) {
+    return offices.values().stream().map(CensusAnswer::position).mapToLong(part).sum();
+  }
+
+  Position position(String office) {
+    return Objects.requireNonNull(offices.get(office)).position();
+  }
+
+  /** Leaves out the offices that have no such record. */
+  SortedMap<String, Long> coveredBy(int rule) {
+    SortedMap<String, Long> covered = new TreeMap<>();
+    offices.forEach((office, answer) -> covered.put(office, answer.covered().get(rule)));
+    covered.values().removeIf(records -> records == 0);
+    return covered;
+  }
+}

@@ -1,0 +1,93 @@
+package nearjoin.trial;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import nearjoin.join.signatures.plan.Estimate;
+import nearjoin.join.signatures.plan.OwnerCapacity;
+
+/**
+ * The bytes and time of whole runs under some rules. The constants and the allowances for error are
+ * fitted to real runs: see journal/trials.md.
+ */
+record RunForecast(List<RuleTrial> rules, int offices) {
+  private static final double BYTE_ERROR = 1.4;
+  private static final double TIME_TOO_HIGH = 3;
+  private static final double TIME_TOO_LOW = 4;
+
+  /** Connections, cutoffs and the count of bytes. */
+  private static final double OFFICE_BYTES = 3_000;
+
+  /** Statements, and the frames of questions. */
+  private static final double OFFICE_BYTES_PER_CELL = 500;
+
+  /** A night's batches are smaller, and so are coded less tightly. */
+  private static final double NIGHT_SIGNATURE_PRICE = 1.2;
+
+  static Range withModelError(Range bytes) {
+    return bytes.widened(BYTE_ERROR, BYTE_ERROR);
+  }
+
+  TrialReport.Cost firstRun() {
+    Range bytes = Range.sum(rules.stream().map(rule -> bytes(rule).total()));
+    double plans =
+        rules.stream()
+            .mapToDouble(
+                it -> it.sampleBytes() + (double) offices * it.seen().plan().encode().length)
+            .sum();
+    return cost(bytes.plus(Range.exactly(plans)), Estimate::firstRun, 1);
+  }
+
+  TrialReport.Cost night() {
+    Range bytes =
+        Range.sum(
+            rules.stream()
+                .map(RunForecast::bytes)
+                // Either record of a pair may be the new one.
+                .map(
+                    it ->
+                        it.signatures()
+                            .times(NIGHT_SIGNATURE_PRICE)
+                            .plus(beyondSignatures(it).times(2))));
+    return cost(bytes.times(Estimate.NEW_IN_A_NIGHT), Estimate::night, 2 * Estimate.NEW_IN_A_NIGHT);
+  }
+
+  String bottleneck() {
+    return Collections.max(rules, Comparator.comparing(it -> it.estimate().firstRun()))
+        .estimate()
+        .bottleneck();
+  }
+
+  /** Rules tend to choose the same owners, so their times add up. */
+  private TrialReport.Cost cost(
+      Range bytes, Function<Estimate, Duration> time, double shareOfPairs) {
+    int cells = rules.stream().mapToInt(it -> it.seen().plan().cells()).sum();
+    Range fixedBytes = Range.exactly(offices * (OFFICE_BYTES + OFFICE_BYTES_PER_CELL * cells));
+    Range seconds = Range.exactly(Estimate.FIXED_SECONDS);
+    for (RuleTrial rule : rules) {
+      double joining = time.apply(rule.estimate()).toSeconds() - Estimate.FIXED_SECONDS;
+      seconds = seconds.plus(Range.exactly(joining)).plus(linkSeconds(rule).times(shareOfPairs));
+    }
+    return new TrialReport.Cost(
+        withModelError(bytes.plus(fixedBytes)), seconds.widened(TIME_TOO_HIGH, TIME_TOO_LOW));
+  }
+
+  /** For the bytes that the planner's estimate does not know of. */
+  private static Range linkSeconds(RuleTrial rule) {
+    double bitsPerSecond =
+        rule.owners().stream().mapToDouble(OwnerCapacity::linkBitsPerSecond).sum();
+    return bitsPerSecond <= 0
+        ? Range.ZERO
+        : beyondSignatures(bytes(rule)).times(Byte.SIZE / bitsPerSecond);
+  }
+
+  private static Range beyondSignatures(ByteForecast bytes) {
+    return bytes.crowds().plus(bytes.verification()).plus(bytes.results());
+  }
+
+  private static ByteForecast bytes(RuleTrial rule) {
+    return ByteForecast.of(rule.seen());
+  }
+}

@@ -1,0 +1,4 @@
+package nearjoin.trial;
+
+/** How large a registry is, or will be. */
+public record Size(long records, int offices) {}

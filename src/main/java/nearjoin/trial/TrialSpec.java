@@ -1,0 +1,41 @@
+package nearjoin.trial;
+
+import java.time.Duration;
+import java.util.List;
+import nearjoin.audit.Audits;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.MatchSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to try, and on which cluster.
+ *
+ * @param settings with or without rules
+ * @param sample the probes for each rule
+ * @param planned null to estimate for the records that are loaded
+ * @param owners the offices that may own a cell
+ * @param deadline the time that a run may take
+ */
+public record TrialSpec(
+    MatchSettings settings,
+    int sample,
+    long seed,
+    @Nullable Size planned,
+    List<String> offices,
+    List<String> owners,
+    Duration deadline) {
+  public static final int USUAL_SAMPLE = 2_000;
+
+  /** A hundred times the registry that nearjoin is built for. */
+  private static final long MOST_RECORDS = 240_000_000_000L;
+
+  public TrialSpec {
+    Audits.requireValidSample(sample);
+    if (planned != null && (planned.offices() < 2 || planned.records() > MOST_RECORDS)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A planned registry has two offices or more, and at most 240 billion records.");
+    }
+  }
+}
