@@ -13,9 +13,11 @@ import picocli.CommandLine.Parameters;
 /** Copies one of the auditors' exports to standard output. */
 @Command(
     name = "export",
-    description = "Write a worklist, the verdicts or the findings as a table.")
+    description = "Write a worklist, the verdicts, the findings or the gone pairs as a table.")
 final class ExportCommand extends Subcommand {
-  @Parameters(paramLabel = "WHAT", description = "worklist, verdicts or findings.")
+  @Parameters(
+      paramLabel = "WHAT",
+      description = "worklist, verdicts, findings, or gone: the pairs that are gone, and why.")
   String content;
 
   @Mixin ClusterOptions cluster;

@@ -67,6 +67,21 @@ public final class RulesJson {
     return list;
   }
 
+  /** One of {@link MatchSettings#byRule}, with what it takes from the cluster's settings. */
+  public static JsonNode inFull(MatchSettings rule) {
+    Coverage coverage = Objects.requireNonNull(rule.coverage());
+    return of(List.of(
+            new Rule(
+                rule.rule(),
+                coverage.where(),
+                coverage.except(),
+                rule.fields(),
+                rule.tokeniser(),
+                rule.threshold(),
+                rule.values())))
+        .get(0);
+  }
+
   private static Rule parseOne(JsonNode json) {
     if (!json.hasNonNull("name")) {
       throw MatchSettings.refusal("A rule is a JSON object with a 'name'.");

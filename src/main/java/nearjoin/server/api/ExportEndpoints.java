@@ -28,6 +28,7 @@ final class ExportEndpoints {
 
   private enum Content {
     PAIRS,
+    GONE,
     WORKLIST,
     VERDICTS,
     FINDINGS
@@ -76,6 +77,8 @@ final class ExportEndpoints {
     ResultQuery query = new ResultQuery(request);
     return switch (content) {
       case PAIRS -> Export.ofPairs(review, query.format(), query.listing(reviews, review));
+      case GONE ->
+          Export.ofGone(review, reviews.baseOf(review), query.format(), query.selection(review));
       case VERDICTS -> Export.ofVerdicts(review, query.format());
       case FINDINGS ->
           Export.ofFindings(query.findings(review), query.findingState(), query.format());
@@ -99,6 +102,11 @@ final class ExportEndpoints {
     Stream<String> listing = ResultQuery.LISTING.stream().filter(name -> !name.equals("format"));
     return switch (content) {
       case PAIRS -> List.of("fields", "state");
+      case GONE ->
+          Stream.concat(
+                  listing.filter(name -> !ResultQuery.PAIR_FILTERS.contains(name)),
+                  Stream.of("fields", "state"))
+              .toList();
       case WORKLIST -> List.of("state");
       case VERDICTS -> Stream.concat(listing, Stream.of("fields", "state")).toList();
       case FINDINGS ->

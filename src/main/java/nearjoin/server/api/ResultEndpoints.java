@@ -53,7 +53,12 @@ final class ResultEndpoints {
             router,
             "/v1/comparison",
             Access.READ_FINDINGS,
-            (review, query) -> Comparison.of(review, query.pairName(), query.request()::noteRead))
+            (review, query) ->
+                Comparison.of(
+                    review,
+                    reviews.comparableBaseOf(review),
+                    query.pairName(),
+                    query.request()::noteRead))
         .takes(ResultQuery.PAIR);
     view(
             router,

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import nearjoin.records.tokens.Rule;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.Result;
+import nearjoin.server.node.PinnedResult;
 import nearjoin.server.review.Findings;
 import nearjoin.server.review.PairListing;
 import nearjoin.server.review.PairName;
@@ -109,7 +110,7 @@ record ResultQuery(Request request) {
     if (only.get() == Only.GONE) {
       review.requireComplete("which pairs are gone");
     }
-    Result base = reviews.baseOf(review);
+    Result base = reviews.baseOf(review).map(PinnedResult::result).orElse(Result.EMPTY);
     return (only.get() == Only.NEW
             ? PairListing.gained(base, review.result())
             : PairListing.lost(base, review.result()))

@@ -7,9 +7,9 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.results.query.Result;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.PinnedInterim;
+import nearjoin.server.node.PinnedResult;
 import nearjoin.server.review.InterimLabel;
 import nearjoin.server.review.Review;
 
@@ -51,10 +51,22 @@ final class Reviews {
     return open(request);
   }
 
-  /** The result against which a run's pairs are new or gone. */
-  Result baseOf(Review review) throws InterruptedException {
+  /** The run against which a run's pairs are new or gone. A first run has none. */
+  Optional<PinnedResult> baseOf(Review review) throws InterruptedException {
     long base = review.pinned().report().base();
-    return base == 0 ? Result.EMPTY : node.openResult(OptionalLong.of(base)).result();
+    return base == 0 ? Optional.empty() : Optional.of(node.openResult(OptionalLong.of(base)));
+  }
+
+  /** Empty also if the base is no longer kept, or the result is too incomplete to lack a pair. */
+  Optional<PinnedResult> comparableBaseOf(Review review) throws InterruptedException {
+    try {
+      return review.interim() == null ? baseOf(review) : Optional.empty();
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   Optional<InterimLabel> newestInterim() throws InterruptedException {

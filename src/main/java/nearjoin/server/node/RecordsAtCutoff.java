@@ -13,6 +13,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
 import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
@@ -22,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A voter's request for some records of an office, as a run saw them.
  *
+ * @param cutoff null for the records as they are now
  * @param onlyFields null for whole records. Otherwise only these fields cross the link, under these
  *     names, whatever their letter case at home
  */
 public record RecordsAtCutoff(
     @JsonProperty("ids") List<String> ids,
-    @JsonProperty("cutoff") Position cutoff,
+    @JsonProperty("cutoff") @Nullable Position cutoff,
     @JsonProperty("onlyFields") @Nullable List<String> onlyFields) {
   static final Call<RecordsAtCutoff, Found> CALL =
       new Call<>(39, "review", RecordsAtCutoff.class, Found.class);
@@ -54,8 +56,8 @@ public record RecordsAtCutoff(
     return versions;
   }
 
-  Found answer(String office, Snapshots store) {
-    Snapshot snapshot = snapshotOf(office, store, cutoff);
+  Found answer(String office, RecordStore store) {
+    Snapshot snapshot = snapshotOf(office, store, cutoff == null ? store.position() : cutoff);
     List<Version> versions = new ArrayList<>();
     int answered = 0;
     for (long bytes = 0; answered < ids.size() && bytes < BYTES_IN_AN_ANSWER; answered++) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import nearjoin.config.access.Role;
 import nearjoin.records.store.Version;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
 import org.jspecify.annotations.Nullable;
@@ -13,24 +14,43 @@ import org.jspecify.annotations.Nullable;
 /**
  * One record of a {@link Comparison}.
  *
+ * @param held whether the run held it; null if its office cannot say. If not, the version is the
+ *     latest
  * @param notice why its text is not shown
  */
 record ComparedRecord(
-    String office, String id, @Nullable Version version, @Nullable String notice) {
+    String office,
+    String id,
+    @Nullable Boolean held,
+    @Nullable Version version,
+    @Nullable String notice) {
 
-  /** Throws {@code NOT_FOUND} if the run did not hold the record. */
-  static ComparedRecord fetch(Review review, String office, String id, boolean inVisiblePair)
+  /**
+   * Throws {@code NOT_FOUND} for a record of which nothing is known.
+   *
+   * @param inVisiblePair under any rule
+   * @param inGonePair so it did exist once
+   */
+  static ComparedRecord fetch(
+      Review review, String office, String id, boolean inVisiblePair, boolean inGonePair)
       throws InterruptedException {
-    HeldRecords held = HeldRecords.fetch(review, office, List.of(id), null);
-    Version version = held.versions().get(id);
-    if (held.failure() != null) {
-      return new ComparedRecord(office, id, null, held.failure());
-    } else if (version == null && inVisiblePair) {
+    HeldRecords found = HeldRecords.fetch(review, office, List.of(id), null);
+    boolean held = found.versions().containsKey(id);
+    if (found.failure() != null) {
       return new ComparedRecord(
-          office, id, null, office + " no longer has its record '" + id + "'.");
+          office, id, inVisiblePair ? Boolean.TRUE : null, null, found.failure());
+    } else if (!held && inVisiblePair) {
+      return new ComparedRecord(
+          office, id, true, null, office + " no longer has its record '" + id + "'.");
+    }
+    Version version =
+        (held ? found : HeldRecords.fetchLatest(review, office, id)).versions().get(id);
+    if (version == null && inGonePair) {
+      return new ComparedRecord(
+          office, id, false, null, office + " no longer has its record '" + id + "'.");
     } else if (version == null) {
       throw Review.notFound(
-          "%s had no record '%s' in %s. It was written after the cutoff, was deleted before it, or has another id."
+          "%s had no record '%s' in %s, and has none now. It was deleted, or has another id."
               .formatted(office, id, review.title()));
     }
     boolean readable =
@@ -42,7 +62,23 @@ record ComparedRecord(
                 .anyMatch(it -> review.sees(it) && review.clusters().partnerCount(it) > 0);
     String withheld =
         "%s %s is in no pair of yours, so only an admin may see its text.".formatted(office, id);
-    return new ComparedRecord(office, id, version, readable ? null : withheld);
+    return new ComparedRecord(office, id, held, version, readable ? null : withheld);
+  }
+
+  /** Also true if it could not be fetched. */
+  boolean isCoveredBy(MatchSettings rule) {
+    return version == null || rule.covers(version.fields());
+  }
+
+  /** Empty unless both are shown, since tokens give the text away. */
+  List<String> tokensLackedBy(ComparedRecord other, Tokeniser tokeniser) {
+    byte[] own = shownFields();
+    byte[] theirs = other.shownFields();
+    if (own == null || theirs == null) {
+      return List.of();
+    }
+    Set<String> shared = Set.copyOf(tokeniser.tokenise(theirs).tokens());
+    return tokeniser.tokenise(own).tokens().stream().filter(it -> !shared.contains(it)).toList();
   }
 
   /** Empty if one could not be fetched, or neither has a token. */
@@ -57,7 +93,11 @@ record ComparedRecord(
     return union == 0 ? Optional.empty() : Optional.of(new Score(overlap, union));
   }
 
-  Comparison.Side beside(ComparedRecord other, Tokeniser tokeniser) {
+  Comparison.Side beside(ComparedRecord other, MatchSettings rule) {
+    // The marks should show how the rule would read a record, also where it does not cover it.
+    Tokeniser tokeniser =
+        new Tokeniser(
+            new MatchSettings(rule.threshold(), rule.tokeniser(), rule.fields(), rule.values()));
     byte[] own = shownFields();
     List<MarkedField> marked =
         own == null
@@ -65,7 +105,7 @@ record ComparedRecord(
             : MarkedField.allOf(
                 own, Objects.requireNonNullElse(other.shownFields(), own), tokeniser);
     return new Comparison.Side(
-        office, id, version == null ? 0 : version.sequence(), marked, notice);
+        office, id, held, version == null ? 0 : version.sequence(), marked, notice);
   }
 
   private byte @Nullable [] shownFields() {

@@ -1,6 +1,10 @@
 package nearjoin.server.review;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,53 +15,139 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
-import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
+import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two records as they were in a run, fetched from their homes, with what differs marked. The score
- * is null if they are no pair and one could not be fetched.
+ * Two records as they were in a run, fetched from their homes, with what differs marked. The marks,
+ * the first score and the verdict are under one rule: the named one, or else one that pairs them,
+ * or else the one under which they score highest.
  *
  * @param whyNot why they are no pair; null if they are one
- * @param notice set if the score is not that of the texts shown
+ * @param notice set if the texts shown are not those that the run compared
+ * @param rules their scores under every rule
+ * @param gone the rules under which the base run paired them and this one does not
  */
 public record Comparison(
     long run,
+    String rule,
     @Nullable Integer overlap,
     @Nullable Integer union,
     @Nullable BigDecimal jaccard,
     @Nullable String whyNot,
     @Nullable String notice,
     List<Side> sides,
+    List<RuleScore> rules,
+    List<GonePair> gone,
     @Nullable Verdict verdict,
     long revision) {
 
   /**
    * One of the two records. Nothing is marked unless both are shown.
    *
+   * @param held whether the run held it; null if its office cannot say
    * @param sequence 0 if the record could not be fetched
    * @param notice why there are no fields
    */
   public record Side(
-      String office, String id, long sequence, List<MarkedField> fields, @Nullable String notice) {}
+      String office,
+      String id,
+      @Nullable Boolean held,
+      long sequence,
+      List<MarkedField> fields,
+      @Nullable String notice) {}
 
-  public static Comparison of(Review review, PairName name, ReadListener trail)
+  /**
+   * @param base empty if there is none, or it is no longer kept
+   */
+  public static Comparison of(
+      Review review, Optional<PinnedResult> base, PairName name, ReadListener trail)
       throws InterruptedException {
-    Optional<int[]> pair = review.pair(name);
+    if (!name.rule().isEmpty()) {
+      review.requireRule(name.rule());
+    }
+    Map<String, int[]> pairs = new HashMap<>();
+    review
+        .pairs(name.underAnyRule())
+        .forEach(it -> pairs.putIfAbsent(review.records().rule(it[0]), it));
     if (review.user().role() == Role.CLERK
-        && pair.filter(it -> ConfirmedFindings.isConfirmed(review, it)).isEmpty()) {
+        && pairs.values().stream().noneMatch(it -> ConfirmedFindings.isConfirmed(review, it))) {
       throw new NearjoinException(ErrorCode.NOT_ALLOWED, "A clerk sees only confirmed duplicates.");
     }
+    List<GonePair> gone =
+        base.isEmpty() ? List.of() : GonePair.allOf(review, base.get(), name.underAnyRule());
     Parallel.Both<ComparedRecord, ComparedRecord> both =
         Parallel.both(
-            () -> ComparedRecord.fetch(review, name.officeA(), name.idA(), pair.isPresent()),
-            () -> ComparedRecord.fetch(review, name.officeB(), name.idB(), pair.isPresent()));
+            () ->
+                ComparedRecord.fetch(
+                    review, name.officeA(), name.idA(), !pairs.isEmpty(), !gone.isEmpty()),
+            () ->
+                ComparedRecord.fetch(
+                    review, name.officeB(), name.idB(), !pairs.isEmpty(), !gone.isEmpty()));
     ComparedRecord a = both.first();
     ComparedRecord b = both.second();
+    noteRead(Stream.of(a, b), trail);
+    MatchSettings settings = review.pinned().report().settings();
+    List<RuleScore> rules = new ArrayList<>();
+    for (MatchSettings rule : settings.byRule()) {
+      Optional<Score> published =
+          Optional.ofNullable(pairs.get(rule.rule()))
+              .flatMap(it -> review.result().score(it[0], it[1]));
+      rules.add(RuleScore.of(review, rule, published, a, b));
+    }
+    RuleScore shown = toShow(rules, name.rule());
+    MatchSettings rule = settings.ofRule(shown.rule()).orElseThrow();
+    int[] pair = pairs.get(shown.rule());
+    VerdictState state = pair == null ? VerdictState.of(null, 0) : VerdictState.of(review, pair);
+    return new Comparison(
+        review.run(),
+        shown.rule(),
+        shown.overlap(),
+        shown.union(),
+        shown.jaccard(),
+        shown.whyNot(),
+        notice(review, a, b, rule, pair),
+        List.of(a.beside(b, rule), b.beside(a, rule)),
+        rules,
+        gone,
+        state.verdict(),
+        state.revision());
+  }
+
+  private static RuleScore toShow(List<RuleScore> rules, String named) {
+    return Collections.max(
+        rules,
+        Comparator.comparing((RuleScore it) -> it.rule().equals(named))
+            .thenComparing(it -> it.whyNot() == null)
+            .thenComparing(RuleScore::jaccard, Comparator.nullsFirst(Comparator.naturalOrder())));
+  }
+
+  private static @Nullable String notice(
+      Review review,
+      ComparedRecord a,
+      ComparedRecord b,
+      MatchSettings rule,
+      int @Nullable [] pair) {
+    if (Stream.of(a, b).anyMatch(it -> Boolean.FALSE.equals(it.held()) && it.version() != null)) {
+      return "A record that was written after the cutoff is taken as it is now.";
+    }
+    boolean outdated =
+        review.interim() != null
+            && pair != null
+            && a.scoreAgainst(b, new Tokeniser(rule))
+                .filter(it -> !review.result().score(pair[0], pair[1]).equals(Optional.of(it)))
+                .isPresent();
+    return outdated
+        ? "One record has changed since this pair was verified, and the other's office has not caught up. The score is that of the earlier text."
+        : null;
+  }
+
+  private static void noteRead(Stream<ComparedRecord> records, ReadListener trail) {
     Map<String, List<String>> shown =
-        Stream.of(a, b)
+        records
             .filter(it -> it.notice() == null)
             .collect(
                 Collectors.groupingBy(
@@ -66,45 +156,5 @@ public record Comparison(
     if (!shown.isEmpty()) {
       trail.reading(shown);
     }
-    Tokeniser tokeniser = new Tokeniser(review.pinned().report().settings());
-    Optional<Score> score =
-        pair.flatMap(it -> review.result().score(it[0], it[1]))
-            .or(() -> a.scoreAgainst(b, tokeniser));
-    boolean outdated =
-        review.interim() != null
-            && a.scoreAgainst(b, tokeniser)
-                .filter(it -> !score.equals(Optional.of(it)))
-                .isPresent();
-    VerdictState state =
-        pair.map(it -> VerdictState.of(review, it)).orElse(VerdictState.of(null, 0));
-    return new Comparison(
-        review.run(),
-        score.map(Score::overlap).orElse(null),
-        score.map(Score::union).orElse(null),
-        score.map(Score::jaccard).orElse(null),
-        pair.isPresent() ? null : whyNot(review, a, b, score),
-        outdated
-            ? "One record has changed since this pair was verified, and the other's office has not caught up. The score is that of the earlier text."
-            : null,
-        List.of(a.beside(b, tokeniser), b.beside(a, tokeniser)),
-        state.verdict(),
-        state.revision());
-  }
-
-  private static String whyNot(
-      Review review, ComparedRecord a, ComparedRecord b, Optional<Score> score) {
-    Threshold threshold = review.pinned().report().settings().threshold();
-    if (a.office().equals(b.office())) {
-      return "Both are in " + a.office() + ", and only records of different offices are compared.";
-    } else if (a.version() == null || b.version() == null) {
-      return "Both records are needed to say why.";
-    } else if (score.isEmpty()) {
-      return "Neither has a token in the fields that count.";
-    } else if (!threshold.isMetBy(score.get().overlap(), score.get().union())) {
-      return "They score %s, and the threshold is %s.".formatted(score.get().jaccard(), threshold);
-    } else if (review.interim() != null) {
-      return "They reach the threshold, but the interim result has not verified them yet.";
-    }
-    return "They reach the threshold as this release reads them. Unless an earlier release made this run, it has missed a pair: report that.";
   }
 }

@@ -9,13 +9,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.results.query.PairFormat;
+import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
+import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,20 @@ public record Export(String fileName, PairFormat format, Content content) {
 
   public static Export ofPairs(Review review, PairFormat format, PairListing listing) {
     return of(review, format, "pairs", listing.words(), listing::writeTo);
+  }
+
+  public static Export ofGone(
+      Review review, Optional<PinnedResult> base, PairFormat format, Selection selection) {
+    review.requireComplete("which pairs are gone");
+    PairListing listing =
+        PairListing.lost(base.map(PinnedResult::result).orElse(Result.EMPTY), review.result())
+            .narrowedTo(review, selection);
+    return of(
+        review,
+        format,
+        "pairs",
+        listing.words(),
+        (out, as) -> GonePairs.write(review, base, listing, out, as));
   }
 
   public static Export ofWorklist(Review review, PairFormat format, Worklist worklist) {

@@ -26,9 +26,19 @@ record HeldRecords(Map<String, Version> versions, @Nullable String failure) {
     if (cutoff == null) {
       return new HeldRecords(Map.of(), office + " is not in this run.");
     }
+    return fetch(review, office, new RecordsAtCutoff(ids, cutoff, onlyFields));
+  }
+
+  /** Not as it was in the run, but as it is now. */
+  static HeldRecords fetchLatest(Review review, String office, String id)
+      throws InterruptedException {
+    return fetch(review, office, new RecordsAtCutoff(List.of(id), null, null));
+  }
+
+  private static HeldRecords fetch(Review review, String office, RecordsAtCutoff request)
+      throws InterruptedException {
     try {
-      List<Version> found =
-          review.control().fetchRecords(office, new RecordsAtCutoff(ids, cutoff, onlyFields));
+      List<Version> found = review.control().fetchRecords(office, request);
       return new HeldRecords(found.stream().collect(Collectors.toMap(Version::id, it -> it)), null);
     } catch (NearjoinException e) {
       return new HeldRecords(

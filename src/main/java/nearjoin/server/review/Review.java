@@ -141,6 +141,11 @@ public record Review(
   /** The same under each rule, unless one is named. */
   Stream<int[]> pairs(PairName name) {
     requireAnyOf(name.officeA(), name.officeB());
+    return pairsOfAnyOffices(name);
+  }
+
+  /** The same, for a caller that has checked the offices. */
+  Stream<int[]> pairsOfAnyOffices(PairName name) {
     return versions(name.officeA(), name.idA())
         .filter(it -> name.rule().isEmpty() || name.rule().equals(records().rule(it)))
         .boxed()

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.RulesJson;
 import nearjoin.results.Score;
 import nearjoin.results.query.PairFormat;
 
@@ -56,6 +58,10 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
     List<String> columns = new ArrayList<>(COLUMNS);
     columns.addAll(fields.columns());
     columns.addAll(List.of("run", "threshold"));
+    if (review.result().hasRules()) {
+      columns.addAll(List.of("rule", "definition"));
+    }
+    Map<String, List<Object>> origins = originsByRule();
     TableWriter table = new TableWriter(columns, format, out);
     Map<Integer, VerdictState> ofClusters = new HashMap<>();
     int count = pairs.size() / NUMBERS_IN_A_PAIR;
@@ -69,13 +75,24 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
         List<Object> cells =
             cells(pair, new Score(pairs.get(at + 2), pairs.get(at + 3)), ofClusters);
         cells.addAll(batch.cells(pair[0], pair[1]));
-        cells.addAll(
-            List.of(
-                review.interim() == null ? review.run() : review.run() + " (incomplete)",
-                review.pinned().report().settings().threshold().toString()));
+        cells.addAll(Objects.requireNonNull(origins.get(review.records().rule(pair[0]))));
         table.row(cells);
       }
     }
+  }
+
+  /** Each row says what made it, so that it stands alone when a spreadsheet is sorted or split. */
+  private Map<String, List<Object>> originsByRule() {
+    Object run = review.interim() == null ? review.run() : review.run() + " (incomplete)";
+    Map<String, List<Object>> origins = new HashMap<>();
+    for (MatchSettings rule : review.pinned().report().settings().byRule()) {
+      List<Object> cells = new ArrayList<>(List.of(run, rule.threshold().toString()));
+      if (review.result().hasRules()) {
+        cells.addAll(List.of(rule.rule(), RulesJson.inFull(rule).toString()));
+      }
+      origins.put(rule.rule(), cells);
+    }
+    return origins;
   }
 
   /** A pair without a verdict of its own has its cluster's. */

@@ -1,0 +1,161 @@
+package nearjoin.server.review;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Version;
+import nearjoin.results.PairSink;
+import nearjoin.results.Score;
+import nearjoin.results.query.PairFormat;
+import nearjoin.results.query.ResultRecords;
+import nearjoin.server.node.PinnedResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains pairs of the base run that a run lacks. A changed rule or a retired office explains a
+ * pair by itself, whatever else happened to its records. For the rest, their homes are asked.
+ */
+final class GonePairs {
+  private static final List<String> COLUMNS =
+      List.of("office_a", "id_a", "office_b", "id_b", "overlap", "union", "jaccard", "rule", "why");
+
+  /** If both records have a cause, the first of these is given. */
+  private static final List<WhyGone> CAUSES =
+      List.of(
+          WhyGone.RECORDS_LOST, WhyGone.DELETED, WhyGone.CORRECTED_OR_DELETED, WhyGone.CORRECTED);
+
+  private final Review review;
+  private final RunReport base;
+  private final ResultRecords records;
+  private final Map<String, Boolean> changedByRule = new HashMap<>();
+  private final Map<Integer, WhyGone> causeByRecord = new HashMap<>();
+
+  /**
+   * @param pairs gone ones, of the base result's records
+   */
+  GonePairs(Review review, PinnedResult base, Consumer<PairSink> pairs)
+      throws InterruptedException {
+    this.review = review;
+    this.base = base.report();
+    records = base.result().records();
+    BitSet unexplained = new BitSet();
+    pairs.accept(
+        (a, b, _, _) -> {
+          if (byTheRun(a, b) == null) {
+            unexplained.set(a);
+            unexplained.set(b);
+          }
+        });
+    Map<String, List<Integer>> byOffice =
+        unexplained.stream().boxed().collect(Collectors.groupingBy(records::office));
+    List<String> offices = List.copyOf(byOffice.keySet());
+    Parallel.map(
+            offices.size(),
+            at -> causes(offices.get(at), Objects.requireNonNull(byOffice.get(offices.get(at)))))
+        .forEach(causeByRecord::putAll);
+  }
+
+  /** Writes the listing's pairs, each with its reason. A first run has no base. */
+  static void write(
+      Review review,
+      Optional<PinnedResult> base,
+      PairListing listing,
+      OutputStream out,
+      PairFormat format)
+      throws IOException, InterruptedException {
+    TableWriter table = new TableWriter(COLUMNS, format, out);
+    if (base.isPresent()) {
+      GonePairs gone = new GonePairs(review, base.get(), listing.pairs());
+      try {
+        listing
+            .pairs()
+            .accept((a, b, overlap, union) -> gone.write(a, b, new Score(overlap, union), table));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    }
+  }
+
+  /** With both records and the settings as they were, a new release must read them differently. */
+  WhyGone why(int a, int b) {
+    WhyGone ofRun = byTheRun(a, b);
+    return ofRun != null
+        ? ofRun
+        : CAUSES.stream()
+            .filter(it -> it == causeByRecord.get(a) || it == causeByRecord.get(b))
+            .findFirst()
+            .orElse(WhyGone.SETTINGS_CHANGED);
+  }
+
+  private void write(int a, int b, Score score, TableWriter table) {
+    PairName name = PairName.of(records, a, b);
+    try {
+      table.row(
+          List.of(
+              name.officeA(),
+              name.idA(),
+              name.officeB(),
+              name.idB(),
+              score.overlap(),
+              score.union(),
+              score.jaccard(),
+              name.rule(),
+              why(a, b).label()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable WhyGone byTheRun(int a, int b) {
+    RunReport now = review.pinned().report();
+    if (!now.cutoffs().containsKey(records.office(a))
+        || !now.cutoffs().containsKey(records.office(b))) {
+      return WhyGone.OFFICE_RETIRED;
+    } else if (!changedByRule.computeIfAbsent(
+        records.rule(a),
+        rule -> !base.settings().ofRule(rule).equals(now.settings().ofRule(rule)))) {
+      return null;
+    }
+    boolean anyRules = !base.settings().rules().isEmpty() || !now.settings().rules().isEmpty();
+    return anyRules ? WhyGone.RULE_CHANGED : WhyGone.SETTINGS_CHANGED;
+  }
+
+  /** Leaves out the records that are as they were. */
+  private Map<Integer, WhyGone> causes(String office, List<Integer> own)
+      throws InterruptedException {
+    Position before = Objects.requireNonNull(base.cutoffs().get(office));
+    Position now = Objects.requireNonNull(review.pinned().report().cutoffs().get(office));
+    Map<Integer, WhyGone> causes = new HashMap<>();
+    if (now.equals(before)) {
+      return causes;
+    }
+    HeldRecords held =
+        HeldRecords.fetch(
+            review, office, own.stream().map(records::id).distinct().toList(), List.of());
+    boolean hasLost = now.incarnation() != before.incarnation();
+    for (int record : own) {
+      Version version = held.versions().get(records.id(record));
+      if (held.failure() != null) {
+        causes.put(record, hasLost ? WhyGone.RECORDS_LOST : WhyGone.CORRECTED_OR_DELETED);
+      } else if (version == null) {
+        causes.put(record, hasLost ? WhyGone.RECORDS_LOST : WhyGone.DELETED);
+      } else if (version.sequence() > before.sequence()) {
+        causes.put(record, WhyGone.CORRECTED);
+      } else if (hasLost && version.sequence() != records.sequence(record)) {
+        causes.put(record, WhyGone.RECORDS_LOST);
+      }
+    }
+    return causes;
+  }
+}
