@@ -42,7 +42,9 @@ final class PairsCommand extends Subcommand {
     @Option(names = "--new", description = "Only the pairs that the run before did not have.")
     boolean gained;
 
-    @Option(names = "--gone", description = "The pairs of the run before that this one lacks.")
+    @Option(
+        names = "--gone",
+        description = "The pairs of the run before that this one lacks. `export gone` says why.")
     boolean lost;
   }
 

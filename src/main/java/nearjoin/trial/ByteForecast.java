@@ -28,10 +28,17 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
 
   static ByteForecast of(Observations seen) {
     Plan plan = seen.plan();
-    double copies = IntStream.range(0, plan.cells()).mapToDouble(plan::share).sum();
+    // A record may go to several cells, and crosses no link to a cell that its own office owns.
+    double copies =
+        IntStream.range(0, plan.cells())
+            .mapToDouble(cell -> plan.share(cell) * seen.shareOutside(plan.owner(cell)))
+            .sum();
     Range signatures = Range.exactly(seen.bytesPerSignature(0) * (double) seen.records());
     return new ByteForecast(
-        signatures.times(copies), crowds(seen).times(copies), verification(seen), results(seen));
+        signatures.times(copies),
+        crowds(seen).times(copies),
+        verification(seen).times(Math.min(1, copies)),
+        results(seen));
   }
 
   Range total() {

@@ -38,6 +38,10 @@ record Observations(
     return Math.round(growth.records() * (double) loadedRecords());
   }
 
+  double shareOutside(String office) {
+    return 1 - (double) covered.getOrDefault(office, 0L) / (double) Math.max(1, records());
+  }
+
   Tally partners() {
     long[] counts = new long[probes.all().size()];
     for (MeasureAnswer answer : answers.values()) {

@@ -78,7 +78,8 @@ class ReadingCommandsTest {
   @Test
   void recordsAreComparedListedAndExported() {
     assertThat(cluster.run("compare", NORTH, "007", SOUTH, "s1").succeeded().out())
-        .containsSubsequence("No pair in run 1", "0 of 2 tokens", "007: name8", "s1: name1");
+        .containsSubsequence(
+            "No pair in run 1", "0 of 2 tokens", "007: NAME8", "s1: NAME1", "held both");
     assertThat(cluster.run("clusters", "--members=2", "--max-size=2").out().lines())
         .hasSize(1 + 22);
     assertThat(cluster.run("export", "worklist", "--fields=owner").succeeded().out())

@@ -125,6 +125,7 @@ public record Export(String fileName, PairFormat format, Content content) {
                 "by",
                 "at",
                 "assignee"),
+            review.result().hasRules(),
             format,
             out);
     ResultRecords records = review.records();
@@ -149,7 +150,8 @@ public record Export(String fileName, PairFormat format, Content content) {
                 verdict.note(),
                 verdict.by(),
                 verdict.at(),
-                Objects.requireNonNullElse(verdict.assignee(), "")));
+                Objects.requireNonNullElse(verdict.assignee(), "")),
+            records.rule(first));
       }
     }
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import nearjoin.common.json.Json;
 import nearjoin.results.query.PairFormat;
 
@@ -16,14 +17,26 @@ final class TableWriter {
   private final List<String> columns;
   private final PairFormat format;
   private final OutputStream out;
+  private final boolean withRule;
 
   TableWriter(List<String> columns, PairFormat format, OutputStream out) throws IOException {
-    this.columns = columns;
+    this(columns, false, format, out);
+  }
+
+  /** For a table that has the last column {@code rule} only in a run with rules. */
+  TableWriter(List<String> columns, boolean withRule, PairFormat format, OutputStream out)
+      throws IOException {
+    this.withRule = withRule;
+    this.columns = withRule ? Stream.concat(columns.stream(), Stream.of("rule")).toList() : columns;
     this.format = format;
     this.out = out;
     if (format != PairFormat.JSONL) {
-      row(columns);
+      row(this.columns);
     }
+  }
+
+  void row(List<?> cells, String rule) throws IOException {
+    row(withRule ? Stream.concat(cells.stream(), Stream.of(rule)).toList() : cells);
   }
 
   void row(List<?> cells) throws IOException {

@@ -882,7 +882,7 @@ paths:
           description: Both sides, with the differing words marked, or a notice in place of one.
           content:
             application/json:
-              schema: {type: object, properties: {run: {type: integer}, overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}, why_not: {type: [string, "null"]}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}, revision: {type: integer}}}
+              schema: {type: object, properties: {run: {type: integer}, overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}, why_not: {type: [string, "null"]}, rule: {type: string}, rules: {type: array}, gone: {type: array}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}, revision: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/verdicts:
     get:
@@ -1084,7 +1084,7 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/only"
         - $ref: "#/components/parameters/cluster"
-        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, worklist, verdicts, findings], default: pairs}}
+        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, gone, worklist, verdicts, findings], default: pairs}}
         - {name: fields, in: query, description: "A worklist's fields, as one line of CSV.", schema: {type: string}}
         - $ref: "#/components/parameters/state"
       responses:
@@ -1113,7 +1113,7 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/only"
         - $ref: "#/components/parameters/cluster"
-        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, worklist, verdicts, findings], default: pairs}}
+        - {name: content, in: query, description: "What to export. A clerk may export only findings.", schema: {enum: [pairs, gone, worklist, verdicts, findings], default: pairs}}
         - {name: fields, in: query, description: "A worklist's fields, as one line of CSV.", schema: {type: string}}
         - $ref: "#/components/parameters/state"
       responses:

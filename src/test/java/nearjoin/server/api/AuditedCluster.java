@@ -60,6 +60,8 @@ public final class AuditedCluster implements AutoCloseable {
     Router router = new Router(trail::add);
     new RunEndpoints(voter.control()).addTo(router);
     new CredentialEndpoints(voter.credentials()).addTo(router);
+    new SettingsEndpoints(voter.control()).addTo(router);
+    new TrialEndpoint(voter).addTo(router);
     Api.addReview(router, voter, new CredentialFile(credentials));
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
@@ -139,6 +141,10 @@ public final class AuditedCluster implements AutoCloseable {
 
   public void put(String office, String id, String kind, String text) throws InterruptedException {
     put(office, Json.bytes(Json.object().put("id", id).put("kind", kind).put("text", text)));
+  }
+
+  public void delete(String office, String id) {
+    nodes.node(office).store().write(List.of(Change.delete(id)));
   }
 
   public void put(String office, byte[] json) throws InterruptedException {

@@ -119,7 +119,13 @@ class ResultEndpointsTest {
                 .asText())
         .contains("Both are in d");
     cluster.put("d", "late", "deed", AuditedCluster.DEED);
-    assertRefused("comparison?office_a=a&id_a=d1&office_b=d&id_b=late", 404, "after the cutoff");
+    JsonNode late = cluster.get("comparison?office_a=a&id_a=d1&office_b=d&id_b=late");
+    assertThat(late.path("why_not").asText()).isEqualTo("The run did not hold d late.");
+    assertThat(late.path("sides").findValuesAsText("held")).containsExactly("true", "false");
+    assertThat(late.path("overlap").asInt()).isEqualTo(12);
+    assertThat(late.at("/sides/1/fields")).isEmpty();
+    assertThat(late.at("/rules/0/only_a")).isEmpty();
+    assertRefused("comparison?office_a=a&id_a=d1&office_b=d&id_b=never", 404, "has none now");
   }
 
   @Test

@@ -2,6 +2,7 @@
 
 import { div, el, notice, popup, span } from "./dom.js";
 import { count, counted, time } from "./format.js";
+import { ruleList } from "./rules.js";
 
 /** @import { Interim, Summary } from "./types.js" */
 
@@ -19,7 +20,7 @@ export function banner(summary) {
       "card facts",
       fact("Run", interim ? `${run}, incomplete` : String(run)),
       fact("Cutoff", time(summary.requested_at)),
-      fact("Threshold", summary.threshold),
+      !summary.rules && fact("Threshold", summary.threshold),
       fact("Offices", popup(count(offices.length), offices.join(", "))),
       !interim && fact("Records", count(summary.records)),
       fact(interim ? "Clusters so far" : "Clusters", count(summary.clusters)),
@@ -31,6 +32,7 @@ export function banner(summary) {
           `${count(summary.new_pairs)} new, ${count(summary.gone_pairs)} gone`,
         ),
     ),
+    ruleList(summary),
     ...(summary.losses ?? []).map(({ office, accepted_at }) =>
       notice(`${office} lost records. An operator accepted that loss on ${time(accepted_at)}.`),
     ),

@@ -5,6 +5,7 @@ import { chart, total } from "./bars.js";
 import { div, el, eventually, fill, span } from "./dom.js";
 import { bytes, count, score, share, time } from "./format.js";
 import { START_OVER, linkTo, source } from "./place.js";
+import { lowestPercent } from "./rules.js";
 
 /** @import { Query, Run, Summary } from "./types.js" */
 /** @import { Bar } from "./bars.js" */
@@ -39,12 +40,12 @@ function clustersLink(label, filter) {
 }
 
 /** @param {Summary} summary */
-function byScore({ threshold, pairs_by_percent }) {
-  const least = Math.floor(Math.round(Number(threshold) * 10_000) / 100);
+function byScore(summary) {
+  const least = lowestPercent(summary);
   const step = Math.max(1, Math.ceil((100 - least) / (MOST_SCORE_BARS - 1)));
   /** @type {(label: string, from: number, to?: number) => Bar} */
   const bar = (label, from, to) => {
-    const value = Object.entries(pairs_by_percent)
+    const value = Object.entries(summary.pairs_by_percent)
       .filter(([percent]) => Number(percent) >= from && Number(percent) < (to ?? Infinity))
       .reduce((sum, [, pairs]) => sum + pairs, 0);
     return {

@@ -7,6 +7,7 @@ import { exportButton } from "./exports.js";
 import { count, counted, score } from "./format.js";
 import { LIST_SIZE, memberList, partnerList } from "./members.js";
 import { pairFilters, place, source } from "./place.js";
+import { ruleBadge } from "./rules.js";
 import { badges, verdictForm } from "./verdict.js";
 
 /** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query } from "./types.js" */
@@ -88,7 +89,13 @@ async function load(cluster, auditors, onVerdict) {
   const a = { office: office_a ?? suggested.office_a, id: id_a ?? suggested.id_a };
   /** @returns {Promise<Page<PartnerRow>>} */
   const fetchPartners = () =>
-    get("partners", { ...result, ...a, offset: partners_from, limit: LIST_SIZE });
+    get("partners", {
+      ...result,
+      ...a,
+      rule: summary.rule,
+      offset: partners_from,
+      limit: LIST_SIZE,
+    });
   const partners = large || id_a ? await fetchPartners() : undefined;
   const b = id_a ? partners?.items[0]?.record : { office: suggested.office_b, id: suggested.id_b };
   const pair = {
@@ -121,7 +128,7 @@ async function load(cluster, auditors, onVerdict) {
     large && div("lists", div("members", ...memberList(detail, pair)), partnerBox),
     large && verdictForm("cluster", { ...result, cluster }, summary, onVerdict),
   );
-  return { cluster, card, pair: { ...result, ...pair }, onPairVerdict };
+  return { cluster, card, pair: { ...result, ...pair, rule: summary.rule }, onPairVerdict };
 }
 
 /**
@@ -131,7 +138,13 @@ async function load(cluster, auditors, onVerdict) {
 function heading(summary, assignee) {
   return div(
     "heading",
-    el("h2", {}, `Cluster ${count(summary.cluster)}`, ...badges(summary.fresh, null)),
+    el(
+      "h2",
+      {},
+      `Cluster ${count(summary.cluster)}`,
+      ruleBadge(summary.rule),
+      ...badges(summary.fresh, null),
+    ),
     span("muted", `${describeCluster(summary)} · ${counted(summary.pairs, "pair")}`),
     assignee,
     exportButton("Export pairs", () => ({ cluster: summary.cluster, format: "csv" })),

@@ -7,6 +7,7 @@ import { div, el, failure, fill, pager, rowLink, span } from "./dom.js";
 import { filterBar } from "./filters.js";
 import { counted } from "./format.js";
 import { NO_RECORD, START_OVER, amend, filters, linkTo, place, source } from "./place.js";
+import { ruleBadge } from "./rules.js";
 import { badges } from "./verdict.js";
 
 /** @import { ClusterRow, Me, Page, RecordRow, Summary } from "./types.js" */
@@ -103,7 +104,12 @@ async function clusters() {
       `cluster-${row.cluster}`,
       linkTo({ ...NO_RECORD, cluster: row.cluster }),
       row.cluster === Number(place().cluster ?? first),
-      div("title", span("id", row.first.id), ...badges(row.fresh, row.verdict)),
+      div(
+        "title",
+        span("id", row.first.id),
+        ruleBadge(row.rule),
+        ...badges(row.fresh, row.verdict),
+      ),
       div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
     ),
   );
@@ -122,7 +128,7 @@ async function clusters() {
 /** @returns {Promise<Listing>} */
 async function lookUp() {
   const address = location.hash;
-  const { find, from, office_a } = place();
+  const { find, from, office_a, cluster } = place();
   /** @type {Page<RecordRow>} */
   const page = await get("lookup", { ...source(), id: find, offset: from, limit: PAGE_SIZE });
   /** @param {RecordRow} row */
@@ -133,10 +139,10 @@ async function lookUp() {
   }
   const rows = page.items.map((row) =>
     rowLink(
-      `found-${row.office}`,
+      `found-${row.office}${row.rule ? `-${row.cluster}` : ""}`,
       link(row),
-      row.office === office_a,
-      div("title", span("id", row.id), ...badges(row.fresh, null)),
+      row.office === office_a && row.cluster === Number(cluster),
+      div("title", span("id", row.id), ruleBadge(row.rule), ...badges(row.fresh, null)),
       div("muted", `${row.office} · ${counted(row.partners, "partner")}`),
     ),
   );

@@ -24,6 +24,7 @@ export function compareView({ cutoff }) {
       one_id: one.id.value.trim(),
       other_office: other.office.value,
       other_id: other.id.value.trim(),
+      under: undefined,
     });
   });
   const pair = {
@@ -31,6 +32,7 @@ export function compareView({ cutoff }) {
     id_a: at.one_id,
     office_b: at.other_office,
     id_b: at.other_id,
+    rule: at.under,
   };
   return div(
     "",

@@ -2,6 +2,7 @@
 
 import { get } from "./api.js";
 import { div, el, notice, span } from "./dom.js";
+import { otherRules, ruleBadge } from "./rules.js";
 import { verdictForm } from "./verdict.js";
 
 /** @import { Comparison, Field, Query, Side } from "./types.js" */
@@ -14,7 +15,7 @@ import { verdictForm } from "./verdict.js";
 export async function comparison(pair, onVerdict) {
   /** @type {Comparison} */
   const found = await get("comparison", pair);
-  const { sides, overlap, union, jaccard, why_not } = found;
+  const { rule, sides, overlap, union, jaccard, why_not } = found;
   const table = el(
     "table",
     {},
@@ -29,6 +30,7 @@ export async function comparison(pair, onVerdict) {
       div(
         "heading",
         el("h2", { id: "fraction" }, `${overlap} / ${union} = ${jaccard.toFixed(4)}`),
+        ruleBadge(rule),
         span("muted", "tokens in both / tokens in either"),
         span(
           "legend muted",
@@ -37,11 +39,15 @@ export async function comparison(pair, onVerdict) {
           legend(".unequal", span("unequal", "≠"), "written differently"),
         ),
       ),
-    why_not && notice(`No pair. ${why_not}`),
+    why_not && notice(`No pair${rule && ` under ${rule}`}. ${why_not}`),
+    ...found.gone.map((it) => notice(it.notice)),
     found.notice && notice(found.notice),
     ...sides.map((side) => side.notice !== null && notice(side.notice)),
     table,
-    onVerdict && !why_not && verdictForm("pair", pair, found, onVerdict),
+    otherRules(found),
+    onVerdict &&
+      !why_not &&
+      verdictForm("pair", { ...pair, rule: rule || undefined }, found, onVerdict),
   ];
 }
 

@@ -60,7 +60,7 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
     comparable && offer("New pairs", interim ? "So far" : size(new_pairs), () => ({ only: "new" })),
     comparable &&
       !interim &&
-      offer("Pairs that are gone", size(gone_pairs), () => ({ only: "gone" })),
+      offer("Pairs that are gone, and why", size(gone_pairs), () => ({ content: "gone" })),
     offer("Verdicts", "Those that apply to this run, with their notes", () => ({
       content: "verdicts",
     })),

@@ -3,6 +3,7 @@
 import { div, el, menu, submitting } from "./dom.js";
 import { score } from "./format.js";
 import { START_OVER, filters, linkTo, place } from "./place.js";
+import { lowestPercent } from "./rules.js";
 
 /** @import { Me, Query, Summary } from "./types.js" */
 
@@ -27,7 +28,7 @@ export function filterBar(summary, me) {
   });
   /** @param {string[]} names */
   const named = (names) => names.filter(Boolean).map((name) => [name, name]);
-  const lowest = Math.floor(Math.round(Number(summary.threshold) * 10_000) / 100);
+  const lowest = lowestPercent(summary);
   const scores = Array.from({ length: 100 - lowest }, (_, at) => lowest + at + 1).map((percent) => [
     String(percent),
     score(percent),
@@ -44,6 +45,8 @@ export function filterBar(summary, me) {
   return el(
     "form",
     { className: "filters", onsubmit: submitting(() => startOver({ find: id.value })) },
+    summary.rules &&
+      choice("Rule", "rule", "Any rule", named(summary.rules.map(({ name }) => name))),
     choice("Show", "show", "All clusters", [["new", "New or changed"]]),
     choice("Verdict", "verdict", "Any or none", [
       ["none", "Without a verdict"],
@@ -74,6 +77,7 @@ export function filterBar(summary, me) {
 export function describeFilters() {
   const it = filters();
   return [
+    it.rule && `rule ${it.rule}`,
     it.show === "new" && "new or changed",
     (it.verdict === "none" || it.show === "unreviewed") && "without a verdict",
     it.verdict !== "none" && it.verdict,

@@ -8,6 +8,7 @@ import { exportButton } from "./exports.js";
 import { counted, time } from "./format.js";
 import { interimOffer } from "./news.js";
 import { linkTo, place, source } from "./place.js";
+import { ruleBadge } from "./rules.js";
 
 /** @import { Finding, Me, Page } from "./types.js" */
 
@@ -84,7 +85,7 @@ function panes(page) {
       `finding-${at}`,
       linkTo({ finding: page.offset + at }),
       it === open,
-      div("title", span("id", it.id), span("muted", it.office)),
+      div("title", span("id", it.id), span("muted", it.office), ruleBadge(it.rule)),
       div("muted", `duplicates ${it.other_office} ${it.other_id}`),
     ),
   );
@@ -111,11 +112,18 @@ function panes(page) {
  * @param {Page<Finding>} page
  */
 function details(
-  { state, office, id, other_office, other_id, records, verdict },
+  { state, office, id, other_office, other_id, records, verdict, rule },
   { run, interim },
 ) {
   const result = interim ? { interim: interim.id } : { run };
-  const pair = { ...result, office_a: office, id_a: id, office_b: other_office, id_b: other_id };
+  const pair = {
+    ...result,
+    office_a: office,
+    id_a: id,
+    office_b: other_office,
+    id_b: other_id,
+    rule,
+  };
   return el(
     "section",
     { id: "cluster" },

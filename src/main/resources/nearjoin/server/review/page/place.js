@@ -47,8 +47,8 @@ export function source() {
 
 /** The filters that single pairs pass or fail. */
 export function pairFilters() {
-  const { office, kind, min_percent, below_percent } = place();
-  return { office, kind, min_percent, below_percent };
+  const { rule, office, kind, min_percent, below_percent } = place();
+  return { rule, office, kind, min_percent, below_percent };
 }
 
 /** All the filters in force, as the API takes them. */

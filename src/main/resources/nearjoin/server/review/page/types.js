@@ -20,6 +20,10 @@
  * @property {number[]} kept_runs
  * @property {string[]} auditors
  * @property {string} threshold
+ * @property {string} tokeniser
+ * @property {string[]} fields
+ * @property {Rule[]} [rules]
+ * @property {Record<string, number>} [pairs_by_rule]
  * @property {Record<string, number>} cutoff
  * @property {number} records
  * @property {number} clusters
@@ -32,6 +36,16 @@
  */
 
 /** @typedef {Run & RunDetails} Summary */
+
+/**
+ * @typedef {object} Rule what it leaves out comes from the run's settings
+ * @property {string} name
+ * @property {Record<string, string[]>} [where]
+ * @property {Record<string, string[]>} [except]
+ * @property {string[]} [fields]
+ * @property {string} [tokeniser]
+ * @property {string} [threshold]
+ */
 
 /**
  * @typedef {object} Interim
@@ -63,6 +77,7 @@
 
 /**
  * @typedef {object} Finding
+ * @property {string} [rule]
  * @property {"confirmed" | "fixed"} state
  * @property {string} office
  * @property {string} id
@@ -74,6 +89,7 @@
 
 /**
  * @typedef {object} RecordRow
+ * @property {string} [rule]
  * @property {string} office
  * @property {string} id
  * @property {string} kind
@@ -84,6 +100,7 @@
 
 /**
  * @typedef {object} ClusterRow
+ * @property {string} [rule]
  * @property {number} cluster
  * @property {number} records
  * @property {number} pairs
@@ -112,6 +129,9 @@
 
 /**
  * @typedef {object} Comparison
+ * @property {string} rule the one on show; empty in a run without rules
+ * @property {{rule: string, jaccard: number | null, why_not: string | null}[]} rules
+ * @property {{notice: string}[]} gone
  * @property {number | null} overlap
  * @property {number | null} union
  * @property {number | null} jaccard

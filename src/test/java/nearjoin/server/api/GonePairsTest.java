@@ -1,0 +1,85 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import nearjoin.common.json.Json;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GonePairsTest {
+  private AuditedCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aCorrectionIsToldFromADeletionAndFromOtherSettings() throws Exception {
+    assertThat(reasons()).isEmpty();
+    cluster.put("b", "d2", "deed", "Corrected beyond recognition");
+    cluster.delete("d", "007");
+    cluster.nodes.completeRun("a");
+    cluster.put("d", "007", "owner", "Written again after the cutoff");
+
+    assertThat(reasons()).containsExactlyInAnyOrder("d2 corrected", "d3 corrected", "007 deleted");
+    assertThat(
+            cluster
+                .get("comparison?office_a=a&id_a=d1&office_b=b&id_b=d2")
+                .at("/gone/0/notice")
+                .asText())
+        .isEqualTo("They were a pair in run 1. Since then, a record was corrected.");
+
+    cluster.nodes.stop("d");
+    assertThat(reasons()).contains("007 corrected_or_deleted", "d2 corrected");
+  }
+
+  @Test
+  void aHigherThresholdFixesNothing() throws Exception {
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2",
+        "{'finding':'duplicate'}");
+    cluster.call(
+        cluster.add(new Credential("root", Role.ADMIN, null)),
+        "PATCH settings",
+        "{'threshold':'0.9'}");
+    cluster.nodes.completeRun("a");
+
+    assertThat(reasons()).containsExactlyInAnyOrder("d2 settings_changed", "d3 settings_changed");
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+  }
+
+  @Test
+  void aDeletedRecordCanStillBeAskedAbout() throws Exception {
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+
+    JsonNode answer = cluster.get("comparison?office_a=a&id_a=d1&office_b=c&id_b=d3");
+
+    assertThat(answer.at("/gone/0/why").asText()).isEqualTo("deleted");
+    assertThat(answer.path("why_not").asText()).isEqualTo("The run did not hold c d3.");
+  }
+
+  private List<String> reasons() throws Exception {
+    List<String> reasons = new ArrayList<>();
+    for (String line : cluster.export("content=gone&format=jsonl").body().lines().toList()) {
+      JsonNode row = Json.MAPPER.readTree(line);
+      reasons.add(row.path("id_b").asText() + " " + row.path("why").asText());
+    }
+    return reasons;
+  }
+}
