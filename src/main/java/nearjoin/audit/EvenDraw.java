@@ -1,7 +1,7 @@
 package nearjoin.audit;
 
 import java.util.Arrays;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -11,14 +11,14 @@ public final class EvenDraw {
   private EvenDraw() {}
 
   /** For each office, ascending places among its records. Takes all, if there are no more. */
-  public static SortedMap<String, long[]> places(
-      SortedMap<String, Long> recordsByOffice, int size, RandomGenerator random) {
+  public static NavigableMap<String, long[]> places(
+      NavigableMap<String, Long> recordsByOffice, int size, RandomGenerator random) {
     long total = recordsByOffice.values().stream().mapToLong(Long::longValue).sum();
     long[] places =
         (total <= size ? LongStream.range(0, total) : random.longs(0, total).distinct().limit(size))
             .sorted()
             .toArray();
-    SortedMap<String, long[]> byOffice = new TreeMap<>();
+    NavigableMap<String, long[]> byOffice = new TreeMap<>();
     long first = 0;
     for (var office : recordsByOffice.entrySet()) {
       byOffice.put(office.getKey(), within(places, first, office.getValue()));

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -24,7 +24,7 @@ final class Sample {
 
   Sample(PublishedRun run, int size, long seed, OfficeCalls offices) throws InterruptedException {
     var random = new SplittableRandom(seed);
-    SortedMap<String, Long> sizes = new TreeMap<>();
+    NavigableMap<String, Long> sizes = new TreeMap<>();
     run.cutoffs().forEach((office, cutoff) -> sizes.put(office, cutoff.records()));
     Map<String, long[]> places = EvenDraw.places(sizes, size, random);
     pairs = offices.compute(() -> run.pairs().draw(size, random));

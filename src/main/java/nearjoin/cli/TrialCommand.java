@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import nearjoin.client.ClusterClient;
-import nearjoin.common.json.Json;
+import nearjoin.records.tokens.RulesJson;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,7 +55,7 @@ final class TrialCommand extends ClusterCall {
             .put("records", records)
             .put("offices", offices);
     if (file != null) {
-      request.set("rules", Json.MAPPER.readTree(file.toFile()));
+      request.set("rules", RulesJson.of(RulesFile.read(file)));
     }
     JsonNode report = OfficeScan.await("trials", request, terminal, client);
     json.print(terminal, report, () -> new TrialText(report, terminal).print());

@@ -2,8 +2,8 @@ package nearjoin.trial;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import nearjoin.audit.OfficeCalls;
@@ -23,7 +23,7 @@ import nearjoin.records.store.Position;
  * @param absent the others, each with the reason
  */
 record Census(
-    SortedMap<String, CensusAnswer> offices,
+    NavigableMap<String, CensusAnswer> offices,
     List<OwnerCapacity> owners,
     Map<String, String> absent) {
 
@@ -46,7 +46,7 @@ record Census(
         .forEach((office, failure) -> absent.put(office, String.valueOf(failure.getMessage())));
     List<OwnerCapacity> owners =
         spec.owners().stream()
-            .map(present.answers()::get)
+            .map(office -> present.answers().get(office))
             .filter(Objects::nonNull)
             .map(report -> CapacityReport.decode(report).capacity())
             .sorted(OwnerCapacity.BEST_FIRST)
@@ -55,7 +55,7 @@ record Census(
       throw new NearjoinException(ErrorCode.UNREACHABLE, "No office that may own a cell answers.");
     }
     byte[] request = new CensusRequest(spec.settings().byRule()).encode();
-    SortedMap<String, CensusAnswer> offices = new TreeMap<>();
+    NavigableMap<String, CensusAnswer> offices = new TreeMap<>();
     calls
         .askEach(present.answers().keySet(), CensusRequest.ROUTE, _ -> request)
         .forEach((office, answer) -> offices.put(office, CensusAnswer.decode(answer)));
@@ -75,8 +75,8 @@ record Census(
   }
 
   /** Leaves out the offices that have no such record. */
-  SortedMap<String, Long> coveredBy(int rule) {
-    SortedMap<String, Long> covered = new TreeMap<>();
+  NavigableMap<String, Long> coveredBy(int rule) {
+    NavigableMap<String, Long> covered = new TreeMap<>();
     offices.forEach((office, answer) -> covered.put(office, answer.covered().get(rule)));
     covered.values().removeIf(records -> records == 0);
     return covered;

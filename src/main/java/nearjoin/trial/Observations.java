@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.audit.Partners;
@@ -21,8 +21,8 @@ import nearjoin.results.Score;
  */
 record Observations(
     ProbeSet probes,
-    SortedMap<String, Long> covered,
-    SortedMap<String, MeasureAnswer> answers,
+    NavigableMap<String, Long> covered,
+    NavigableMap<String, MeasureAnswer> answers,
     Growth growth) {
 
   Plan plan() {

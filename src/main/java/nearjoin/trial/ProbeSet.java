@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -19,16 +19,20 @@ import nearjoin.audit.Scope;
 import nearjoin.join.signatures.plan.Plan;
 
 /** One rule's probes, numbered in the order of their offices' names. */
-record ProbeSet(Plan plan, SortedMap<String, ProbeAnswer> byOffice) {
+record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
   /** Signatures cost an office far more to compare than tokens, and only shares are needed. */
   private static final int MOST_SIGNED = 300;
 
   record Probe(String office, DrawAnswer.HashedRecord record) {}
 
   static ProbeSet draw(
-      Plan plan, SortedMap<String, Long> covered, TrialSpec spec, Census census, OfficeCalls calls)
+      Plan plan,
+      NavigableMap<String, Long> covered,
+      TrialSpec spec,
+      Census census,
+      OfficeCalls calls)
       throws InterruptedException {
-    SortedMap<String, long[]> places =
+    NavigableMap<String, long[]> places =
         EvenDraw.places(covered, spec.sample(), new SplittableRandom(spec.seed()));
     int signEvery =
         Math.ceilDiv(places.values().stream().mapToInt(own -> own.length).sum(), MOST_SIGNED);
@@ -41,7 +45,7 @@ record ProbeSet(Plan plan, SortedMap<String, ProbeAnswer> byOffice) {
           requests.put(office, new ProbeRequest(scope, plan, own, signed));
         });
     requests.values().removeIf(request -> request.places().length == 0);
-    SortedMap<String, ProbeAnswer> answers = new TreeMap<>();
+    NavigableMap<String, ProbeAnswer> answers = new TreeMap<>();
     calls
         .askEach(
             requests.keySet(),
@@ -66,7 +70,7 @@ record ProbeSet(Plan plan, SortedMap<String, ProbeAnswer> byOffice) {
   }
 
   /** Has each of these offices compare its records with the probes. */
-  SortedMap<String, MeasureAnswer> measure(
+  NavigableMap<String, MeasureAnswer> measure(
       Collection<String> offices, long seed, Census census, OfficeCalls calls)
       throws InterruptedException {
     List<Probe> all = all();
@@ -74,7 +78,7 @@ record ProbeSet(Plan plan, SortedMap<String, ProbeAnswer> byOffice) {
         calls.compute(() -> Probes.of(all.stream().map(it -> it.record().tokens()).toList()));
     StepSignatures signed = StepSignatures.none(plan);
     byOffice.values().forEach(own -> signed.addAll(own.signatures()));
-    SortedMap<String, MeasureAnswer> answers = new TreeMap<>();
+    NavigableMap<String, MeasureAnswer> answers = new TreeMap<>();
     calls
         .askEach(
             offices,

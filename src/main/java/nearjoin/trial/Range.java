@@ -30,6 +30,6 @@ public record Range(long low, long expected, long high) {
 
   /** Allows for a model that may be too high, or too low, by these factors. */
   Range widened(double down, double up) {
-    return of(low / down, expected, high * up);
+    return of(low / down, (double) expected, high * up);
   }
 }

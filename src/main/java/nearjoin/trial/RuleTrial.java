@@ -3,8 +3,8 @@ package nearjoin.trial;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ record RuleTrial(
   static RuleTrial perform(int rule, TrialSpec spec, Census census, OfficeCalls calls)
       throws InterruptedException {
     MatchSettings settings = spec.settings().byRule().get(rule);
-    SortedMap<String, Long> covered = census.coveredBy(rule);
+    NavigableMap<String, Long> covered = census.coveredBy(rule);
     Growth growth =
         spec.planned() == null
             ? Growth.NONE
@@ -104,8 +104,8 @@ record RuleTrial(
   }
 
   /** A plan's precision and cells depend on the number of records that it must serve. */
-  private static SortedMap<String, Position> grown(Census census, Growth growth) {
-    SortedMap<String, Position> grown = new TreeMap<>();
+  private static NavigableMap<String, Position> grown(Census census, Growth growth) {
+    NavigableMap<String, Position> grown = new TreeMap<>();
     for (String office : census.offices().keySet()) {
       Position now = census.position(office);
       long records = Math.round(growth.records() * (double) now.records());

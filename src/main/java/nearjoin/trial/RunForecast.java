@@ -1,10 +1,7 @@
 package nearjoin.trial;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import nearjoin.join.signatures.plan.Estimate;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 
@@ -37,7 +34,7 @@ record RunForecast(List<RuleTrial> rules, int offices) {
             .mapToDouble(
                 it -> it.sampleBytes() + (double) offices * it.seen().plan().encode().length)
             .sum();
-    return cost(bytes.plus(Range.exactly(plans)), Estimate::firstRun, 1);
+    return cost(bytes.plus(Range.exactly(plans)), estimate().firstRun(), 1);
   }
 
   TrialReport.Cost night() {
@@ -51,25 +48,23 @@ record RunForecast(List<RuleTrial> rules, int offices) {
                         it.signatures()
                             .times(NIGHT_SIGNATURE_PRICE)
                             .plus(beyondSignatures(it).times(2))));
-    return cost(bytes.times(Estimate.NEW_IN_A_NIGHT), Estimate::night, 2 * Estimate.NEW_IN_A_NIGHT);
+    return cost(
+        bytes.times(Estimate.NEW_IN_A_NIGHT), estimate().night(), 2 * Estimate.NEW_IN_A_NIGHT);
   }
 
-  String bottleneck() {
-    return Collections.max(rules, Comparator.comparing(it -> it.estimate().firstRun()))
-        .estimate()
-        .bottleneck();
+  /** The planner's own, which counts signatures alone. */
+  Estimate estimate() {
+    return rules.stream().map(RuleTrial::estimate).reduce(Estimate::plus).orElseThrow();
   }
 
-  /** Rules tend to choose the same owners, so their times add up. */
-  private TrialReport.Cost cost(
-      Range bytes, Function<Estimate, Duration> time, double shareOfPairs) {
+  private TrialReport.Cost cost(Range bytes, Duration time, double shareOfPairs) {
     int cells = rules.stream().mapToInt(it -> it.seen().plan().cells()).sum();
     Range fixedBytes = Range.exactly(offices * (OFFICE_BYTES + OFFICE_BYTES_PER_CELL * cells));
-    Range seconds = Range.exactly(Estimate.FIXED_SECONDS);
-    for (RuleTrial rule : rules) {
-      double joining = time.apply(rule.estimate()).toSeconds() - Estimate.FIXED_SECONDS;
-      seconds = seconds.plus(Range.exactly(joining)).plus(linkSeconds(rule).times(shareOfPairs));
-    }
+    double planned = (double) time.toSeconds();
+    Range seconds =
+        Range.sum(rules.stream().map(RunForecast::linkSeconds))
+            .times(shareOfPairs)
+            .plus(Range.of(planned - Estimate.FIXED_SECONDS, planned, planned));
     return new TrialReport.Cost(
         withModelError(bytes.plus(fixedBytes)), seconds.widened(TIME_TOO_HIGH, TIME_TOO_LOW));
   }

@@ -38,7 +38,7 @@ record Trial(TrialSpec spec, OfficeCalls calls, LongSupplier bytes) {
         Range.sum(reports.stream().map(TrialReport.RuleReport::pairs)),
         forecast.firstRun(),
         forecast.night(),
-        forecast.bottleneck(),
+        forecast.estimate().bottleneck(),
         bytes.getAsLong() - bytesBefore,
         (System.nanoTime() - startNanos) / 1e9,
         census.offices().keySet().stream().collect(Collectors.toMap(it -> it, census::position)));

@@ -82,7 +82,7 @@ class TrialCommandTest {
     assertThat(
             Cli.run("trial", "--url", cluster.url, "--credential-file", folder.resolve("auditor"))
                 .err())
-        .contains("admin");
+        .contains("may not");
   }
 
   private Cli.Outcome trial(String... words) {

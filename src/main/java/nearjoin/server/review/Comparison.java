@@ -60,9 +60,7 @@ public record Comparison(
       List<MarkedField> fields,
       @Nullable String notice) {}
 
-  /**
-   * @param base empty if there is none, or it is no longer kept
-   */
+  /** The base run is empty if there is none, or it is no longer kept. */
   public static Comparison of(
       Review review, Optional<PinnedResult> base, PairName name, ReadListener trail)
       throws InterruptedException {

@@ -143,6 +143,15 @@ public final class AuditedCluster implements AutoCloseable {
     put(office, Json.bytes(Json.object().put("id", id).put("kind", kind).put("text", text)));
   }
 
+  /** Replaces the rules and completes a run. Apostrophes stand for quotes. */
+  public void runUnder(String rules) throws Exception {
+    call(
+        add(new Credential("admin" + trail.size(), Role.ADMIN, null)),
+        "PUT rules",
+        "{'rules': " + rules + "}");
+    nodes.completeRun("a");
+  }
+
   public void delete(String office, String id) {
     nodes.node(office).store().write(List.of(Change.delete(id)));
   }

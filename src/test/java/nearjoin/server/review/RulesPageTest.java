@@ -1,0 +1,117 @@
+package nearjoin.server.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.common.json.Json;
+import nearjoin.server.api.AuditedCluster;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A run with rules, in a real browser against real nodes. */
+class RulesPageTest {
+  private static final String RULES =
+      """
+      [{'name': 'deeds', 'where': {'kind': ['deed']}, 'fields': ['text'], 'threshold': '%s'},
+       {'name': 'spelling', 'except': {'kind': ['<b>']}, 'tokeniser': 'qgram:3', 'threshold': '0.6'}]
+      """;
+
+  private AuditedCluster cluster;
+  private Browser browser;
+  private Path downloads;
+
+  @Test
+  void anAuditorWorksRuleByRule(@TempDir Path folder) throws Exception {
+    downloads = Files.createDirectory(folder.resolve("downloads"));
+    try (Browser opened = new Browser(downloads);
+        AuditedCluster started = new AuditedCluster(folder, false)) {
+      browser = opened;
+      cluster = started;
+      cluster.runUnder(RULES.formatted("0.8"));
+      seesTheRulesAndFiltersByOne();
+      judgesAPairUnderOneRuleAlone();
+      exportsNameTheRule();
+      learnsWhyAPairIsGone();
+      assertThat(browser.complaints()).isEmpty();
+    }
+  }
+
+  private void seesTheRulesAndFiltersByOne() throws Exception {
+    browser.open(cluster.url + "/review#credential=" + cluster.secret);
+    browser.awaitText("#clusters h2", "3 clusters");
+    assertThat(browser.texts(".card.rules > div"))
+        .containsExactly(
+            "deeds 3 pairs · from 0.8 · words · text · where kind is deed",
+            "spelling 4 pairs · from 0.6 · qgram:3 · all fields · except where kind is <b>");
+    assertThat(browser.texts("#clusters .badge.rule"))
+        .containsExactlyInAnyOrder("deeds", "spelling", "spelling");
+
+    browser.find("#rule option[value=deeds]").click();
+    browser.awaitText("#clusters h2", "1 cluster");
+    browser.awaitText(".other-rules", "Under spelling: a pair, at 1.0000.");
+    assertThat(browser.texts(".partners .row")).hasSize(2);
+  }
+
+  private void judgesAPairUnderOneRuleAlone() throws Exception {
+    browser.find(".partners .row:nth-of-type(2)").click();
+    browser.awaitText("#fraction", "11 / 13");
+    browser.find("#pair-verdict input[value=duplicate]").click();
+    browser.find("#pair-save").click();
+    browser.awaitText("#pair-verdict", "Saved by ada");
+
+    String pair = "verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2&rule=";
+    assertThat(cluster.get(pair + "deeds").at("/verdict/finding").asText()).isEqualTo("duplicate");
+    assertThat(cluster.get(pair + "spelling").path("verdict").isNull()).isTrue();
+  }
+
+  private void exportsNameTheRule() throws Exception {
+    browser.find("nav a[href*=exports]").click();
+    browser.find(".offer:nth-of-type(3) .export:last-child button").click();
+    Path file = downloads.resolve("nearjoin-run-1-worklist-deeds.jsonl");
+    TestCluster.await("the file arrives", () -> Files.exists(file) && Files.size(file) > 0);
+    JsonNode row = Json.MAPPER.readTree(Files.readAllLines(file).getFirst());
+    assertThat(row.path("rule").asText()).isEqualTo("deeds");
+    assertThat(row.path("definition").asText())
+        .contains("\"kind\":[\"deed\"]", "\"tokeniser\":\"words\"");
+
+    for (String content : List.of("verdicts")) {
+      assertThat(export(content).lines().skip(1))
+          .isNotEmpty()
+          .allMatch(it -> it.endsWith(",\"deeds\""));
+    }
+  }
+
+  private void learnsWhyAPairIsGone() throws Exception {
+    cluster.delete("d", "007");
+    cluster.runUnder(RULES.formatted("0.9"));
+
+    browser.open(
+        cluster.url
+            + "/review#run=2&view=compare&one_office=a&one_id=d1&other_office=b&other_id=d2");
+    browser.awaitText(
+        ".comparison", "They were a pair under deeds in run 1. Since then, their rule was changed");
+    browser.find(".other-rules a").click();
+    browser.awaitText(
+        ".comparison", "No pair under deeds. They score 0.8462, and the threshold is 0.9.");
+    assertThat(browser.texts("td mark")).containsExactly("Meier", "Meyer");
+
+    assertThat(export("gone").lines().skip(1).map(it -> it.replaceAll(".*[0-9],", "")))
+        .containsExactlyInAnyOrder(
+            "\"deeds\",\"rule_changed\"", "\"deeds\",\"rule_changed\"", "\"spelling\",\"deleted\"");
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+    assertThat(
+            cluster
+                .get("comparison?office_a=a&id_a=d1&office_b=d&id_b=alone")
+                .at("/rules/0/why_not")
+                .asText())
+        .isEqualTo("The rule does not cover d alone.");
+  }
+
+  private String export(String content) throws Exception {
+    return cluster.send(cluster.secret, "GET exports?content=" + content, "").body();
+  }
+}
