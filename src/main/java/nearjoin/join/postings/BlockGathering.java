@@ -15,7 +15,7 @@ record BlockGathering(RecordQueryClient queryClient, Merger merger) {
   private record Group(List<Integer> baseBlocks, List<String> basePivot, long[] newcomers) {
     /** The members whose common tokens make a new block's pivot, spread over the offices. */
     long[] pivotSample() {
-      return baseBlocks.isEmpty() ? Pivots.sample(newcomers) : new long[0];
+      return baseBlocks.isEmpty() ? Pivots.sample(newcomers, Pivots.MOST_SAMPLES) : new long[0];
     }
   }
 

@@ -10,14 +10,19 @@ import java.util.stream.IntStream;
 
 /** Chooses the token set from which a new block's members are given as differences. */
 public final class Pivots {
-  private static final int MOST_SAMPLES = 15;
+  public static final int MOST_SAMPLES = 15;
   private static final int MEMBERS_PER_SAMPLE = 16;
 
   private Pivots() {}
 
-  /** An odd number of the ascending members, spread over the offices. */
-  public static long[] sample(long[] members) {
-    int count = Math.min(MOST_SAMPLES, members.length / MEMBERS_PER_SAMPLE | 1);
+  /** A few of the ascending members, of which each is costly to fetch. */
+  public static long[] sample(long[] members, int most) {
+    return spread(members, Math.min(most, members.length / MEMBERS_PER_SAMPLE | 1));
+  }
+
+  /** An odd number of the ascending members, spread over the offices. The limit is odd. */
+  public static long[] spread(long[] members, int most) {
+    int count = Math.min(most, members.length - 1 + members.length % 2);
     return IntStream.range(0, count)
         .mapToLong(i -> members[i * (members.length / count)])
         .toArray();

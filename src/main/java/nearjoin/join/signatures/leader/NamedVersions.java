@@ -8,10 +8,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.join.shared.Differences;
-import nearjoin.join.shared.Ids;
-import nearjoin.join.shared.PlainRecordQuery;
-import nearjoin.join.signatures.messages.NameAnswers;
-import nearjoin.join.signatures.messages.NameRequest;
+import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The ids and block members' tokens that one office has given this leader. */
 final class NamedVersions {
   /** Kept as they came, since a first run may have tens of millions. */
-  private record IdPage(long[] names, NameAnswers answers) {}
+  private record IdPage(long[] names, IdAnswers answers) {}
 
   /** A version's tokens, as their difference from a pivot. */
   record Tokens(List<String> pivot, ResultDelta.Member member) {
@@ -40,7 +37,7 @@ final class NamedVersions {
   private final List<IdPage> ids = new ArrayList<>();
   private final LongObjectHashMap<Tokens> members = new LongObjectHashMap<>();
 
-  void addIds(long[] names, NameAnswers answers) {
+  void addIds(long[] names, IdAnswers answers) {
     ids.add(new IdPage(names, answers));
   }
 
@@ -59,8 +56,7 @@ final class NamedVersions {
   /** Those of the ascending names whose ids are here. */
   Stream<RecordRef> refs(String office, long[] names) {
     return ids.stream()
-        .flatMap(
-            page -> page.answers().read(new Ids(), office, idRequest(0, page.names())).stream())
+        .flatMap(page -> page.answers().read(office, page.names()).stream())
         .filter(ref -> Arrays.binarySearch(names, ref.sequence()) >= 0);
   }
 
@@ -71,9 +67,5 @@ final class NamedVersions {
 
   void clear() {
     retain(_ -> false);
-  }
-
-  static NameRequest<Boolean> idRequest(long cutHash, long[] names) {
-    return new NameRequest<>(cutHash, names, PlainRecordQuery.questions(names.length));
   }
 }

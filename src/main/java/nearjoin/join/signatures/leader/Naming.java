@@ -2,36 +2,22 @@ package nearjoin.join.signatures.leader;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.join.shared.Differences;
-import nearjoin.join.shared.Ids;
-import nearjoin.join.shared.RecordQuery;
 import nearjoin.join.signatures.messages.Cut;
-import nearjoin.join.signatures.messages.NameAnswers;
-import nearjoin.join.signatures.messages.NameRequest;
+import nearjoin.join.signatures.messages.IdAnswers;
+import nearjoin.join.signatures.messages.IdRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
-import nearjoin.net.transport.Route;
-import nearjoin.results.ResultDelta;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the offices for the ids of matched records, and for the tokens of new block members. */
 final class Naming implements AutoCloseable {
   private static final int IDS_PER_REQUEST = 1 << 16;
-
-  /** Pivots make a request large, so it ends with the member that brings this many tokens. */
-  private static final int PIVOT_TOKENS_PER_REQUEST = 400_000;
-
-  private static final int MEMBERS_PER_REQUEST = 1 << 15;
 
   private final SignatureContext node;
   private final Accounts accounts;
@@ -115,7 +101,10 @@ final class Naming implements AutoCloseable {
         () -> {
           List<Consumer<NamedVersions>> answers = new ArrayList<>();
           fetchIds(account.office, cutHash, owed.ids(), answers);
-          fetchMembers(account.office, cutHash, members, answers);
+          List<NamedVersions.Tokens> tokens =
+              new MemberFetch(account.office, cutHash, members)
+                  .all(request -> node.call(account.office, SignatureRoutes.MEMBERS, request));
+          answers.add(named -> tokens.forEach(named::add));
           return answers;
         },
         answers -> {
@@ -135,51 +124,12 @@ final class Naming implements AutoCloseable {
       throws InterruptedException {
     for (int from = 0; from < names.length; ) {
       long[] some = Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_PER_REQUEST));
-      NameAnswers answers =
-          call(office, SignatureRoutes.IDS, NamedVersions.idRequest(cutHash, some), new Ids());
+      IdAnswers answers =
+          IdAnswers.decode(
+              node.call(office, SignatureRoutes.IDS, new IdRequest(cutHash, some).encode()));
+      answers.requireSomeOf(some.length);
       into.add(named -> named.addIds(Arrays.copyOf(some, answers.count()), answers));
       from += answers.count();
     }
-  }
-
-  private void fetchMembers(
-      String office, long cutHash, List<Needs.Member> members, List<Consumer<NamedVersions>> into)
-      throws InterruptedException {
-    for (int from = 0; from < members.size(); ) {
-      List<Needs.Member> some = members.subList(from, endOfRequest(members, from));
-      NameRequest<List<String>> request =
-          new NameRequest<>(
-              cutHash,
-              some.stream().mapToLong(Needs.Member::name).toArray(),
-              some.stream().map(Needs.Member::pivot).toList());
-      Differences query = new Differences();
-      for (ResultDelta.Member member :
-          call(office, SignatureRoutes.MEMBERS, request, query).read(query, office, request)) {
-        NamedVersions.Tokens tokens = new NamedVersions.Tokens(members.get(from++).pivot(), member);
-        into.add(named -> named.add(tokens));
-      }
-    }
-  }
-
-  private static int endOfRequest(List<Needs.Member> members, int from) {
-    Set<List<String>> pivots = Collections.newSetFromMap(new IdentityHashMap<>());
-    int end = from;
-    for (int tokens = 0;
-        end < Math.min(members.size(), from + MEMBERS_PER_REQUEST)
-            && tokens < PIVOT_TOKENS_PER_REQUEST;
-        end++) {
-      tokens += pivots.add(members.get(end).pivot()) ? members.get(end).pivot().size() : 0;
-    }
-    return end;
-  }
-
-  private <Q> NameAnswers call(
-      String office, Route route, NameRequest<Q> request, RecordQuery<Q, ?> query)
-      throws InterruptedException {
-    NameAnswers answers = NameAnswers.decode(node.call(office, route, request.encode(query)));
-    if (answers.count() == 0 || answers.count() > request.names().length) {
-      throw ByteReader.malformed(answers.count() + " answers from " + office);
-    }
-    return answers;
   }
 }

@@ -14,9 +14,13 @@ import java.util.stream.Stream;
 import nearjoin.join.shared.Pivots;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;
+import org.jspecify.annotations.Nullable;
 
 /** What the offices must still say, before the findings can go into a result. */
 final class Needs {
+  /** Asked for all their tokens. The pivot in the result is then taken from all that are known. */
+  private static final int FIRST_SAMPLES = 3;
+
   /** A member without a pivot yet is asked for all its tokens, or waits for those of others. */
   record Member(long name, List<String> pivot, boolean waitsForPivot) {}
 
@@ -77,22 +81,21 @@ final class Needs {
     if (!group.baseBlocks().isEmpty()) {
       return Optional.of(base.result().blocks().pivot(group.baseBlocks().getFirst()));
     }
-    List<NamedVersions.Tokens> known =
-        Arrays.stream(members)
-            .mapToObj(
-                version -> accounts.homeOf(version).named.tokensOf(VersionId.sequence(version)))
-            .filter(Objects::nonNull)
-            .toList();
-    return known.stream()
-        .map(NamedVersions.Tokens::pivot)
-        .filter(pivot -> !pivot.isEmpty())
-        .findFirst()
-        .or(
-            () ->
-                known.isEmpty() || Arrays.stream(Pivots.sample(members)).anyMatch(awaited)
-                    ? Optional.empty()
-                    : Optional.of(
-                        Pivots.majority(known.stream().map(NamedVersions.Tokens::all).toList())));
+    long[] known = Arrays.stream(members).filter(it -> tokensOf(it, accounts) != null).toArray();
+    long[] sample = Pivots.sample(members, FIRST_SAMPLES);
+    if (known.length == 0
+        || (known.length < sample.length && Arrays.stream(sample).anyMatch(awaited))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Pivots.majority(
+            Arrays.stream(Pivots.spread(known, Pivots.MOST_SAMPLES))
+                .mapToObj(it -> Objects.requireNonNull(tokensOf(it, accounts)).all())
+                .toList()));
+  }
+
+  private static NamedVersions.@Nullable Tokens tokensOf(long version, Accounts accounts) {
+    return accounts.homeOf(version).named.tokensOf(VersionId.sequence(version));
   }
 
   private void add(BlockGroup group, long[] members, IntPredicate isAway) {
@@ -103,7 +106,7 @@ final class Needs {
     LongPredicate askable =
         version -> isUnknown(version) && !isAway.test(VersionId.office(version));
     Optional<List<String>> pivot = pivotOf(group, members, accounts, base, askable);
-    long[] sample = Arrays.stream(Pivots.sample(members)).filter(askable).toArray();
+    long[] sample = Arrays.stream(Pivots.sample(members, FIRST_SAMPLES)).filter(askable).toArray();
     for (long version : unknown) {
       boolean waits =
           pivot.isEmpty() && sample.length > 0 && Arrays.binarySearch(sample, version) < 0;
@@ -115,6 +118,6 @@ final class Needs {
   }
 
   private boolean isUnknown(long version) {
-    return accounts.homeOf(version).named.tokensOf(VersionId.sequence(version)) == null;
+    return tokensOf(version, accounts) == null;
   }
 }

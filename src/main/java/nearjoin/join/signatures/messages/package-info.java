@@ -7,7 +7,8 @@
  * owner to office    BatchRequest     BatchPage         signatures born, and places that died
  * owner to office    Questions        Answers           longer signatures, and verification
  * leader to owner    Poll             CellStatus        progress, and FindingsPages
- * leader to office   NameRequest      its answers       ids, and block members' differences
+ * leader to office   IdRequest        IdAnswers         the ids of matched records
+ * leader to office   MemberRequest    MemberAnswers     new block members' ids and tokens
  * </pre>
  */
 package nearjoin.join.signatures.messages;

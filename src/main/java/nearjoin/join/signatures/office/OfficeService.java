@@ -1,21 +1,17 @@
 package nearjoin.join.signatures.office;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import nearjoin.common.codec.ByteWriter;
+import java.util.function.Function;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.shared.Differences;
-import nearjoin.join.shared.Ids;
-import nearjoin.join.shared.RecordQuery;
 import nearjoin.join.signatures.messages.BatchPage;
 import nearjoin.join.signatures.messages.BatchRequest;
 import nearjoin.join.signatures.messages.CapacityReport;
-import nearjoin.join.signatures.messages.NameAnswers;
-import nearjoin.join.signatures.messages.NameRequest;
+import nearjoin.join.signatures.messages.IdRequest;
+import nearjoin.join.signatures.messages.MemberRequest;
 import nearjoin.join.signatures.messages.OfficeStatement;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.Questions;
@@ -30,15 +26,10 @@ import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Snapshot;
-import nearjoin.records.store.Version;
-import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Tokeniser;
 
 /** An office's answers to the leader and the owners. */
 public final class OfficeService {
   private static final int NO_CELL = -1;
-  private static final int NAMES_AT_ONCE = 1024;
-  private static final int ENOUGH_ANSWER_BYTES = 1 << 20;
 
   private final SignatureContext node;
   private final PlanCache plans;
@@ -79,8 +70,8 @@ public final class OfficeService {
     for (Route route : List.of(SignatureRoutes.QUESTIONS, SignatureRoutes.CROWDS)) {
       peers.serve(route, (_, message) -> answer(Questions.decode(message)));
     }
-    peers.serve(SignatureRoutes.IDS, (_, message) -> name(new Ids(), message).encode());
-    peers.serve(SignatureRoutes.MEMBERS, (_, message) -> name(new Differences(), message).encode());
+    peers.serve(SignatureRoutes.IDS, (_, message) -> ids(IdRequest.decode(message)));
+    peers.serve(SignatureRoutes.MEMBERS, (_, message) -> members(MemberRequest.decode(message)));
   }
 
   /** Ends the lineage, so that the next run has all of this office's signatures made again. */
@@ -144,9 +135,16 @@ public final class OfficeService {
         });
   }
 
-  private <Q> NameAnswers name(RecordQuery<Q, ?> query, byte[] message)
+  private byte[] ids(IdRequest request) throws InterruptedException {
+    return name(request, records -> records.ids(request).encode());
+  }
+
+  private byte[] members(MemberRequest request) throws InterruptedException {
+    return name(request.versions(), records -> records.members(request).encode());
+  }
+
+  private byte[] name(IdRequest request, Function<NamedRecords, byte[]> answer)
       throws InterruptedException {
-    NameRequest<Q> request = NameRequest.decode(message, query);
     return state.read(
         NO_CELL,
         plans,
@@ -155,27 +153,9 @@ public final class OfficeService {
               .noneMatch(it -> it.hash() == request.cutHash())) {
             throw GuardedState.notPrepared();
           }
-          return cores.compute(() -> name(query, request, now));
+          return cores.compute(
+              () -> answer.apply(new NamedRecords(versions(now), now.plan().settings())));
         });
-  }
-
-  private <Q> NameAnswers name(
-      RecordQuery<Q, ?> query, NameRequest<Q> request, GuardedState.Prepared now) {
-    MatchSettings settings = now.plan().settings();
-    RecordQuery.Context context =
-        new RecordQuery.Context(settings.threshold(), new Tokeniser(settings));
-    long[] names = request.names();
-    ByteWriter out = new ByteWriter();
-    int done = 0;
-    while (done < names.length && out.size() < ENOUGH_ANSWER_BYTES) {
-      long[] some = Arrays.copyOfRange(names, done, Math.min(names.length, done + NAMES_AT_ONCE));
-      for (Version version : versions(now).read(some)) {
-        if (out.size() < ENOUGH_ANSWER_BYTES) {
-          query.answer(request.questions().get(done++), version, context, out);
-        }
-      }
-    }
-    return NameAnswers.of(done, out);
   }
 
   private VersionReader versions(GuardedState.Prepared now) {

@@ -4,6 +4,7 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +17,6 @@ import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.verdicts.FixedRecords;
 import nearjoin.cluster.verdicts.VerdictFilesTest;
 import nearjoin.cluster.verdicts.VerdictReader;
-import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
@@ -24,11 +24,12 @@ import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.FindingsPage;
-import nearjoin.join.signatures.messages.NameAnswers;
+import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
 
@@ -112,12 +113,12 @@ final class FirstRunBenchmark {
     for (int from = 0; from < names.length; from += IDS_IN_AN_ANSWER) {
       long[] some =
           Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_IN_AN_ANSWER));
-      ByteWriter answers = new ByteWriter();
+      List<RecordRef> answers = new ArrayList<>();
       for (long name : some) {
         long hash = Hashes.mix(Hashes.mix(name) + account.office.hashCode());
-        answers.text("deed").text(new UUID(hash, Hashes.mix(hash)).toString());
+        answers.add(new RecordRef("", name, new UUID(hash, Hashes.mix(hash)).toString(), "deed"));
       }
-      account.named.addIds(some, NameAnswers.of(some.length, answers));
+      account.named.addIds(some, IdAnswers.of(answers));
     }
   }
 

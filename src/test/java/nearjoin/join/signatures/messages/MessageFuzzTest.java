@@ -11,13 +11,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Fuzz;
-import nearjoin.join.shared.Differences;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.RecordRef;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -69,7 +68,6 @@ class MessageFuzzTest {
                 Assignment.Owed.UNKNOWN,
                 "b",
                 new Assignment.Owed(5, List.of(new Assignment.Head(3, -8)))));
-    Differences query = new Differences();
     return Stream.of(
         Message.of(
             new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new Cut(3, POSITION)), 5),
@@ -107,14 +105,18 @@ class MessageFuzzTest {
             CellStatus::encode,
             CellStatus::decode),
         Message.of(page, FindingsPage::encode, FindingsPage::decode),
+        Message.of(new IdRequest(-3, new long[] {4, 9}), IdRequest::encode, IdRequest::decode),
         Message.of(
-            new NameRequest<>(-3, new long[] {4, 9}, List.of(List.of("deed"), List.<String>of())),
-            it -> it.encode(query),
-            bytes -> NameRequest.decode(bytes, query)),
+            IdAnswers.of(List.of(new RecordRef("a", 4, "007", "deed"))),
+            IdAnswers::encode,
+            IdAnswers::decode),
         Message.of(
-            NameAnswers.of(1, new ByteWriter().text("deed").text("007")),
-            NameAnswers::encode,
-            NameAnswers::decode),
+            new MemberRequest(
+                new IdRequest(-3, new long[] {4, 9, 11}),
+                List.of(new int[] {0, 2}, new int[] {1}),
+                List.of(PivotSketch.of(List.of("deed", "mill")), PivotSketch.of(List.of()))),
+            MemberRequest::encode,
+            MemberRequest::decode),
         Message.of(
             new SampleRequest(MatchSettings.DEFAULT, POSITION, new byte[2]),
             SampleRequest::encode,
