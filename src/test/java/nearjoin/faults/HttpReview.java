@@ -10,6 +10,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.history.Pair;
 import nearjoin.history.ReviewService;
+import nearjoin.history.ReviewService.Standing;
 
 /** Verdicts and erasure through the HTTP API, which tells only of records that are still a pair. */
 record HttpReview(HttpService service) implements ReviewService {
@@ -55,6 +56,7 @@ record HttpReview(HttpService service) implements ReviewService {
   private static Target target(long run, Pair pair) {
     return Target.of("verdicts")
         .with("run", run)
+        .with("rule", pair.rule().isEmpty() ? null : pair.rule())
         .with("office_a", Pair.officeOf(pair.first()))
         .with("id_a", Pair.idOf(pair.first()))
         .with("office_b", Pair.officeOf(pair.second()))

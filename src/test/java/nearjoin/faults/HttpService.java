@@ -23,6 +23,7 @@ import nearjoin.client.Connection;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;
+import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ClusterAccess;
@@ -154,6 +155,11 @@ final class HttpService implements Service, AutoCloseable {
     nextVoter().send("PATCH", Target.of("settings"), Map.of("threshold", decimal));
   }
 
+  @Override
+  public void setRules(JsonNode rules) throws InterruptedException {
+    nextVoter().send("PUT", Target.of("rules"), Map.of("rules", rules));
+  }
+
   /** Stays with one voter and one key, so that no forgotten try goes on behind a later one. */
   JsonNode erase(String office, String id) throws InterruptedException {
     Connection node = client.office(nextVoterName()).connection();
@@ -223,7 +229,10 @@ final class HttpService implements Service, AutoCloseable {
       return csv.lines()
           .skip(1)
           .map(line -> line.split(",", -1))
-          .map(c -> Pair.of(c[0], c[1], c[2], c[3], Integer.parseInt(c[4]), Integer.parseInt(c[5])))
+          .map(
+              c ->
+                  Pair.of(c[0], c[1], c[2], c[3], Integer.parseInt(c[4]), Integer.parseInt(c[5]))
+                      .under(c.length > 7 ? c[7] : ""))
           .toList();
     } catch (IOException e) {
       throw brokeOff(e);

@@ -27,6 +27,7 @@ class ProcessFaultsTest {
   private static final Protocol PROTOCOL =
       Protocol.valueOf(System.getProperty("protocol", "signatures").toUpperCase(Locale.ROOT));
   private static final boolean REVIEWED = Boolean.getBoolean("reviewed");
+  private static final boolean RULES = Boolean.getBoolean("rules");
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
 
@@ -53,6 +54,9 @@ class ProcessFaultsTest {
       try (TimedStriker striker =
           new TimedStriker(cluster, nemesis, FAULTS_A_ROUND, LONGEST_GAP, SEED)) {
         Scenario scenario = new Scenario(cluster, nemesis, SIZE, TIMING, SEED);
+        if (RULES) {
+          scenario = scenario.ruled(SEED);
+        }
         History history = (REVIEWED ? scenario.reviewed(SEED) : scenario).play(striker);
         System.out.println(history);
         assertThat(nemesis.diary()).as("the faults").contains(" is back");

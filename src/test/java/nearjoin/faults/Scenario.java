@@ -69,6 +69,9 @@ public final class Scenario {
   private final Clients clients;
   private Optional<Reviewers> reviewers = Optional.empty();
 
+  /** Draws of their own, so that a seed's others stay as they are. */
+  private Optional<Random> ruleChanges = Optional.empty();
+
   public Scenario(Cluster cluster, Nemesis nemesis, Size size, Timing timing, long seed) {
     this.cluster = cluster;
     this.service = cluster.service();
@@ -85,6 +88,12 @@ public final class Scenario {
   public Scenario reviewed(long seed) {
     NodeDisks disks = new NodeDisks(cluster, nemesis, history);
     reviewers = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
+    return this;
+  }
+
+  /** Runs under several rules, of which one changes on about every other night. */
+  public Scenario ruled(long seed) {
+    ruleChanges = Optional.of(new Random(new SplittableRandom(-seed).split().nextLong()));
     return this;
   }
 
@@ -119,6 +128,9 @@ public final class Scenario {
         night, new Lasting(outage ? deadline : Duration.ZERO, timing.longestFault()));
     if (night > 0) {
       reorganise();
+    }
+    if (ruleChanges.isPresent() && (night == 0 || ruleChanges.get().nextBoolean())) {
+      nemesis.note("the rules are " + clients.changeRules(ruleChanges.get()));
     }
     RunFacts run =
         reviewers.isPresent()

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -16,15 +17,19 @@ public final class BruteForce {
 
   private final List<Entry> entries = new ArrayList<>();
   private final long scaledThreshold;
+  private final String rule;
 
-  private BruteForce(Map<String, Map<String, Edit>> liveByOffice, BigDecimal threshold) {
+  private BruteForce(
+      Map<String, Map<String, Edit>> liveByOffice, ModelRule rule, BigDecimal usual) {
+    this.rule = rule.name();
+    BigDecimal threshold = rule.threshold() == null ? usual : new BigDecimal(rule.threshold());
     scaledThreshold = threshold.multiply(BigDecimal.valueOf(SCALE)).longValueExact();
     Map<String, Integer> numbers = new HashMap<>();
     for (var office : new TreeMap<>(liveByOffice).entrySet()) {
-      for (Edit edit : office.getValue().values()) {
+      for (Edit edit : office.getValue().values().stream().filter(rule::covers).toList()) {
         // Later words get lower numbers. They are rarer, so a comparison ends sooner.
         int[] tokens =
-            edit.tokens().stream()
+            ModelRule.tokens(rule.name(), edit).stream()
                 .mapToInt(token -> numbers.computeIfAbsent(token, _ -> -numbers.size()))
                 .sorted()
                 .toArray();
@@ -35,12 +40,23 @@ public final class BruteForce {
 
   public static List<Pair> pairs(
       Map<String, Map<String, Edit>> liveByOffice, BigDecimal threshold) {
-    BruteForce join = new BruteForce(liveByOffice, threshold);
-    return IntStream.range(0, join.entries.size())
+    return pairs(liveByOffice, new History.Request(Map.of(), Set.of(), threshold, List.of()));
+  }
+
+  static List<Pair> pairs(Map<String, Map<String, Edit>> liveByOffice, History.Request request) {
+    return (request.rules().isEmpty() ? List.of(ModelRule.NONE) : request.rules())
+        .stream()
+            .flatMap(
+                rule -> new BruteForce(liveByOffice, rule, request.threshold()).pairs().stream())
+            .sorted(Pair.ORDER)
+            .toList();
+  }
+
+  private List<Pair> pairs() {
+    return IntStream.range(0, entries.size())
         .parallel()
-        .mapToObj(join::laterPartners)
+        .mapToObj(this::laterPartners)
         .flatMap(List::stream)
-        .sorted(Pair.ORDER)
         .toList();
   }
 
@@ -50,7 +66,8 @@ public final class BruteForce {
     for (Entry b : entries.subList(index + 1, entries.size())) {
       int overlap = a.office.equals(b.office) ? 0 : overlapIfMatch(a.tokens, b.tokens);
       if (overlap > 0) {
-        pairs.add(new Pair(a.name, b.name, overlap, a.tokens.length + b.tokens.length - overlap));
+        pairs.add(
+            new Pair(a.name, b.name, overlap, a.tokens.length + b.tokens.length - overlap, rule));
       }
     }
     return pairs;

@@ -72,7 +72,7 @@ public final class Checker {
     for (String office : request.members()) {
       live.put(office, history.live(office, checkedCutoff(run, request, office)));
     }
-    List<Pair> pairs = BruteForce.pairs(live, request.threshold());
+    List<Pair> pairs = BruteForce.pairs(live, request);
     rightPairs.put(run.run(), pairs);
     long records = live.values().stream().mapToLong(Map::size).sum();
     if (run.records() != records

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -70,6 +71,19 @@ public final class Clients implements AutoCloseable {
                 _ -> run(deadline).thenCombine(write(during, pace.pause()), (run, _) -> run));
     readDuring(work).join();
     return work.join();
+  }
+
+  /** Sets three rules, or changes one of those that there are. No run may be open. */
+  public List<ModelRule> changeRules(Random random) throws InterruptedException {
+    List<ModelRule> rules = ModelRule.after(history.rules(), random);
+    history.rulesSet(
+        insist(
+            "set the rules " + rules,
+            () -> {
+              service.setRules(ModelRule.json(rules));
+              return rules;
+            }));
+    return rules;
   }
 
   /** Starts one writer an office. Those of an earlier call must have finished. */
@@ -146,7 +160,9 @@ public final class Clients implements AutoCloseable {
 
   private int writeAll(String office, List<Edit> edits, Duration pause)
       throws InterruptedException {
-    for (List<Edit> batch : batches(edits)) {
+    boolean forRules = !history.rules().isEmpty();
+    for (List<Edit> batch :
+        batches(forRules ? edits.stream().map(Edit::withFieldsForRules).toList() : edits)) {
       long expected = history.sending(office, batch);
       long found = insist("write to " + office, () -> service.write(office, batch));
       history.acknowledged(office, expected, found);

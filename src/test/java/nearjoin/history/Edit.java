@@ -1,6 +1,7 @@
 package nearjoin.history;
 
 import java.util.List;
+import nearjoin.common.codec.Hashes;
 
 /**
  * One change to one record. No two edits have the same content, so each takes exactly one sequence
@@ -8,13 +9,40 @@ import java.util.List;
  *
  * @param serial unique in the script; it names the record's only field, and names give no tokens
  * @param tokens distinct, and in a form that the tokeniser leaves alone
+ * @param forRules whether the record also has the fields by which {@link ModelRule}s differ. They
+ *     add no token
  */
-public record Edit(int serial, String id, boolean deletes, List<String> tokens) {
+public record Edit(int serial, String id, boolean deletes, List<String> tokens, boolean forRules) {
+  static final List<String> SORTS = List.of("+", "-", "=");
+
+  public Edit(int serial, String id, boolean deletes, List<String> tokens) {
+    this(serial, id, deletes, tokens, false);
+  }
+
+  Edit withFieldsForRules() {
+    return new Edit(serial, id, deletes, tokens, !deletes);
+  }
+
+  /** Near-copies are mostly of one sort. Now and then a write changes nothing but the sort. */
+  String sort() {
+    long least = tokens.stream().mapToLong(it -> Hashes.mix(it.hashCode())).min().orElse(0);
+    return SORTS.get(Math.floorMod(least + (serial % 11 == 0 ? 1 : 0), SORTS.size()));
+  }
+
+  /** About half of the tokens. */
+  List<String> part() {
+    return tokens.stream().filter(it -> it.hashCode() % 2 == 0).toList();
+  }
+
   public String text() {
     return String.join(" ", tokens);
   }
 
   public String json() {
-    return "{\"id\":\"%s\",\"f%d\":\"%s\"}".formatted(id, serial, text());
+    String more =
+        forRules
+            ? ",\"sort\":\"%s\",\"part\":\"%s\"".formatted(sort(), String.join(" ", part()))
+            : "";
+    return "{\"id\":\"%s\",\"f%d\":\"%s\"%s}".formatted(id, serial, text(), more);
   }
 }

@@ -22,7 +22,11 @@ public final class History {
   record Acknowledgement(String office, long expected, long found) {}
 
   /** What was true for certain when a run was asked for. */
-  record Request(Map<String, Long> acknowledged, Set<String> members, BigDecimal threshold) {}
+  record Request(
+      Map<String, Long> acknowledged,
+      Set<String> members,
+      BigDecimal threshold,
+      List<ModelRule> rules) {}
 
   /**
    * The records whose pairs and notes an answer lacks.
@@ -61,6 +65,7 @@ public final class History {
   private final Map<List<Pair>, List<Pair>> sortedResults = new HashMap<>();
   private final Set<InterimReading> interims = new LinkedHashSet<>();
   private BigDecimal threshold = new BigDecimal("0.8");
+  private List<ModelRule> rules = List.of();
   private long newestSeen = NO_RUN;
   private Erased erased = new Erased(Set.of(), Set.of());
 
@@ -80,6 +85,15 @@ public final class History {
 
   public synchronized void thresholdSet(String decimal) {
     threshold = new BigDecimal(decimal);
+  }
+
+  /** The first rules come before the first write. */
+  public synchronized void rulesSet(List<ModelRule> others) {
+    rules = List.copyOf(others);
+  }
+
+  public synchronized List<ModelRule> rules() {
+    return rules;
   }
 
   /** An office without its working files begins afresh, so its old pairs need not carry over. */
@@ -108,7 +122,7 @@ public final class History {
   }
 
   synchronized Request asking() {
-    return new Request(Map.copyOf(acknowledged), Set.copyOf(members), threshold);
+    return new Request(Map.copyOf(acknowledged), Set.copyOf(members), threshold, rules);
   }
 
   synchronized void started(long run, Request request) {

@@ -57,12 +57,10 @@ final class InterimChecker {
   }
 
   private void checkPairs() {
-    Set<Pair> right = new HashSet<>(BruteForce.pairs(atCutoffs, request.threshold()));
+    Set<Pair> right = new HashSet<>(BruteForce.pairs(atCutoffs, request));
     Set<Pair> found = new HashSet<>(interim.pairs());
-    Set<List<String>> seen = new HashSet<>();
-    reportAny(
-        "repeats",
-        interim.pairs().stream().filter(pair -> !seen.add(List.of(pair.first(), pair.second()))));
+    Set<Pair> seen = new HashSet<>();
+    reportAny("repeats", interim.pairs().stream().filter(pair -> !seen.add(pair.withoutScore())));
     reportAny(
         "has the false pairs",
         found.stream().filter(pair -> !right.contains(pair) && !wasTrueForAbsentOffice(pair)));
@@ -92,7 +90,7 @@ final class InterimChecker {
                     Map.of(
                         officeOf(absent), Map.of(fixed.id(), fixed),
                         officeOf(other), Map.of(version.id(), version)))
-            .anyMatch(two -> BruteForce.pairs(two, request.threshold()).contains(pair));
+            .anyMatch(two -> BruteForce.pairs(two, request).contains(pair));
   }
 
   private boolean carriesOver(String name) {

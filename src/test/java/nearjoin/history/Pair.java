@@ -4,13 +4,17 @@ import java.util.Comparator;
 import java.util.Set;
 
 /** A reported pair. Each record is named {@code office/id}, and the first office is the lesser. */
-public record Pair(String first, String second, int overlap, int union) {
+public record Pair(String first, String second, int overlap, int union, String rule) {
   static final Comparator<Pair> ORDER =
-      Comparator.comparing(Pair::first).thenComparing(Pair::second);
+      Comparator.comparing(Pair::first).thenComparing(Pair::second).thenComparing(Pair::rule);
 
   public static Pair of(
       String officeA, String idA, String officeB, String idB, int overlap, int union) {
-    return new Pair(name(officeA, idA), name(officeB, idB), overlap, union);
+    return new Pair(name(officeA, idA), name(officeB, idB), overlap, union, "");
+  }
+
+  public Pair under(String name) {
+    return new Pair(first, second, overlap, union, name.intern());
   }
 
   public static String officeOf(String name) {
@@ -22,7 +26,7 @@ public record Pair(String first, String second, int overlap, int union) {
   }
 
   Pair withoutScore() {
-    return new Pair(first, second, 0, 0);
+    return new Pair(first, second, 0, 0, rule);
   }
 
   boolean hasAnyOf(Set<String> records) {

@@ -1,5 +1,6 @@
 package nearjoin.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,4 +39,6 @@ public interface Service {
   void replaceVoter(String leaving, String joining) throws InterruptedException;
 
   void setThreshold(String decimal) throws InterruptedException;
+
+  void setRules(JsonNode rules) throws InterruptedException;
 }

@@ -101,11 +101,13 @@ final class VerdictChecker {
   }
 
   private boolean hasSameTokens(String note, Read read) {
-    return tokens(judgedIn(note)).equals(tokens(records(read)));
+    return tokens(read, judgedIn(note)).equals(tokens(read, records(read)));
   }
 
-  private static List<Set<String>> tokens(List<Edit> records) {
-    return records.stream().map(it -> Set.copyOf(it.tokens())).toList();
+  private static List<Set<String>> tokens(Read read, List<Edit> records) {
+    return records.stream()
+        .map(it -> Set.copyOf(ModelRule.tokens(read.pair().rule(), it)))
+        .toList();
   }
 
   private List<Edit> judgedIn(String note) {

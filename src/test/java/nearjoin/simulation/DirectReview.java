@@ -10,6 +10,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.history.Pair;
 import nearjoin.history.ReviewService;
+import nearjoin.history.ReviewService.Standing;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.Review;
@@ -79,6 +80,6 @@ record DirectReview(SimulatedCluster cluster) implements ReviewService {
         Pair.idOf(pair.first()),
         Pair.officeOf(pair.second()),
         Pair.idOf(pair.second()),
-        "");
+        pair.rule());
   }
 }

@@ -2,6 +2,7 @@ package nearjoin.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.cluster.coordinator.TrafficMeter.Reading;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
@@ -33,6 +35,7 @@ import nearjoin.history.Service;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.RulesJson;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.query.Result;
@@ -159,7 +162,15 @@ final class DirectService implements Service {
     long deadline = Settings.DEFAULT.deadlineSeconds();
     order(
         control ->
-            control.changeSettings(old -> new Settings(match, null, 2, deadline, old.protocol())));
+            control.changeSettings(
+                old ->
+                    new Settings(
+                        match.withRules(old.match().rules()), null, 2, deadline, old.protocol())));
+  }
+
+  @Override
+  public void setRules(JsonNode rules) throws InterruptedException {
+    order(control -> control.changeSettings(old -> old.withRules(RulesJson.parse(rules))));
   }
 
   private void order(Order order) throws InterruptedException {
@@ -239,8 +250,8 @@ final class DirectService implements Service {
     result.forEachPair(
         (a, b, overlap, union) ->
             pairs.add(
-                Pair.of(
-                    table.office(a), table.id(a), table.office(b), table.id(b), overlap, union)));
+                Pair.of(table.office(a), table.id(a), table.office(b), table.id(b), overlap, union)
+                    .under(table.rule(a))));
     return pairs;
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -63,11 +64,14 @@ final class OverlapScenario implements AutoCloseable {
   }
 
   /** Throws if a promise was broken or the cluster got stuck. */
-  History play() throws InterruptedException {
+  History play(Optional<Random> rules) throws InterruptedException {
     cluster.startAll();
     String threshold = pick(THRESHOLDS);
     clients.insist("set the schedule", () -> cluster.direct().runNightly(threshold));
     history.thresholdSet(threshold);
+    if (rules.isPresent()) {
+      diary.accept("the rules are " + clients.changeRules(rules.get()));
+    }
     offices.forEach(absences::copy);
     OverlapClients operator = cluster.direct().overlapClients(history, clients);
     for (int night = 1; night <= NIGHTS; night++) {

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -18,9 +20,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Takes {@code -Doverlaps}, {@code -Dfirst.seed} and {@code -Dat.once}; see docs/testing.md. */
+/**
+ * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Dfirst.seed} and {@code -Dat.once};
+ * see docs/testing.md.
+ */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);
+  private static final int RULED_SEEDS = Integer.getInteger("ruled.overlaps", 4);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE =
       Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
@@ -35,20 +41,23 @@ class OverlapSimulationTest {
   void everyPromiseHoldsWhileOfficesComeAndGo(
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
     try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
-      for (long i = 0; i < SEEDS; i++) {
+      for (long i = 0; i < SEEDS + RULED_SEEDS; i++) {
         long seed = FIRST_SEED + i;
-        threads.execute(() -> play(seed, folder.resolve("seed-" + seed)));
+        boolean ruled = i >= SEEDS;
+        threads.execute(() -> play(seed, ruled, folder.resolve("seed-" + seed)));
       }
     }
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
     assertThat(interims.get()).as("interim results checked").isGreaterThanOrEqualTo(SEEDS);
   }
 
-  private void play(long seed, Path folder) {
+  private void play(long seed, boolean ruled, Path folder) {
     List<String> diary = new CopyOnWriteArrayList<>();
     try (SeedLog log = new SeedLog()) {
       try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
-        History history = ThreadDump.onTimeout(HUNG, scenario::play);
+        History history =
+            ThreadDump.onTimeout(
+                HUNG, () -> scenario.play(Optional.of(new Random(seed)).filter(_ -> ruled)));
         interims.addAndGet(history.interims().size());
         System.out.printf(
             "Seed %d: %s; %d absences and %d restarts%n",

@@ -31,7 +31,7 @@ final class Simulation {
   private Simulation() {}
 
   static History play(
-      Protocol protocol, boolean reviewed, long seed, Path folder, Coverage coverage)
+      Protocol protocol, boolean reviewed, boolean ruled, long seed, Path folder, Coverage coverage)
       throws InterruptedException {
     SplittableRandom random = new SplittableRandom(seed).split();
     Scenario.Size size =
@@ -58,6 +58,9 @@ final class Simulation {
       cluster.watch(striker);
       cluster.startAll();
       Scenario scenario = new Scenario(cluster, nemesis, size, TIMING, seed);
+      if (ruled) {
+        scenario = scenario.ruled(seed);
+      }
       History history = (reviewed ? scenario.reviewed(seed) : scenario).play(striker);
       cluster.reports().forEach(coverage::ran);
       return history;

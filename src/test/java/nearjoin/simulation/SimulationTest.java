@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Fault;
 import nearjoin.faults.Folders;
@@ -18,12 +19,13 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Dsnapshots.every}
- * and {@code -Dat.once}; see docs/testing.md.
+ * Takes {@code -Dseeds}, {@code -Dfirst.seed}, {@code -Dreviewed.seeds}, {@code -Druled.seeds},
+ * {@code -Dsnapshots.every} and {@code -Dat.once}; see docs/testing.md.
  */
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 200);
   private static final int REVIEWED_SEEDS = Integer.getInteger("reviewed.seeds", 12);
+  private static final int RULED_SEEDS = Integer.getInteger("ruled.seeds", 6);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
 
   /**
@@ -43,7 +45,8 @@ class SimulationTest {
   private final Coverage coverage = new Coverage();
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
-  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS > 1 && REVIEWED_SEEDS > 1);
+  @RegisterExtension
+  final QuietLogs logs = new QuietLogs(SEEDS > 1 && REVIEWED_SEEDS > 1 && RULED_SEEDS > 1);
 
   @Test
   void everyPromiseHoldsWhereverFaultsStrikeSignatures(
@@ -64,7 +67,8 @@ class SimulationTest {
     playSeeds(
         REVIEWED_SEEDS,
         seed -> seed % 4 == 0 ? Protocol.POSTINGS : Protocol.SIGNATURES,
-        true,
+        _ -> true,
+        false,
         folder);
     if (REVIEWED_SEEDS > 1) {
       assertThat(coverage.timesChecked("verdicts")).isPositive();
@@ -72,13 +76,33 @@ class SimulationTest {
     }
   }
 
+  /** Every other seed has verdicts and erasures too. */
+  @Test
+  void everyPromiseHoldsUnderEachRule(
+      @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    playSeeds(RULED_SEEDS, _ -> Protocol.SIGNATURES, seed -> seed % 2 == 0, true, folder);
+    if (RULED_SEEDS > 1) {
+      assertThat(coverage.timesChecked("verdicts")).isPositive();
+    }
+  }
+
   private void playSeeds(
-      int seeds, LongFunction<Protocol> protocols, boolean reviewed, Path folder) {
+      int seeds,
+      LongFunction<Protocol> protocols,
+      LongPredicate reviewed,
+      boolean ruled,
+      Path folder) {
     try (ExecutorService threads = Executors.newFixedThreadPool(Math.min(AT_ONCE, seeds))) {
       for (long i = 0; i < seeds; i++) {
         long seed = FIRST_SEED + i;
         threads.execute(
-            () -> play(protocols.apply(seed), reviewed, seed, folder.resolve("seed-" + seed)));
+            () ->
+                play(
+                    protocols.apply(seed),
+                    reviewed.test(seed),
+                    ruled,
+                    seed,
+                    folder.resolve("seed-" + seed)));
       }
     }
     System.out.println(coverage);
@@ -86,7 +110,7 @@ class SimulationTest {
   }
 
   private void playAll(Protocol protocol, Path folder) {
-    playSeeds(SEEDS, _ -> protocol, false, folder);
+    playSeeds(SEEDS, _ -> protocol, _ -> false, false, folder);
     assertThat(coverage.spared(OFTEN_NIGHTS)).as("steps that no fault struck").isEmpty();
     if (SEEDS >= ENOUGH_SEEDS) {
       assertThat(coverage.faults()).containsExactlyInAnyOrder(Fault.values());
@@ -96,12 +120,12 @@ class SimulationTest {
   }
 
   /** A failure is printed at once, with its faults and its nodes' log, and its folder is kept. */
-  private void play(Protocol protocol, boolean reviewed, long seed, Path folder) {
+  private void play(Protocol protocol, boolean reviewed, boolean ruled, long seed, Path folder) {
     try (SeedLog log = new SeedLog()) {
       try {
         coverage.checked(
             ThreadDump.onTimeout(
-                HUNG, () -> Simulation.play(protocol, reviewed, seed, folder, coverage)));
+                HUNG, () -> Simulation.play(protocol, reviewed, ruled, seed, folder, coverage)));
         Folders.wipe(folder);
       } catch (Throwable e) {
         failures.put(seed, e.toString().lines().findFirst().orElseThrow());

@@ -88,13 +88,17 @@ final class SubjectDigests {
     return NOTHING;
   }
 
-  /** A rule that has been removed is read as it was, in case it comes back. */
+  /**
+   * A rule that has been removed is read as it was, in case it comes back. What a rule covers is no
+   * part of the tokens that were judged.
+   */
   private MatchSettings ruleOf(VerdictCarrier.Sighting sighting) {
     String rule = sighting.run().rule(sighting.subject());
     return settings
         .ofRule(rule)
         .or(() -> sighting.run().report().settings().ofRule(rule))
-        .orElseThrow();
+        .orElseThrow()
+        .withoutCoverage();
   }
 
   private static Version version(RunSubjects run, int record, MatchSettings rule) {

@@ -2,11 +2,14 @@ package nearjoin.records.tokens;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -36,8 +39,17 @@ public record Coverage(
 
   /** Takes the fields of a {@link ValidRecord}. */
   public boolean covers(byte[] fields) {
-    return where.entrySet().stream().allMatch(it -> hasAny(fields, it.getKey(), it.getValue()))
-        && except.entrySet().stream().noneMatch(it -> hasAny(fields, it.getKey(), it.getValue()));
+    if (where.isEmpty() && except.isEmpty()) {
+      return true;
+    }
+    Map<String, List<String>> found = new HashMap<>();
+    Fields.valuesByField(fields, name -> isNamed(normalised(name)))
+        .forEach(
+            (name, values) ->
+                found.computeIfAbsent(normalised(name), _ -> new ArrayList<>()).addAll(values));
+    Predicate<Map.Entry<String, List<String>>> met =
+        it -> hasAny(found.getOrDefault(it.getKey(), List.of()), it.getValue());
+    return where.entrySet().stream().allMatch(met) && except.entrySet().stream().noneMatch(met);
   }
 
   Stream<String> fields() {
@@ -62,12 +74,13 @@ public record Coverage(
     return values;
   }
 
-  private static boolean hasAny(byte[] fields, String field, List<String> wanted) {
+  private boolean isNamed(String field) {
+    return where.containsKey(field) || except.containsKey(field);
+  }
+
+  private static boolean hasAny(List<String> values, List<String> wanted) {
     List<String> found =
-        Fields.values(fields, name -> normalised(name).equals(field)).stream()
-            .map(Coverage::normalised)
-            .filter(value -> !value.isEmpty())
-            .toList();
+        values.stream().map(Coverage::normalised).filter(value -> !value.isEmpty()).toList();
     return Stream.concat(found.stream(), Stream.of(found.isEmpty() ? NONE : ANY))
         .anyMatch(value -> Collections.binarySearch(wanted, value) >= 0);
   }

@@ -49,22 +49,27 @@ public final class Fields {
 
   /** The first value under a top-level field such as {@code kind}, named in any letter case. */
   public static Optional<String> text(byte[] fields, String name) {
-    return values(fields, name::equalsIgnoreCase).stream().findFirst();
-  }
-
-  /** The values under the wanted top-level fields, at any depth, in order and as written. */
-  static List<String> values(byte[] fields, Predicate<String> wanted) {
     List<String> values = new ArrayList<>();
-    forEachValue(fields, wanted, (text, from, to) -> values.add(new String(text, from, to - from)));
-    return values;
+    forEachValue(
+        fields,
+        name::equalsIgnoreCase,
+        (text, from, to) -> values.add(new String(text, from, to - from)));
+    return values.stream().findFirst();
   }
 
   /** The values under each top-level field, at any depth, in order and as written. */
   public static Map<String, List<String>> valuesByField(byte[] fields) {
+    return valuesByField(fields, _ -> true);
+  }
+
+  static Map<String, List<String>> valuesByField(byte[] fields, Predicate<String> wanted) {
     SequencedMap<String, List<String>> values = new LinkedHashMap<>();
     forEachValue(
         fields,
         name -> {
+          if (!wanted.test(name)) {
+            return false;
+          }
           values.putLast(name, values.getOrDefault(name, new ArrayList<>()));
           return true;
         },

@@ -74,6 +74,11 @@ public record MatchSettings(
     return new MatchSettings(threshold, tokeniser, fields, values, rule, coverage, others);
   }
 
+  /** The same reading of fields, for any record. */
+  public MatchSettings withoutCoverage() {
+    return new MatchSettings(threshold, tokeniser, fields, values);
+  }
+
   /** Each rule's own settings, in the rules' order. Without rules, these settings alone. */
   public List<MatchSettings> byRule() {
     return rules.isEmpty() ? List.of(this) : rules.stream().map(it -> it.settingsIn(this)).toList();

@@ -1,0 +1,65 @@
+package nearjoin.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import nearjoin.common.json.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule as the checker understands it, with none of the product's code.
+ *
+ * @param name one that starts with "part" counts only {@link Edit#part}
+ * @param sorts the {@link Edit#sort}s that it covers
+ * @param threshold null for the cluster's
+ */
+public record ModelRule(String name, List<String> sorts, @Nullable String threshold) {
+  /** How a cluster without rules compares. */
+  static final ModelRule NONE = new ModelRule("", Edit.SORTS, null);
+
+  private static final List<String> NAMES = List.of("whole-1", "whole-2", "part-1", "part-2");
+  private static final List<String> THRESHOLDS = Arrays.asList("0.6", "0.75", "0.9", null);
+
+  /** Three if there were none. Otherwise one of them comes, changes or goes. */
+  public static List<ModelRule> after(List<ModelRule> before, Random random) {
+    List<ModelRule> rules = new ArrayList<>(before);
+    do {
+      String name = NAMES.get(random.nextInt(NAMES.size()));
+      boolean removed = rules.removeIf(rule -> rule.name.equals(name));
+      if (!removed || rules.size() < 2 || random.nextBoolean()) {
+        int from = random.nextInt(Edit.SORTS.size());
+        List<String> sorts = Edit.SORTS.subList(from, random.nextInt(from, Edit.SORTS.size()) + 1);
+        rules.add(
+            random.nextInt(rules.size() + 1),
+            new ModelRule(name, sorts, THRESHOLDS.get(random.nextInt(THRESHOLDS.size()))));
+      }
+    } while (before.isEmpty() && rules.size() < 3);
+    return rules;
+  }
+
+  /** As {@code nearjoin rules} takes them. */
+  public static JsonNode json(List<ModelRule> rules) {
+    ArrayNode list = Json.MAPPER.createArrayNode();
+    for (ModelRule rule : rules) {
+      ObjectNode json = list.addObject().put("name", rule.name).put("threshold", rule.threshold);
+      json.putObject("where").set("sort", Json.MAPPER.valueToTree(rule.sorts));
+      if (rule.name.startsWith("part")) {
+        json.putArray("fields").add("part");
+      }
+    }
+    return list;
+  }
+
+  /** What counts under the rule with this name, if it covers the record. */
+  static List<String> tokens(String name, Edit edit) {
+    return name.startsWith("part") ? edit.part() : edit.tokens();
+  }
+
+  boolean covers(Edit edit) {
+    return sorts.equals(Edit.SORTS) || sorts.contains(edit.sort());
+  }
+}
