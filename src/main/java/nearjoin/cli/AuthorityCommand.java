@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -85,7 +86,9 @@ final class AuthorityCommand {
     }
   }
 
-  @Command(name = "init", description = "Make an authority. Keep its folder off the nodes.")
+  @Command(
+      name = "init",
+      description = "Make an authority. Whoever has its folder can make a node.")
   static final class Init extends OnAuthority {
     @Override
     void execute(Terminal terminal) {
@@ -167,18 +170,15 @@ final class AuthorityCommand {
     @Option(
         names = "--serial",
         paramLabel = "SERIAL",
-        description = "Only this one. Default: all issued to the office so far.")
+        description =
+            "Only those with the key of this one. Default: all issued to the office so far.")
     @Nullable String serial;
 
     @Mixin ClusterOptions cluster;
 
     @Override
     void execute(Terminal terminal) throws IOException, InterruptedException {
-      List<Issued> chosen =
-          issued().stream()
-              .filter(one -> one.office().equals(office))
-              .filter(one -> serial == null || one.serial().equalsIgnoreCase(serial))
-              .toList();
+      List<Issued> chosen = chosen();
       if (chosen.isEmpty()) {
         throw new NearjoinException(
             ErrorCode.NOT_FOUND,
@@ -186,14 +186,19 @@ final class AuthorityCommand {
       }
       Set<String> notTold = new TreeSet<>();
       try (ClusterClient client = cluster.client()) {
-        for (Issued one : chosen) {
-          client
-              .voters()
-              .send("POST", Target.of("revocations"), Json.object().put("serial", one.serial()))
-              .path("not_told")
-              .forEach(member -> notTold.add(member.asText()));
+        // Whoever has the key may renew its certificate meanwhile.
+        for (List<Issued> done = List.of(); !done.equals(chosen); chosen = chosen()) {
+          for (Issued one : chosen) {
+            client
+                .voters()
+                .send("POST", Target.of("revocations"), Json.object().put("serial", one.serial()))
+                .path("not_told")
+                .forEach(member -> notTold.add(member.asText()));
+          }
+          done = chosen;
         }
       }
+
       print(terminal, "revoked", chosen);
       notTold.remove(office);
       if (!notTold.isEmpty()) {
@@ -202,6 +207,20 @@ final class AuthorityCommand {
                 + String.join(", ", notTold)
                 + ". The leader keeps trying; see `nearjoin status`.");
       }
+    }
+
+    /** A renewed certificate has the key of the one before, so they go together. */
+    private List<Issued> chosen() throws IOException {
+      List<X509Certificate> own =
+          Authority.open(folder).issued().stream()
+              .filter(one -> Certificates.office(one).equals(office))
+              .toList();
+      List<PublicKey> keys =
+          own.stream()
+              .filter(one -> serial == null || Certificates.serial(one).equalsIgnoreCase(serial))
+              .map(X509Certificate::getPublicKey)
+              .toList();
+      return own.stream().filter(one -> keys.contains(one.getPublicKey())).map(Issued::of).toList();
     }
   }
 }

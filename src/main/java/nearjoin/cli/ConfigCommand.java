@@ -32,13 +32,13 @@ final class ConfigCommand {
         exitWith(ExitCode.BAD_INPUT);
       }
     }
+  }
 
-    private static void print(Terminal terminal, ConfigCheck check) {
-      check.problems().forEach(problem -> terminal.line("problem: " + problem));
-      check.warnings().forEach(warning -> terminal.line("warning: " + warning));
-      if (check.problems().isEmpty()) {
-        terminal.line("The configuration of " + check.office() + " is usable.");
-      }
+  static void print(Terminal terminal, ConfigCheck check) {
+    check.problems().forEach(problem -> terminal.line("problem: " + problem));
+    check.warnings().forEach(warning -> terminal.line("warning: " + warning));
+    if (check.problems().isEmpty()) {
+      terminal.line("The configuration of " + check.office() + " is usable.");
     }
   }
 }

@@ -51,6 +51,7 @@ public final class Main {
           RestoreCommand.class,
           NodeCommand.class,
           AuthorityCommand.class,
+          EnrolCommand.class,
           CredentialCommand.class,
           TrailCommand.class,
           ConfigCommand.class);

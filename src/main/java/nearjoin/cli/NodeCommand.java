@@ -5,6 +5,7 @@ import nearjoin.common.disk.PrivateFiles;
 import nearjoin.config.NodeConfig;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.ApiServer;
+import nearjoin.server.enrolment.CertificateRenewer;
 import nearjoin.server.node.Node;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +28,8 @@ final class NodeCommand extends Subcommand {
     // Results, verdicts and working files all tell of records.
     PrivateFiles.protectFolder(config.data());
     try (Node node = Node.start(config);
-        ApiServer _ = Api.serve(node, config)) {
+        ApiServer _ = Api.serve(node, config);
+        CertificateRenewer _ = new CertificateRenewer(node, config)) {
 
       System.getLogger(NodeCommand.class.getName())
           .log(

@@ -20,9 +20,11 @@ import picocli.CommandLine.Parameters;
 /** Who belongs to the cluster. */
 @Command(
     name = "office",
-    description = "List, join or retire offices, or accept that one has lost records.",
+    description = "List, invite, join or retire offices, or accept that one has lost records.",
     subcommands = {
       OfficeCommand.ListAll.class,
+      InviteCommands.Invite.class,
+      InviteCommands.Renew.class,
       OfficeCommand.Join.class,
       OfficeCommand.Retire.class,
       OfficeCommand.AcceptLoss.class

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ClusterAccess;
+import nearjoin.config.enrolment.EnrolmentToken;
 import nearjoin.net.pki.TlsContexts;
+import nearjoin.net.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /** The way into a cluster: each office for its records, and the voters for everything else. */
@@ -40,8 +42,16 @@ public final class ClusterClient implements AutoCloseable {
       String secret,
       @Nullable Path authority,
       Patience patience) {
-    Stream.concat(offices.values().stream(), voters.stream()).forEach(ClusterClient::checkAddress);
-    this.http = new Http(secret, authority == null ? null : TlsContexts.client(authority));
+    this(
+        offices,
+        voters,
+        new Http(secret, authority == null ? null : TlsContexts.client(authority)),
+        patience);
+  }
+
+  private ClusterClient(Map<String, URI> offices, List<URI> voters, Http http, Patience patience) {
+    Stream.concat(offices.values().stream(), voters.stream()).forEach(Address::requireSafeApi);
+    this.http = http;
     this.patience = patience;
     this.voters = new Connection(http, List.copyOf(voters), patience);
     this.offices.putAll(offices);
@@ -49,6 +59,14 @@ public final class ClusterClient implements AutoCloseable {
       unnamed.addAll(voters);
       mayAskForMembers = true;
     }
+  }
+
+  /** The one node that a token names, which must show the token's key. */
+  public static ClusterClient of(EnrolmentToken token, Patience patience) {
+    Http http =
+        new Http(
+            token.secret(), TlsContexts.pinned(Objects.requireNonNullElse(token.serverKey(), "")));
+    return new ClusterClient(Map.of(), List.of(token.url()), http, patience);
   }
 
   /** The cluster that a folder describes, under the folder's credential. */
@@ -131,19 +149,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   private Connection connectionTo(URI address) {
-    checkAddress(address);
+    Address.requireSafeApi(address);
     return new Connection(http, List.of(address), patience);
-  }
-
-  /** The secret must never cross a network in the clear. */
-  private static void checkAddress(URI address) {
-    String host = address.getHost();
-    boolean loopback = host != null && host.matches("localhost|127(\\.[0-9]{1,3}){3}|\\[::1]");
-    String scheme = String.valueOf(address.getScheme());
-    if (host == null || !(scheme.equals("https") || (scheme.equals("http") && loopback))) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          "A node's address is https://HOST:PORT, or http:// on loopback; found " + address + ".");
-    }
   }
 }

@@ -33,6 +33,8 @@ public record ConfigCheck(String office, List<String> problems, List<String> war
     if (https != null) {
       check.attempt(() -> check.httpsCertificate(https));
     }
+    check.attempt(
+        () -> config.openAuthority().ifPresent(it -> check.writableAncestor(it.folder())));
     check.attempt(() -> check.founding(config));
     check.attempt(() -> check.credentials(config.credentials()));
     check.attempt(() -> check.folders(config));

@@ -149,8 +149,14 @@ public final class ConfigFile {
         });
   }
 
+  /** A path that shares no folder with the file would not move with it. */
   private static Path relative(Path path, Path folder) {
-    return folder.relativize(path.toAbsolutePath().normalize());
+    Path whole = path.toAbsolutePath().normalize();
+    boolean shares =
+        whole.getNameCount() > 0
+            && folder.getNameCount() > 0
+            && whole.getName(0).equals(folder.getName(0));
+    return shares ? folder.relativize(whole) : whole;
   }
 
   private static Path folderOf(DatabindContext context) {

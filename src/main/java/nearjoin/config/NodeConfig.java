@@ -2,8 +2,10 @@ package nearjoin.config;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.Stamp;
+import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.Identity;
 import nearjoin.net.pki.KeyFiles;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param founding the cluster's {@link BootstrapConfig} file
  * @param listen where other nodes connect
  * @param authority the certificate of the authority that signs nodes' certificates
+ * @param authorityFolder on one voter at most: the authority itself, with which it enrols offices
+ *     and renews their certificates
  * @param identity the node's certificate, which must name {@code office}, and its key
  * @param http where the API listens
  * @param https the API's certificate and key; required unless {@code http} is on loopback
@@ -39,6 +43,7 @@ public record NodeConfig(
     Path founding,
     Address listen,
     Path authority,
+    @Nullable Path authorityFolder,
     KeyFiles identity,
     Address http,
     @Nullable KeyFiles https,
@@ -82,6 +87,13 @@ public record NodeConfig(
     Certificates.checkIssued(identity.certificate(), authority);
     Certificates.checkCurrent(identity.certificate());
     return own;
+  }
+
+  /** Empty unless this node signs certificates. */
+  public Optional<Authority> openAuthority() {
+    Optional<Authority> opened = Optional.ofNullable(authorityFolder).map(Authority::open);
+    opened.ifPresent(it -> Certificates.checkIssued(it.nodesRoot(), authority));
+    return opened;
   }
 
   public Stamp stamp() {

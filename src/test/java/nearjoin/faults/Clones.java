@@ -17,6 +17,7 @@ public final class Clones {
         real.founding(),
         new Address(real.listen().host(), 0),
         real.authority(),
+        real.authorityFolder(),
         real.identity(),
         new Address(real.http().host(), 0),
         real.https(),

@@ -73,6 +73,7 @@ final class ClusterWriter {
             layout.founding(),
             new Address(listenHost, manifest.ports().peer(node.place())),
             authority.nodesRoot(),
+            null,
             KeyFiles.in(folder, KeyFiles.NODE),
             new Address(listenHost, manifest.ports().api(node.place())),
             node.isOnLoopback() ? null : KeyFiles.in(folder, KeyFiles.HTTPS),

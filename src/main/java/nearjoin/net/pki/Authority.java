@@ -3,6 +3,8 @@ package nearjoin.net.pki;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Comparator;
@@ -49,6 +51,10 @@ public final class Authority {
     return new Authority(folder);
   }
 
+  public Path folder() {
+    return folder;
+  }
+
   /** The certificate that nodes trust. */
   public Path nodesRoot() {
     return KeyFiles.in(folder, NODES_ROOT).certificate();
@@ -67,13 +73,23 @@ public final class Authority {
    */
   public X509Certificate issue(String office, List<String> hosts, Duration life, Path to) {
     if (!hosts.isEmpty()) {
-      Issuer.write(issueForServer(hosts, life), KeyFiles.in(to, KeyFiles.HTTPS));
+      KeyPair keys = Issuer.newServerKeys();
+      Issuer.write(
+          Identity.of(certifyServer(hosts, keys.getPublic(), life), keys),
+          KeyFiles.in(to, KeyFiles.HTTPS));
     }
-    Identity node = Issuer.node(nodesRoot, office, life);
-    String copy = Certificates.serial(node.certificate()) + ".pem";
-    PrivateFiles.write(issuedFolder().resolve(copy), Issuer.pem(node.certificate()));
-    Issuer.write(node, KeyFiles.in(to, KeyFiles.NODE));
-    return node.certificate();
+    KeyPair keys = Issuer.newNodeKeys();
+    X509Certificate node = certifyNode(office, keys.getPublic(), life);
+    Issuer.write(Identity.of(node, keys), KeyFiles.in(to, KeyFiles.NODE));
+    return node;
+  }
+
+  /** For a key that the office made itself. */
+  public X509Certificate certifyNode(String office, PublicKey key, Duration life) {
+    X509Certificate node = Issuer.node(nodesRoot, office, key, life);
+    PrivateFiles.write(
+        issuedFolder().resolve(Certificates.serial(node) + ".pem"), Issuer.pem(node));
+    return node;
   }
 
   /** Replaces the keys and certificates in an office's folder with new ones for the same names. */
@@ -81,7 +97,8 @@ public final class Authority {
     Path node = KeyFiles.in(officeFolder, KeyFiles.NODE).certificate();
     Path https = KeyFiles.in(officeFolder, KeyFiles.HTTPS).certificate();
     Certificates.checkIssued(node, nodesRoot());
-    List<String> hosts = Files.exists(https) ? Certificates.hosts(https) : List.of();
+    List<String> hosts =
+        Files.exists(https) ? Certificates.hosts(Certificates.read(https)) : List.of();
     return issue(Certificates.office(Certificates.read(node)), hosts, life, officeFolder);
   }
 
@@ -102,13 +119,14 @@ public final class Authority {
   }
 
   /** Widens the root's limits to these hosts. A root that an operator has deleted is made anew. */
-  private synchronized Identity issueForServer(List<String> hosts, Duration life) {
+  public synchronized X509Certificate certifyServer(
+      List<String> hosts, PublicKey key, Duration life) {
     KeyFiles files = KeyFiles.in(folder, HTTPS_ROOT);
     if (Files.notExists(files.certificate()) && Files.notExists(files.key())) {
       Issuer.write(Issuer.httpsRoot(ROOT_LIFE), files);
     }
     Identity root = Identity.read(files);
-    Identity server = Issuer.server(root, hosts, life);
+    X509Certificate server = Issuer.server(root, hosts, key, life);
     NameLimits.of(root.certificate())
         .filter(limits -> !limits.with(hosts).equals(limits))
         .ifPresent(limits -> Issuer.write(Issuer.limited(root, limits.with(hosts)), files));

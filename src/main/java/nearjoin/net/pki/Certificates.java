@@ -1,5 +1,8 @@
 package nearjoin.net.pki;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -10,6 +13,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -32,25 +36,51 @@ public final class Certificates {
   }
 
   /** The host names and IP addresses that a server certificate is good for. */
-  public static List<String> hosts(Path file) {
+  public static List<String> hosts(X509Certificate certificate) {
     try {
-      Collection<List<?>> names = read(file).getSubjectAlternativeNames();
+      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
       return names == null
           ? List.of()
           : names.stream().map(name -> name.get(1).toString()).toList();
     } catch (CertificateException e) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, "Cannot read the hosts in " + file + ".", e);
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "Cannot read a certificate's hosts: " + e, e);
     }
   }
 
   /** Refuses another authority's certificate. */
   public static void checkIssued(Path file, Path authorityFile) {
-    X509Certificate certificate = read(file);
+    if (!isIssued(read(file), authorityFile)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, file + " was not issued by " + authorityFile + ".");
+    }
+  }
+
+  public static boolean isIssued(X509Certificate certificate, Path authorityFile) {
     try {
       certificate.verify(read(authorityFile).getPublicKey());
-    } catch (GeneralSecurityException e) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, file + " was not issued by " + authorityFile + ".", e);
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
+  /** The SHA-256 of its public key, which a renewal does not change. */
+  public static String keyHash(X509Certificate certificate) {
+    return Hashes.sha256Hex(certificate.getPublicKey().getEncoded());
+  }
+
+  public static String pem(X509Certificate certificate) {
+    return Issuer.pem(certificate);
+  }
+
+  public static X509Certificate parse(String pem) {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8)));
+    } catch (CertificateException e) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "That is no certificate: " + e, e);
     }
   }
 

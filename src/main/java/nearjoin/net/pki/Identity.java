@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
@@ -32,6 +33,10 @@ public record Identity(List<X509Certificate> chain, PrivateKey key) {
     }
     throw new NearjoinException(
         ErrorCode.BAD_INPUT, files.key() + " is not the key of " + files.certificate() + ".");
+  }
+
+  static Identity of(X509Certificate certificate, KeyPair keys) {
+    return new Identity(List.of(certificate), keys.getPrivate());
   }
 
   public X509Certificate certificate() {

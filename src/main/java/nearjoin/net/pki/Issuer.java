@@ -46,7 +46,6 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.bouncycastle.util.io.pem.PemObject;
-import org.jspecify.annotations.Nullable;
 
 /** Makes keys and certificates. */
 final class Issuer {
@@ -62,20 +61,19 @@ final class Issuer {
 
   /** Its name travels four times in a handshake, so it is short. */
   static Identity nodesRoot(Duration life) {
-    return issue(null, "nj", newKeys("Ed25519"), life, Issuer::addRootExtensions);
+    return root("nj", newNodeKeys(), life, Issuer::addRootExtensions);
   }
 
   /** Its name is unique, so that a browser can trust several clusters. */
   static Identity httpsRoot(Duration life) {
     String name = "nearjoin HTTPS " + newSerial().toString(16);
-    return issue(null, name, newKeys("EC"), life, httpsRootExtensions(NameLimits.NO_HOST));
+    return root(name, newServerKeys(), life, httpsRootExtensions(NameLimits.NO_HOST));
   }
 
   /** The same root with other limits. What it has signed stays good, since name and key stay. */
   static Identity limited(Identity root, NameLimits limits) {
     X509Certificate before = root.certificate();
-    return issue(
-        null,
+    return root(
         Certificates.office(before),
         new KeyPair(before.getPublicKey(), root.key()),
         Duration.between(Instant.now(), before.getNotAfter().toInstant()),
@@ -83,17 +81,26 @@ final class Issuer {
   }
 
   /** No extensions: its root signs nothing else, and without them it can sign nothing itself. */
-  static Identity node(Identity root, String office, Duration life) {
-    return issue(root, office, newKeys("Ed25519"), life, (_, _) -> {});
+  static X509Certificate node(Identity root, String office, PublicKey key, Duration life) {
+    return sign(subjectOf(root), root.key(), office, key, life, (_, _) -> {});
   }
 
-  static Identity server(Identity root, List<String> hosts, Duration life) {
+  static KeyPair newNodeKeys() {
+    return newKeys("Ed25519");
+  }
+
+  static KeyPair newServerKeys() {
+    return newKeys("EC");
+  }
+
+  static X509Certificate server(Identity root, List<String> hosts, PublicKey key, Duration life) {
     GeneralNames names =
         new GeneralNames(hosts.stream().map(Issuer::name).toArray(GeneralName[]::new));
-    return issue(
-        root,
+    return sign(
+        subjectOf(root),
+        root.key(),
         "nearjoin API",
-        newKeys("EC"),
+        key,
         life,
         (certificate, _) ->
             certificate
@@ -109,8 +116,12 @@ final class Issuer {
   }
 
   static void write(Identity identity, KeyFiles to) {
-    PrivateFiles.write(to.key(), pem(new PemObject("PRIVATE KEY", identity.key().getEncoded())));
+    PrivateFiles.write(to.key(), pem(identity.key()));
     PrivateFiles.write(to.certificate(), pem(identity.certificate()));
+  }
+
+  static String pem(PrivateKey key) {
+    return pem(new PemObject("PRIVATE KEY", key.getEncoded()));
   }
 
   static String pem(Object value) {
@@ -123,27 +134,36 @@ final class Issuer {
     return text.toString();
   }
 
-  /** Without a signer, the certificate signs itself. */
-  private static Identity issue(
-      @Nullable Identity signer, String name, KeyPair keys, Duration life, Extensions extensions) {
+  private static Identity root(String name, KeyPair keys, Duration life, Extensions extensions) {
+    return Identity.of(
+        sign(subject(name), keys.getPrivate(), name, keys.getPublic(), life, extensions), keys);
+  }
+
+  private static X500Name subject(String name) {
+    return new X500NameBuilder().addRDN(BCStyle.CN, name).build();
+  }
+
+  private static X509Certificate sign(
+      X500Name signer,
+      PrivateKey signingKey,
+      String name,
+      PublicKey key,
+      Duration life,
+      Extensions extensions) {
     try {
-      X500Name subject = new X500NameBuilder().addRDN(BCStyle.CN, name).build();
       Instant now = Instant.now();
       X509v3CertificateBuilder builder =
           new JcaX509v3CertificateBuilder(
-              signer == null ? subject : subjectOf(signer),
+              signer,
               newSerial(),
               Date.from(now.minus(BACKDATING)),
               Date.from(now.plus(life)),
-              subject,
-              keys.getPublic());
-      extensions.addTo(builder, keys.getPublic());
-      PrivateKey signingKey = signer == null ? keys.getPrivate() : signer.key();
+              subject(name),
+              key);
+      extensions.addTo(builder, key);
       ContentSigner signing =
           new JcaContentSignerBuilder(Identity.signing(signingKey)).build(signingKey);
-      X509Certificate certificate =
-          new JcaX509CertificateConverter().getCertificate(builder.build(signing));
-      return new Identity(List.of(certificate), keys.getPrivate());
+      return new JcaX509CertificateConverter().getCertificate(builder.build(signing));
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
       throw new IllegalStateException("Cannot make a certificate for " + name + ".", e);
     }

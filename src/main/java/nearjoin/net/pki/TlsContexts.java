@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -61,6 +62,17 @@ public final class TlsContexts {
   /** For an HTTPS client: trusts the authority alone. */
   public static SSLContext client(Path authority) {
     return create(null, Certificates.readAll(authority));
+  }
+
+  /** For an HTTPS client: trusts the server whose key has this {@link Certificates#keyHash}. */
+  public static SSLContext pinned(String keyHash) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[] {new PinnedKey(keyHash)}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has TLS.", e);
+    }
   }
 
   private static SSLContext create(@Nullable Identity identity, List<X509Certificate> trusted) {

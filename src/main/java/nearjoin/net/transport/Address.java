@@ -1,6 +1,7 @@
 package nearjoin.net.transport;
 
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
@@ -28,6 +29,23 @@ public record Address(String host, int port) {
   /** Looks the host up afresh, so a peer that moves is followed. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  /** Whether the host is loopback on every machine, whatever its name service says. */
+  public static boolean namesLoopback(String host) {
+    return host.matches("localhost|127(\\.[0-9]{1,3}){3}|\\[::1]");
+  }
+
+  /** Refuses an API's URL over which a secret would cross a network in the clear. */
+  public static void requireSafeApi(URI api) {
+    String host = api.getHost();
+    String scheme = String.valueOf(api.getScheme());
+    if (host == null
+        || !(scheme.equals("https") || (scheme.equals("http") && namesLoopback(host)))) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A node's address is https://HOST:PORT, or http:// on loopback; found " + api + ".");
+    }
   }
 
   public boolean isLoopback() {

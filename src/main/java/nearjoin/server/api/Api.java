@@ -11,6 +11,7 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Credentials;
 import nearjoin.net.pki.TlsContexts;
 import nearjoin.records.store.RecordStore;
+import nearjoin.server.enrolment.Enrolment;
 import nearjoin.server.node.Node;
 import nearjoin.server.trail.AuditTrail;
 
@@ -51,6 +52,7 @@ public final class Api {
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
     new MemberEndpoints(node.office(), node.control()).addTo(router);
+    new EnrolmentEndpoints(node, config, new Enrolment(node, config, trail::add)).addTo(router);
     new ErasureEndpoint(node.control()).addTo(router);
     new VoterBackupEndpoints(node.control()).addTo(router);
     addReview(router, node, credentials(node, config));

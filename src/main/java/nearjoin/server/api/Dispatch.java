@@ -102,10 +102,15 @@ final class Dispatch {
 
   private Optional<Credential> callerOf(Exchange exchange)
       throws IOException, InterruptedException {
-    String header = exchange.header("Authorization").orElse("");
-    return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-        ? credentials.holderOf(header.substring(BEARER.length()).strip())
-        : Optional.empty();
+    Optional<String> secret = secretOf(exchange);
+    return secret.isEmpty() ? Optional.empty() : credentials.holderOf(secret.get());
+  }
+
+  static Optional<String> secretOf(Exchange exchange) {
+    return exchange
+        .header("Authorization")
+        .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+        .map(header -> header.substring(BEARER.length()).strip());
   }
 
   private static Response unauthenticated(String message) {

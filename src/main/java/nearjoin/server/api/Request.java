@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -28,7 +28,7 @@ public final class Request {
   private final Map<String, String> query;
   private final @Nullable Credential caller;
   private final Consumer<TrailEntry> trail;
-  private final Supplier<TrailEntry> entry;
+  private final Function<String, TrailEntry> entry;
   private @Nullable JsonNode jsonBody;
 
   Request(
@@ -40,7 +40,7 @@ public final class Request {
     // A download is written after its request has ended, when the exchange is no longer readable.
     String source = exchange.source();
     String call = exchange.method() + " " + exchange.target();
-    entry = () -> TrailEntry.of(caller().name(), source, call);
+    entry = by -> TrailEntry.of(by, source, call);
     this.exchange = exchange;
     this.variables = variables;
     this.query = exchange.query();
@@ -126,12 +126,21 @@ public final class Request {
    * Adds to the audit trail that the caller is shown these records. Call it before showing them.
    */
   void noteRead(Map<String, List<String>> idsByOffice) {
-    trail.accept(entry.get().reading(idsByOffice));
+    trail.accept(entry.apply(caller().name()).reading(idsByOffice));
   }
 
   /** Adds this call to the audit trail, with its body if the handler has read one as JSON. */
   void noteAnswer(int status) {
-    trail.accept(entry.get().answered(status, jsonBody));
+    noteAnswer(caller().name(), status, jsonBody);
+  }
+
+  void noteAnswer(String by, int status, @Nullable JsonNode facts) {
+    trail.accept(entry.apply(by).answered(status, facts));
+  }
+
+  /** What the caller shows as a credential, or nothing. */
+  String secret() {
+    return Dispatch.secretOf(exchange).orElse("");
   }
 
   /** Who calls. A public route has no caller. */

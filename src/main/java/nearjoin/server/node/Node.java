@@ -46,6 +46,7 @@ public final class Node implements AutoCloseable {
   private final Trials trials;
   private final ClusterCredentials credentials;
   private final VitalsProbe vitals;
+  private final Peering peering;
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext parts) {
@@ -95,6 +96,8 @@ public final class Node implements AutoCloseable {
     Transport forVoters = new AuthorizingTransport(parts.transport(), roster::requireVoter);
     audits = own(new Audits(forVoters, store, parts.traffic(), parts.timing()));
     trials = own(new Trials(forVoters, store, parts.traffic(), parts.timing()));
+    peering =
+        new Peering(forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster);
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 
@@ -152,6 +155,10 @@ public final class Node implements AutoCloseable {
 
   public SourceRegister sources() {
     return inputs.sources();
+  }
+
+  public Peering peering() {
+    return peering;
   }
 
   public VitalsProbe vitals() {

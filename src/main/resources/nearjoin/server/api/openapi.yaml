@@ -642,6 +642,64 @@ paths:
             application/json:
               schema: {type: object, properties: {trusted: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/members/{office}/invitation:
+    post:
+      summary: Make a token with which an office enrols
+      description: It replaces the office's last token. With `address` and `api`, the office becomes a member when it enrols. A voter must have an `authority_folder`.
+      x-access: ADMIN
+      parameters: [{$ref: "#/components/parameters/office"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                address: {type: string}
+                api: {type: string}
+                owner_fit: {type: boolean}
+                lifetime_seconds: {type: integer, default: 259200, maximum: 2592000}
+      responses:
+        "200":
+          description: The token, for `nearjoin enrol`.
+          content:
+            application/json:
+              schema: {type: object, properties: {token: {type: string}, expires_at: {type: string, format: date-time}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/members/{office}/enrolment:
+    post:
+      summary: Certify an invited office's keys
+      description: What `nearjoin enrol` calls, with the token's secret as the bearer. Only the same body may be sent twice.
+      x-access: PUBLIC
+      security: []
+      parameters: [{$ref: "#/components/parameters/office"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node, https]
+              properties:
+                node: {type: string, description: "A PKCS #10 request for an Ed25519 key, as PEM."}
+                https: {type: string, description: "The same for an EC key."}
+      responses:
+        "200":
+          description: The office's `address` and `api`, the certificates `node`, `https`, `nodes_ca` and `https_ca`, and the files `founding` and `credentials`.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: {type: [string, "null"]}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/renew-certificates:
+    post:
+      summary: Have this node renew its certificates now
+      x-access: ADMIN
+      parameters: [{$ref: "#/components/parameters/office"}]
+      responses:
+        "200":
+          description: The node's new certificate.
+          content:
+            application/json:
+              schema: {type: object, properties: {serial: {type: string}, expires_at: {type: string, format: date-time}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     post:
       summary: Revoke a node's certificate

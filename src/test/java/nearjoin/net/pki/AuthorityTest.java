@@ -40,7 +40,8 @@ class AuthorityTest {
     assertThat(second.getPublicKey()).isNotEqualTo(first.getPublicKey());
     assertThat(Identity.read(KeyFiles.in(office, KeyFiles.NODE)).certificate()).isEqualTo(second);
     Path https = KeyFiles.in(office, KeyFiles.HTTPS).certificate();
-    assertThat(Certificates.hosts(https)).containsExactly("z.example", "192.0.2.7");
+    assertThat(Certificates.hosts(Certificates.read(https)))
+        .containsExactly("z.example", "192.0.2.7");
     assertThat(authority.issued()).containsExactlyInAnyOrder(first, second);
     assertFails(
         ErrorCode.BAD_INPUT,
@@ -61,7 +62,10 @@ class AuthorityTest {
     }
     for (String host : List.of("bank.example", "192.0.2.8", "2001:db8::8")) {
       assertThatThrownBy(
-              () -> validate(root, Issuer.server(root, List.of(host), YEAR).certificate()))
+              () ->
+                  validate(
+                      root,
+                      Issuer.server(root, List.of(host), Issuer.newServerKeys().getPublic(), YEAR)))
           .hasMessageContaining("name constraints");
     }
   }

@@ -1,5 +1,7 @@
 package nearjoin.net.pki;
 
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 
@@ -9,7 +11,8 @@ public final class Forgery {
 
   /** A chain that leads from another office's name, through the signer, to the authority. */
   public static Identity signedBy(Identity signer, String office) {
-    Identity forged = Issuer.node(signer, office, Duration.ofDays(1));
-    return new Identity(List.of(forged.certificate(), signer.certificate()), forged.key());
+    KeyPair keys = Issuer.newNodeKeys();
+    X509Certificate forged = Issuer.node(signer, office, keys.getPublic(), Duration.ofDays(1));
+    return new Identity(List.of(forged, signer.certificate()), keys.getPrivate());
   }
 }

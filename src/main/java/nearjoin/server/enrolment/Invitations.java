@@ -1,0 +1,169 @@
+package nearjoin.server.enrolment;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.resultstore.Turns;
+import nearjoin.common.disk.DiskErrors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.ConfigFile;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.access.HashedCredential;
+import nearjoin.config.enrolment.EnrolmentAnswer;
+import nearjoin.config.enrolment.EnrolmentRequest;
+import nearjoin.config.enrolment.EnrolmentToken;
+import nearjoin.net.pki.Authority;
+import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.KeyRequest;
+import nearjoin.server.node.Node;
+import org.jspecify.annotations.Nullable;
+
+/** Makes tokens, and certifies the keys of the offices that show them. */
+final class Invitations {
+  static final Duration CERTIFICATE_LIFE = Duration.ofDays(Authority.DEFAULT_DAYS);
+
+  private final Authority authority;
+  private final Node node;
+  private final NodeConfig config;
+  private final Turns turns = new Turns();
+
+  Invitations(Authority authority, Node node, NodeConfig config) {
+    this.authority = authority;
+    this.node = node;
+    this.config = config;
+  }
+
+  /** Returns the token. It replaces the office's last one. */
+  String invite(SigningCalls.Invite asked) throws InterruptedException {
+    if (asked.joining() == null) {
+      member(asked.office());
+    }
+    String secret = HashedCredential.newSecret();
+    long expires = Instant.now().plusSeconds(asked.lifetimeSeconds()).toEpochMilli();
+    Invitation invitation =
+        new Invitation(HashedCredential.hash(secret), asked.by(), expires, asked.joining(), null);
+    turns.take(() -> save(asked.office(), invitation));
+    String key =
+        config.https() == null
+            ? null
+            : Certificates.keyHash(Certificates.read(config.https().certificate()));
+    return new EnrolmentToken(
+            asked.office(), URI.create(member(config.office()).api()), key, secret)
+        .text();
+  }
+
+  /** Who invited the office, if this is the secret of its last token. */
+  Optional<String> inviter(String office, String secret) {
+    return find(office, secret).map(Invitation::by);
+  }
+
+  EnrolmentAnswer redeem(String office, String secret, EnrolmentRequest request)
+      throws InterruptedException {
+    return turns.take(
+        () -> {
+          Invitation invitation = find(office, secret).orElseThrow(Invitations::unknownToken);
+          Instant expires = Instant.ofEpochMilli(invitation.expiresAtMillis());
+          Invitation.Use use = invitation.used();
+          if (Instant.now().isAfter(expires)) {
+            throw refusal(
+                "The token expired at "
+                    + expires.truncatedTo(ChronoUnit.SECONDS)
+                    + ". Ask for another.");
+          } else if (use == null) {
+            use = certify(office, invitation.joining(), request);
+            save(office, invitation.usedAs(use));
+          } else if (!use.request().equals(request)) {
+            throw refusal(
+                "The token has been used, with other keys. If that was not this office, have its certificates revoked.");
+          }
+          return answer(
+              Objects.requireNonNullElseGet(invitation.joining(), () -> member(office)), use);
+        });
+  }
+
+  static NearjoinException unknownToken() {
+    return refusal("The cluster does not know this token. A later one for the office replaces it.");
+  }
+
+  /** The host that a member's API needs a certificate for, unless it is plain HTTP. */
+  static Optional<String> httpsHost(Member member) {
+    return Optional.of(URI.create(member.api()))
+        .filter(api -> "https".equals(api.getScheme()))
+        .map(api -> api.getHost().replaceAll("[\\[\\]]", ""));
+  }
+
+  private Invitation.Use certify(String office, @Nullable Member joining, EnrolmentRequest request)
+      throws InterruptedException {
+    PublicKey nodeKey = KeyRequest.nodeKeyIn(request.node());
+    PublicKey serverKey = KeyRequest.serverKeyIn(request.https());
+    String https =
+        httpsHost(joining == null ? member(office) : joining)
+            .map(
+                host ->
+                    Certificates.pem(
+                        authority.certifyServer(List.of(host), serverKey, CERTIFICATE_LIFE)))
+            .orElse(null);
+    if (joining != null) {
+      node.control().putMember(joining);
+    }
+    return new Invitation.Use(
+        request, Certificates.pem(authority.certifyNode(office, nodeKey, CERTIFICATE_LIFE)), https);
+  }
+
+  private EnrolmentAnswer answer(Member member, Invitation.Use use) {
+    return new EnrolmentAnswer(
+        member.address(),
+        URI.create(member.api()),
+        use.node(),
+        use.https(),
+        text(authority.nodesRoot()),
+        text(authority.httpsRoot()),
+        text(config.founding()),
+        text(config.credentials()));
+  }
+
+  /** By this node's own roster, so that founders can enrol before there is a quorum. */
+  private Member member(String office) {
+    Member member = node.peering().roster().get().members().get(office);
+    if (member == null) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          office + " is not a member. Invite it with its --address and --api.");
+    }
+    return member;
+  }
+
+  private Optional<Invitation> find(String office, String secret) {
+    return Optional.of(Invitation.fileOf(authority, office))
+        .filter(Files::exists)
+        .map(file -> ConfigFile.read(file, Invitation.class))
+        .filter(it -> it.isFor(secret));
+  }
+
+  private Invitation save(String office, Invitation invitation) {
+    ConfigFile.write(Invitation.fileOf(authority, office), invitation);
+    return invitation;
+  }
+
+  private static String text(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(file, e);
+    }
+  }
+
+  private static NearjoinException refusal(String message) {
+    return new NearjoinException(ErrorCode.NOT_ALLOWED, message);
+  }
+}

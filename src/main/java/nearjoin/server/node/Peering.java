@@ -1,0 +1,13 @@
+package nearjoin.server.node;
+
+import java.util.function.Supplier;
+import nearjoin.cluster.log.Roster;
+import nearjoin.net.transport.Transport;
+
+/**
+ * How a part outside this package calls other nodes, and answers them.
+ *
+ * @param members serves only members
+ * @param voters serves only voters
+ */
+public record Peering(Transport members, Transport voters, Supplier<Roster> roster) {}

@@ -1,0 +1,264 @@
+package nearjoin.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
+import nearjoin.config.BootstrapConfig;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Role;
+import nearjoin.config.enrolment.EnrolmentToken;
+import nearjoin.config.enrolment.OfficeFolder;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.lab.local.LocalPlan;
+import nearjoin.net.pki.Authority;
+import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.KeyFiles;
+import nearjoin.net.pki.TlsContexts;
+import nearjoin.net.transport.Address;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.server.api.Api;
+import nearjoin.server.enrolment.CertificateRenewer;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.TestCluster;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A deployment over HTTPS, in which the voter north holds the authority. */
+class EnrolmentTest {
+  @TempDir static Path folder;
+  private static final Deque<AutoCloseable> RUNNING = new ArrayDeque<>();
+
+  /** A local cluster that never starts lends its free ports. */
+  private static List<BootstrapConfig.Member> places;
+
+  private static Authority authority;
+
+  @BeforeAll
+  static void startNorth() throws Exception {
+    LocalCluster spare = LocalCluster.create(folder.resolve("spare"), LocalPlan.of(6));
+    NodeConfig any = NodeConfig.read(spare.configFile(spare.offices().getFirst()));
+    places = BootstrapConfig.read(any.founding()).members();
+    authority = Authority.create(folder.resolve("authority"));
+    Path north = folder.resolve("north");
+    authority.issue("north", List.of("localhost"), Duration.ofDays(400), north);
+    Files.writeString(
+        folder.resolve("secret"),
+        CredentialFile.add(
+            north.resolve("credentials.json"), new Credential("root", Role.ADMIN, null)));
+    BootstrapConfig.of(
+            MatchSettings.DEFAULT,
+            List.of(
+                new BootstrapConfig.Member(
+                    "north", places.getFirst().address(), api(0), true, true)))
+        .write(north.resolve("founding.json"));
+    start(
+        new NodeConfig(
+            "north",
+            north.resolve("data"),
+            north.resolve("mirror"),
+            north.resolve("founding.json"),
+            places.getFirst().address(),
+            authority.nodesRoot(),
+            authority.folder(),
+            KeyFiles.in(north, KeyFiles.NODE),
+            new Address("localhost", api(0).getPort()),
+            KeyFiles.in(north, KeyFiles.HTTPS),
+            north.resolve("credentials.json"),
+            null,
+            null,
+            any.timeouts()));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    while (!RUNNING.isEmpty()) {
+      RUNNING.pop().close();
+    }
+  }
+
+  @Test
+  void anOfficeEnrolsWithItsOwnKeysAndRenewsThemWhileItRuns() throws Exception {
+    Path token = invite("east", 1);
+    enrol(token, "east").succeeded();
+    NodeConfig east = NodeConfig.read(folder.resolve("east/node.json"));
+    start(east);
+    admin("record", "put", "east", "d1", "{\"owner\":\"Ada\"}").succeeded();
+    String key = Files.readString(east.identity().key());
+    assertThat(textUnder(folder.resolve("north")) + textUnder(authority.folder()))
+        .doesNotContain(key.lines().toList().get(1));
+
+    X509Certificate first = Certificates.read(east.identity().certificate());
+    X509Certificate shown = shownBy(1);
+    String serial =
+        admin("office", "renew", "east", "--json").succeeded().json().path("serial").asText();
+    assertThat(Certificates.serial(Certificates.read(east.identity().certificate())))
+        .isEqualTo(serial)
+        .isNotEqualTo(Certificates.serial(first));
+    assertThat(shownBy(1).getSerialNumber()).isNotEqualTo(shown.getSerialNumber());
+    assertThat(east.identity().key()).hasContent(key);
+    assertThat(admin("trail", "--json", "--patience=0s").out())
+        .contains(
+            "members/east/invitation",
+            "east, invited by root",
+            Certificates.serial(first),
+            "RENEW",
+            serial)
+        .doesNotContain(EnrolmentToken.parse(Files.readString(token)).secret());
+
+    assertThat(
+            admin(
+                    "authority",
+                    "revoke",
+                    authority.folder(),
+                    "east",
+                    "--serial",
+                    Certificates.serial(first))
+                .succeeded()
+                .out())
+        .contains(serial);
+    assertThat(admin("office", "renew", "east", "--patience=0s").exitCode()).isNotZero();
+    enrol(Files.writeString(token, admin("office", "invite", "east").succeeded().out()), "east")
+        .succeeded();
+    assertThat(Files.readString(east.identity().key())).isNotEqualTo(key);
+    admin("office", "renew", "east").succeeded();
+  }
+
+  @Test
+  void aNodeRenewsCertificatesThatEndSoonByItself() throws Exception {
+    enrol(invite("south", 2), "south").succeeded();
+    NodeConfig south = NodeConfig.read(folder.resolve("south/node.json"));
+    authority.issue(
+        "south",
+        List.of("localhost", "south.example"),
+        Duration.ofDays(80),
+        folder.resolve("south"));
+    start(south);
+    Instant inAYear = Instant.now().plus(Duration.ofDays(365));
+    TestCluster.await(
+        "a renewal",
+        () ->
+            Certificates.read(south.identity().certificate())
+                .getNotAfter()
+                .toInstant()
+                .isAfter(inAYear));
+    assertThat(shownBy(2).getNotAfter()).isAfter(inAYear);
+    assertThat(Certificates.hosts(shownBy(2))).containsExactly("localhost", "south.example");
+  }
+
+  @Test
+  void aTokenWorksOnceButSurvivesALostAnswer() throws Exception {
+    Path token = invite("west", 3);
+    new OfficeFolder(folder.resolve("west")).keysFor(EnrolmentToken.parse(Files.readString(token)));
+    FileUtils.copyDirectory(folder.resolve("west").toFile(), folder.resolve("west-again").toFile());
+    enrol(token, "west").succeeded();
+    enrol(token, "west-again").succeeded();
+    assertThat(folder.resolve("west-again/node.pem"))
+        .hasSameTextualContentAs(folder.resolve("west/node.pem"));
+    assertRefused(token, "has been used");
+  }
+
+  @Test
+  void aTokenIsForOneOfficeOneClusterAndAShortTime() throws Exception {
+    Path file = invite("bern", 4);
+    EnrolmentToken token = EnrolmentToken.parse(Files.readString(file));
+    assertRefused(
+        save(new EnrolmentToken("north", token.url(), token.serverKey(), token.secret()).text()),
+        "does not know this token");
+    assertRefused(
+        save(new EnrolmentToken("bern", token.url(), "0".repeat(64), token.secret()).text()),
+        "lacks the key");
+    assertRefused(save(token.text().substring(0, 90)), "not a whole");
+
+    Path brief = invite("bern", 4, "--expires=1s");
+    assertRefused(save(token.text()), "does not know this token");
+    Thread.sleep(1100);
+    assertRefused(brief, "expired");
+    assertThat(admin("office", "list").succeeded().out()).doesNotContain("bern");
+    assertThat(admin("office", "invite", "bern").err()).contains("--address");
+  }
+
+  private static void assertRefused(Path token, String cause) {
+    Cli.Outcome outcome = enrol(token, "refused");
+    assertThat(outcome.err()).contains(cause);
+    assertThat(outcome.exitCode()).isNotZero();
+    assertThat(folder.resolve("refused/node.pem")).doesNotExist();
+  }
+
+  private static Path invite(String office, int place, String... more) throws IOException {
+    Stream<String> words =
+        Stream.of(
+            "office",
+            "invite",
+            office,
+            "--address=" + places.get(place).address(),
+            "--api=" + api(place));
+    return save(admin(Stream.concat(words, Stream.of(more)).toArray()).succeeded().out());
+  }
+
+  private static Path save(String token) throws IOException {
+    return Files.writeString(Files.createTempFile(folder, "", ".token"), token);
+  }
+
+  private static Cli.Outcome enrol(Path token, String into) {
+    Path own = folder.resolve(into);
+    return Cli.run(
+        "enrol", token, own, "--data", own.resolve("data"), "--mirror", own.resolve("mirror"));
+  }
+
+  private static Cli.Outcome admin(Object... words) {
+    Stream<String> access =
+        Stream.of(
+            "--url=" + api(0),
+            "--credential-file=" + folder.resolve("secret"),
+            "--ca=" + authority.httpsRoot());
+    return Cli.run(Stream.concat(Stream.of(words), access).toArray());
+  }
+
+  private static URI api(int place) {
+    return URI.create("https://localhost:" + places.get(place).api().getPort());
+  }
+
+  private static X509Certificate shownBy(int place) throws IOException {
+    try (SSLSocket socket =
+        (SSLSocket)
+            TlsContexts.client(authority.httpsRoot())
+                .getSocketFactory()
+                .createSocket("localhost", api(place).getPort())) {
+      return (X509Certificate) socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static String textUnder(Path root) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (File file : FileUtils.listFiles(root.toFile(), null, true)) {
+      text.append(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1));
+    }
+    return text.toString();
+  }
+
+  private static void start(NodeConfig config) throws InterruptedException {
+    Node node = Node.start(config);
+    RUNNING.push(node);
+    RUNNING.push(Api.serve(node, config));
+    RUNNING.push(new CertificateRenewer(node, config));
+    node.requireWritable();
+  }
+}
