@@ -10,6 +10,8 @@
  * <h2>Terms</h2>
  *
  * <ul>
+ *   <li>A <em>slot</em> is a rule's number on every node. All that follows exists once in each
+ *       slot.
  *   <li>An office's <em>cut</em> is its logged cutoff. It holds from one run until the office's
  *       next cut.
  *   <li>A record's <em>name</em> is the sequence number of the version that first had these tokens

@@ -132,7 +132,7 @@ final class Registry {
   }
 
   /** An edit seldom changes it, so near-copies are mostly of one sort. */
-  private static String sortOf(Collection<String> words) {
+  static String sortOf(Collection<String> words) {
     return Character.toString(
         'x'
             + Math.floorMod(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import nearjoin.join.signatures.plan.Plan;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
 import nearjoin.results.query.PairDiffCounts;
@@ -86,6 +87,23 @@ class RulesJoinTest {
   }
 
   @Test
+  void aRuleGetsANewPlanOnceItsOwnRecordsHaveGrown() {
+    runUnder(Registry.rule("rare", "x", "part", "0.9"), SAME);
+    Plan before = Plan.decode(rig.runs.kept("plan").orElseThrow());
+    byte[] ofOther = rig.runs.kept("plan-1").orElseThrow();
+    assertThat(before.records()).isLessThan(Plan.decode(ofOther).records() / 2);
+
+    addOfSort("y", 500);
+    rig.runExactly();
+    assertThat(rig.runs.kept("plan").orElseThrow()).isEqualTo(before.encode());
+
+    addOfSort("x", 500);
+    assertThat(rig.runExactly().notes()).containsEntry("mode", "changes only");
+    assertThat(Plan.decode(rig.runs.kept("plan").orElseThrow()).records()).isBetween(500L, 700L);
+    assertThat(rig.runs.kept("plan-1").orElseThrow()).isEqualTo(ofOther);
+  }
+
+  @Test
   void theMostRulesRunAtOnce() {
     Rule[] rules =
         IntStream.range(0, Rule.MOST)
@@ -96,6 +114,14 @@ class RulesJoinTest {
     runUnder(rules);
     rig.registry.randomDay(60, 500);
     assertThat(runUnder(rules).notes()).containsEntry("mode", "changes only");
+  }
+
+  private void addOfSort(String sort, int count) {
+    IntStream.iterate(0, at -> at + 1)
+        .mapToObj(at -> Registry.words(Registry.word("new", at), 4))
+        .filter(words -> Registry.sortOf(words).equals(sort))
+        .limit(count)
+        .forEach(words -> rig.registry.put("c", words.getFirst(), words));
   }
 
   private MemoryRuns.Published runUnder(Rule... rules) {

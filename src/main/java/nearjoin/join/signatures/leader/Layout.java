@@ -15,8 +15,13 @@ import nearjoin.join.signatures.plan.Estimate;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
 
-/** The plan, and each cell's owner. Both are logged, and outlast a run that fails. */
-record Layout(Plan plan, List<OwnerCapacity> owners) {
+/**
+ * The plan, and each cell's owner. Both are logged, and outlast a run that fails.
+ *
+ * @param covered the records that the plan's rule covered at the last sample
+ * @param all the records that there were then
+ */
+record Layout(Plan plan, List<OwnerCapacity> owners, long covered, long all) {
   private static final String PLAN = "plan";
   private static final String OWNERS = "owners";
 
@@ -25,10 +30,14 @@ record Layout(Plan plan, List<OwnerCapacity> owners) {
     try {
       Plan plan = Plan.decode(runs.kept(PLAN).orElse(new byte[0]));
       ByteReader in = new ByteReader(runs.kept(OWNERS).orElse(new byte[0]));
-      return in.number() == plan.digest()
-          ? Optional.of(
-              new Layout(plan, in.list(() -> CapacityReport.decode(in.bytes()).capacity())))
-          : Optional.empty();
+      if (in.number() != plan.digest()) {
+        return Optional.empty();
+      }
+      List<OwnerCapacity> owners = in.list(() -> CapacityReport.decode(in.bytes()).capacity());
+      return Optional.of(
+          plan.settings().coverage() == null
+              ? new Layout(plan, owners, plan.records(), plan.records())
+              : new Layout(plan, owners, in.number(), in.number()));
     } catch (NearjoinException unreadable) {
       return Optional.empty();
     }
@@ -42,7 +51,13 @@ record Layout(Plan plan, List<OwnerCapacity> owners) {
   Layout moved(int cell, OwnerCapacity to, OpenRuns runs) throws InterruptedException {
     List<OwnerCapacity> now = new ArrayList<>(owners);
     now.set(cell, to);
-    Layout next = new Layout(plan, now);
+    Layout next = new Layout(plan, now, covered, all);
+    next.logOwners(runs);
+    return next;
+  }
+
+  Layout recounted(long nowCovered, long nowAll, OpenRuns runs) throws InterruptedException {
+    Layout next = new Layout(plan, owners, nowCovered, nowAll);
     next.logOwners(runs);
     return next;
   }
@@ -69,11 +84,15 @@ record Layout(Plan plan, List<OwnerCapacity> owners) {
   }
 
   Estimate estimate(long records) {
-    return Estimate.of(plan, records, owners);
+    return Estimate.of(
+        plan, Math.round((double) records * (double) covered / (double) Math.max(1, all)), owners);
   }
 
   private void logOwners(OpenRuns runs) throws InterruptedException {
     ByteWriter out = new ByteWriter().number(plan.digest());
-    runs.keep(OWNERS, out.list(owners, it -> out.bytes(new CapacityReport(it).encode())).toBytes());
+    out.list(owners, it -> out.bytes(new CapacityReport(it).encode()));
+    runs.keep(
+        OWNERS,
+        (plan.settings().coverage() == null ? out : out.number(covered).number(all)).toBytes());
   }
 }

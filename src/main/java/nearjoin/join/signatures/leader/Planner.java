@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -30,6 +31,12 @@ record Planner(SignatureContext node, OpenRuns runs) {
    */
   private static final int OUTGROWN = 4;
 
+  /** A rule's records are counted again only once all records have grown by one in so many. */
+  private static final int RECOUNT_GROWTH = 8;
+
+  /** A rule that covered too few for an order is poorly served by its plan, so it waits less. */
+  private static final int FIRST_RECOUNT_GROWTH = 50;
+
   /** A plan is learnt without the last offices once this share has cut, or patience has run out. */
   private static final double ENOUGH_OFFICES = 0.9;
 
@@ -37,12 +44,22 @@ record Planner(SignatureContext node, OpenRuns runs) {
     return window.runs().getFirst().cutoffs().values().stream().mapToLong(Position::records).sum();
   }
 
+  /** False once the records may have outgrown the plan: all new ones could be of its rule. */
   static boolean fits(Layout layout, OpenRuns.Window window) {
-    return layout.plan().settings().equals(window.settings())
-        && records(window) <= OUTGROWN * layout.plan().records();
+    Plan plan = layout.plan();
+    long room = OUTGROWN * plan.records() - layout.covered();
+    if (plan.settings().coverage() != null) {
+      int growth =
+          plan.records() < PlanLearner.LEAST_RECORDS ? FIRST_RECOUNT_GROWTH : RECOUNT_GROWTH;
+      room = Math.max(room, Math.max(PlanLearner.LEAST_RECORDS, layout.all() / growth));
+    }
+    return plan.settings().equals(window.settings()) && records(window) <= layout.all() + room;
   }
 
-  /** Logs the new layout. Patience with absent offices counts from the given moment. */
+  /**
+   * Logs the new layout, or keeps a rule's plan that still serves. Patience with absent offices
+   * counts from the given moment.
+   */
   Layout learn(long startNanos) throws InterruptedException {
     while (true) {
       OpenRuns.Window window = runs.window();
@@ -89,7 +106,20 @@ record Planner(SignatureContext node, OpenRuns runs) {
     Plan plan =
         PlanLearner.learn(
             window.settings(), cutoffs, candidates, window.deadline(), samples, node.leastCells());
-    Layout layout = new Layout(plan, plan.ownersAmong(candidates));
+    long all = cutoffs.values().stream().mapToLong(Position::records).sum();
+    Optional<Layout> serving =
+        Layout.logged(runs)
+            .filter(
+                old ->
+                    old.plan().settings().equals(plan.settings())
+                        && plan.settings().coverage() != null
+                        && plan.records()
+                            <= Math.max(
+                                PlanLearner.LEAST_RECORDS, OUTGROWN * old.plan().records()));
+    if (serving.isPresent()) {
+      return serving.get().recounted(plan.records(), all, runs);
+    }
+    Layout layout = new Layout(plan, plan.ownersAmong(candidates), plan.records(), all);
     layout.log(runs);
     return layout;
   }

@@ -9,8 +9,7 @@ import nearjoin.common.codec.ByteWriter;
  * How records are dealt to owners.
  *
  * @param owners the proposed owner of each cell
- * @param shares the share of all records that each cell should get. They add up to 1 or more,
- *     unless a rule leaves records out
+ * @param shares the share of all records that each cell should get. They add up to 1 or more
  */
 record Cells(CutTree tree, List<String> owners, List<Double> shares) {
   private static final int SHARE_STEPS = 4096;
@@ -27,10 +26,6 @@ record Cells(CutTree tree, List<String> owners, List<Double> shares) {
   static Cells byHash(List<String> owners) {
     CutTree tree = CutTree.byHash(0, owners.size());
     return new Cells(tree, owners, Collections.nCopies(owners.size(), 1.0));
-  }
-
-  Cells scaledBy(double coveredShare) {
-    return new Cells(tree, owners, shares.stream().map(share -> share * coveredShare).toList());
   }
 
   void write(ByteWriter out) {

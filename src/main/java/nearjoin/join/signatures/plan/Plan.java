@@ -71,7 +71,7 @@ public final class Plan {
     return settings;
   }
 
-  /** How many there were when the plan was learnt. */
+  /** How many there were when the plan was learnt. For a rule, about how many it covered. */
   public long records() {
     return records;
   }

@@ -14,7 +14,7 @@ import nearjoin.records.tokens.MatchSettings;
  */
 public final class PlanLearner {
   /** Below this, a sample costs more than it saves. */
-  private static final int LEAST_RECORDS = 200;
+  public static final int LEAST_RECORDS = 200;
 
   /** For a plan that is learnt from nothing, and may have to serve more records than there are. */
   private static final OrderLearner.Learnt BY_HASH =
@@ -75,14 +75,7 @@ public final class PlanLearner {
       cells =
           Cells.byHash(candidates.stream().limit(leastCells).map(OwnerCapacity::office).toList());
     }
-    return new Plan(
-        settings,
-        all.records(),
-        order,
-        margin,
-        records == all.records()
-            ? cells
-            : cells.scaledBy((double) records / (double) all.records()));
+    return new Plan(settings, records, order, margin, cells);
   }
 
   private static OrderLearner.Learnt order(Survey survey, int offices) throws InterruptedException {

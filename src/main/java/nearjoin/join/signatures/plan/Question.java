@@ -10,8 +10,10 @@ sealed interface Question {
   /** How many records to sample, if the office has as many. */
   int records();
 
-  /** Answered by a number: about how many of all the office's records have tokens. */
+  /** Answered by a number: about how many in {@link #OF} of the office's records have tokens. */
   record Covered() implements Question {
+    static final int OF = 1 << 20;
+
     @Override
     public int records() {
       return 0;

@@ -33,7 +33,7 @@ public final class Sampler {
     Supplier<List<TokenSet>> sample = () -> sample(records, at, tokeniser, asked.records(), share);
     return switch (asked) {
       case Question.Covered _ ->
-          new ByteWriter().number((long) Math.ceil(share * (double) at.records())).toBytes();
+          new ByteWriter().number((long) Math.ceil(share * Question.Covered.OF)).toBytes();
       case Question.Counts counts -> TokenCounts.of(sample.get(), counts).encode();
       case Question.Records(int _, ListedTokens listed) ->
           SampledRecord.encode(sample.get(), listed);

@@ -48,10 +48,8 @@ final class Survey {
             (office, answer) ->
                 shares.put(
                     office,
-                    Math.clamp(
-                        (double) new ByteReader(answer).number() / offices.getOrDefault(office, 1L),
-                        0,
-                        1)));
+                    (double) new ByteReader(answer).below(Question.Covered.OF + 1)
+                        / Question.Covered.OF));
     double usual = shares.values().stream().mapToDouble(Double::doubleValue).average().orElse(1);
     SortedMap<String, Long> covered = new TreeMap<>(offices);
     covered.replaceAll(

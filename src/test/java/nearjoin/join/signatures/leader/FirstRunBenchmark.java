@@ -76,7 +76,7 @@ final class FirstRunBenchmark {
     List<OwnerCapacity> owners = one.candidates(10_000_000);
     Accounts accounts =
         new Accounts(
-            new Layout(one.learn(owners), owners),
+            new Layout(one.learn(owners), owners, 0, 0),
             new OpenRuns.Window(
                 1, MatchSettings.DEFAULT, OFFICES, List.of(), Duration.ZERO, List.of()),
             0);
