@@ -2,7 +2,6 @@ package nearjoin.trial;
 
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.join.signatures.plan.Plan;
 import nearjoin.records.tokens.Threshold;
 
 /**
@@ -27,17 +26,12 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
   private static final double BLOCK_BYTES_PER_TOKEN = 1;
 
   static ByteForecast of(Observations seen) {
-    Plan plan = seen.plan();
-    // A record may go to several cells, and crosses no link to a cell that its own office owns.
-    double copies =
-        IntStream.range(0, plan.cells())
-            .mapToDouble(cell -> plan.share(cell) * seen.shareOutside(plan.owner(cell)))
-            .sum();
+    double copies = seen.cellsPerRecord() * seen.shareThatTravels();
     Range signatures = Range.exactly(seen.bytesPerSignature(0) * (double) seen.records());
     return new ByteForecast(
         signatures.times(copies),
         crowds(seen).times(copies),
-        verification(seen).times(Math.min(1, copies)),
+        verification(seen).times(seen.shareThatTravels()),
         results(seen));
   }
 

@@ -21,6 +21,7 @@ final class CodeSizes {
   private final SignatureList batch = new SignatureList();
   private final StepSignatures refined;
   private long tokensSeen;
+  private long signatures;
 
   CodeSizes(Plan plan) {
     this.plan = plan;
@@ -36,6 +37,12 @@ final class CodeSizes {
       refined.sign(tokens, signer);
     }
     tokensSeen += tokens.size();
+    signatures += Long.bitCount(signer.cellsOf(tokens));
+  }
+
+  /** One for each cell that a record goes to. */
+  long signatures() {
+    return signatures;
   }
 
   List<Long> bitsPerSignatureByStep() {

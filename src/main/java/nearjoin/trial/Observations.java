@@ -38,8 +38,20 @@ record Observations(
     return Math.round(growth.records() * (double) loadedRecords());
   }
 
-  double shareOutside(String office) {
-    return 1 - (double) covered.getOrDefault(office, 0L) / (double) Math.max(1, records());
+  double cellsPerRecord() {
+    long signatures = answers.values().stream().mapToLong(MeasureAnswer::signatures).sum();
+    return (double) signatures / (double) Math.max(1, loadedRecords());
+  }
+
+  /** Of all signatures. One crosses no link to a cell that its own office owns. */
+  double shareThatTravels() {
+    double all = 0;
+    double atHome = 0;
+    for (int cell = 0; cell < plan().cells(); cell++) {
+      all += plan().share(cell);
+      atHome += plan().share(cell) * (double) covered.getOrDefault(plan().owner(cell), 0L);
+    }
+    return atHome == 0 ? 1 : 1 - atHome / all / (double) records();
   }
 
   Tally partners() {

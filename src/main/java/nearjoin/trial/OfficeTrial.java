@@ -75,7 +75,8 @@ record OfficeTrial(RecordStore store) {
     return new MeasureAnswer(
         partners.finish(scope.position().records()),
         candidates.byStepAndProbe(),
-        sizes.bitsPerSignatureByStep());
+        sizes.bitsPerSignatureByStep(),
+        sizes.signatures());
   }
 
   private void forEachRecord(Position position, Consumer<Version> action) {

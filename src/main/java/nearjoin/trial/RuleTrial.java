@@ -72,7 +72,7 @@ record RuleTrial(
             probes, covered, probes.measure(covered.keySet(), spec.seed(), census, calls), growth);
     List<OwnerCapacity> owners = plan.ownersAmong(census.owners());
     return new RuleTrial(
-        seen, sampleBytes.get(), Estimate.of(plan, seen.records(), owners), owners);
+        seen, sampleBytes.get(), Estimate.of(plan, plan.records(), owners), owners);
   }
 
   TrialReport.RuleReport report() {

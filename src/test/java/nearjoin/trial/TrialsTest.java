@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -33,7 +34,9 @@ import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +124,23 @@ class TrialsTest {
     assertThat(half.loaded()).isEqualTo(new Size(RECORDS / 2, 2));
     assertThat((double) half.pairs().expected() / pairs(MatchSettings.DEFAULT).size())
         .isBetween(0.7, 1.4);
+  }
+
+  @Test
+  void aRuleIsPricedByTheRecordsThatItCovers() throws Exception {
+    MatchSettings sameByFields =
+        new MatchSettings(Threshold.DEFAULT, "words", List.of("grantor", "grantee"));
+    List<Rule> covering =
+        List.of(
+            new Rule("deeds", Map.of("kind", List.of("deed")), Map.of(), null, null, null, null));
+    long[] bytes = new long[2];
+    for (MatchSettings settings : List.of(sameByFields, sameByFields.withRules(covering))) {
+      TrialReport.RuleReport rule =
+          trial(settings, 100, null, workload.offices()).rules().getFirst();
+      bytes[settings.rules().size()] = Objects.requireNonNull(rule.bytesByPart().get("signatures"));
+    }
+
+    assertThat((double) bytes[1] / (double) bytes[0]).isBetween(0.8, 1.25);
   }
 
   @Test

@@ -163,6 +163,7 @@ public record Export(String fileName, PairFormat format, Content content) {
     TableWriter table =
         new TableWriter(
             List.of("office", "id", "other_office", "other_id", "state", "note", "by", "at"),
+            findings.review().result().hasRules(),
             format,
             out);
     for (Findings.Finding it : all) {
@@ -176,7 +177,8 @@ public record Export(String fileName, PairFormat format, Content content) {
               label(state),
               verdict.note(),
               verdict.by(),
-              verdict.at()));
+              verdict.at()),
+          it.rule());
     }
   }
 }

@@ -78,7 +78,7 @@ class RulesPageTest {
     assertThat(row.path("definition").asText())
         .contains("\"kind\":[\"deed\"]", "\"tokeniser\":\"words\"");
 
-    for (String content : List.of("verdicts")) {
+    for (String content : List.of("verdicts", "findings")) {
       assertThat(export(content).lines().skip(1))
           .isNotEmpty()
           .allMatch(it -> it.endsWith(",\"deeds\""));

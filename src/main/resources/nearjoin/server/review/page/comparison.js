@@ -76,12 +76,19 @@ function fieldsByRow(sides) {
       row.fields[column] = field;
     }
   });
-  return [...byName.values()].flat();
+  const rows = [...byName.values()].flat();
+  // A rule may count three fields of ninety.
+  return [...rows.filter((row) => !isIgnored(row)), ...rows.filter(isIgnored)];
+}
+
+/** @param {Row} row */
+function isIgnored({ fields }) {
+  return fields.some((field) => field?.counted === false);
 }
 
 /** @param {Row} row */
 function fieldRow({ name, fields }) {
-  const ignored = fields.some((field) => field?.counted === false);
+  const ignored = isIgnored({ name, fields });
   const texts = fields.map((field) => field?.parts.map((part) => part.text).join(""));
   const unequal = !texts.includes(undefined) && texts[0] !== texts[1];
   return el(

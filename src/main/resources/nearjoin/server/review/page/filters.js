@@ -68,8 +68,7 @@ export function filterBar(summary, me) {
       choice("Score from", "min_percent", "Any", scores),
       choice("to under", "below_percent", "Any", scores),
     ),
-    el("label", { className: "find" }, "Look up a record", id),
-    el("button", {}, "Find"),
+    div("find", el("label", {}, "Look up a record", id), el("button", {}, "Find")),
   );
 }
 
