@@ -39,6 +39,28 @@ class UnreadableLogTest extends VoterCluster {
     }
   }
 
+  /** Ratis has no checksum for that file, and stops if it differs from the log. */
+  @Test
+  void damagedListsOfVotersOnAllVotersLoseNothing() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      setDeadline(cluster, "a", 77);
+      cluster.close();
+      for (String voter : VOTERS) {
+        Path list = logFile(cluster, voter, "raft-meta").resolveSibling("raft-meta.conf");
+        // The last letter of the last voter's name.
+        byte[] bytes = Files.readAllBytes(list);
+        bytes[bytes.length - 3] ^= 0x08;
+        Files.write(list, bytes);
+      }
+      cluster.up();
+
+      for (String voter : VOTERS) {
+        assertThat(deadlineAt(cluster, voter)).isEqualTo(77);
+        assertThat(setAside(cluster, voter)).isEmpty();
+      }
+    }
+  }
+
   @Test
   void votersThatFailToStoreATermElectALeaderOnceTheyCan() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {

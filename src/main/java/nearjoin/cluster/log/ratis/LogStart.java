@@ -53,6 +53,9 @@ final class LogStart {
       if (newest.isPresent()) {
         restoreVoters(new SnapshotFile(disk, newest.get()), storage);
         snapshot = SnapshotFile.lastEntryOf(newest.get());
+      } else {
+        // The entries have every list of voters, and Ratis stops if this unchecked copy differs.
+        disk.delete(current.resolve("raft-meta.conf"));
       }
       SegmentRepair segments =
           new SegmentRepair(
