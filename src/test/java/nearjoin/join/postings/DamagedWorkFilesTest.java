@@ -77,6 +77,29 @@ class DamagedWorkFilesTest extends OneJoin {
     night();
   }
 
+  /** An index that was built anew in silence would vouch for the damaged one's answers. */
+  @Test
+  void aDamagedManifestDoesNotHideADamagedIndexAcrossARestart() throws InterruptedException {
+    start(OFFICES, 3, Layout.FULL_HASH_BITS);
+    sets.randomDay(600, 600);
+    AtomicBoolean struck = new AtomicBoolean();
+    AtomicBoolean restarted = new AtomicBoolean();
+    rig.network.intercept(
+        (_, to, route) -> {
+          if (to.equals("b") && route.equals(JoinRoutes.LEADS) && !struck.getAndSet(true)) {
+            flipBits(rig.work("b"), "profiles", 300);
+            flipBits(rig.work("b"), "manifest", 1);
+          } else if (to.equals("b")
+              && route.equals(JoinRoutes.STATEMENT)
+              && !restarted.getAndSet(true)) {
+            rig.restart("b");
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    runExactly();
+    assertThat(restarted).isTrue();
+  }
+
   @Test
   void aFailureThatCannotPassEndsTheRun() throws InterruptedException {
     firstRun();

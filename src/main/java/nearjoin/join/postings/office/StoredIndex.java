@@ -1,6 +1,7 @@
 package nearjoin.join.postings.office;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,8 +63,10 @@ record StoredIndex(
   static Optional<StoredIndex> open(
       Path folder, TokenOrder order, Predicate<Position> wanted, MappedFiles mapped)
       throws IOException {
-    if (!ChunkReader.isIntact(folder.resolve(MANIFEST))) {
+    if (Files.notExists(folder.resolve(MANIFEST))) {
       return Optional.empty();
+    } else if (!ChunkReader.isIntact(folder.resolve(MANIFEST))) {
+      throw new LostFile(folder.resolve(MANIFEST), "is damaged", null);
     }
     try (ChunkReader manifest = new ChunkReader(folder.resolve(MANIFEST))) {
       ByteReader in = manifest.item();
