@@ -181,6 +181,7 @@
           <forkCount>0.1C</forkCount>
           <properties>
             <configurationParameters>
+              junit.jupiter.execution.timeout.threaddump.enabled = true
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.config.strategy = fixed
               junit.jupiter.execution.parallel.config.fixed.parallelism = 3

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.history.Clients;
 import nearjoin.history.Pair;
 import nearjoin.history.ReviewService;
 import nearjoin.history.ReviewService.Standing;
@@ -16,18 +17,12 @@ import nearjoin.history.ReviewService.Standing;
 record HttpReview(HttpService service) implements ReviewService {
   @Override
   public Optional<Standing> verdict(String voter, long run, Pair pair) throws InterruptedException {
-    JsonNode state;
-    try {
-      state = service.only(voter).get(target(run, pair));
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw e;
-    }
-    List<String> notes =
-        state.path("history").valueStream().flatMap(it -> noteIn(it).stream()).toList();
-    return Optional.of(new Standing(true, state.path("revision").asLong(), noteIn(state), notes));
+    return ifFound(() -> standing(service.only(voter).get(target(run, pair))));
+  }
+
+  @Override
+  public Optional<List<Pair>> pairs(String voter, long run) throws InterruptedException {
+    return ifFound(() -> HttpService.streamPairs(service.only(voter), run));
   }
 
   @Override
@@ -45,6 +40,23 @@ record HttpReview(HttpService service) implements ReviewService {
         .required("not_reached")
         .forEachEntry((node, why) -> notReached.put(node, why.asText()));
     return notReached;
+  }
+
+  private static <T> Optional<T> ifFound(Clients.Call<T> call) throws InterruptedException {
+    try {
+      return Optional.of(call.make());
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private static Standing standing(JsonNode state) {
+    List<String> notes =
+        state.path("history").valueStream().flatMap(it -> noteIn(it).stream()).toList();
+    return new Standing(true, state.path("revision").asLong(), noteIn(state), notes);
   }
 
   private static Optional<String> noteIn(JsonNode holder) {

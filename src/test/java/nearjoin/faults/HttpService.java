@@ -222,7 +222,7 @@ final class HttpService implements Service, AutoCloseable {
   }
 
   /** The script's names need no quoting. */
-  private static List<Pair> streamPairs(Connection node, long run) throws InterruptedException {
+  static List<Pair> streamPairs(Connection node, long run) throws InterruptedException {
     try (BufferedReader csv =
         new BufferedReader(
             new InputStreamReader(node.stream(Target.of("pairs").with("run", run)), UTF_8))) {

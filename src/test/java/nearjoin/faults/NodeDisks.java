@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import nearjoin.cluster.erasure.TextSearch;
@@ -12,7 +13,8 @@ import nearjoin.history.Disks;
 import nearjoin.history.History;
 
 /** Searches all but what docs/erasure.md says may stay. */
-record NodeDisks(Cluster cluster, Nemesis nemesis, History history) implements Disks {
+public record NodeDisks(Cluster cluster, Predicate<String> wasGivenOldFiles, History history)
+    implements Disks {
   private static final Pattern TO_DELETE = Pattern.compile("Delete (.*)\\.$");
 
   @Override
@@ -27,7 +29,7 @@ record NodeDisks(Cluster cluster, Nemesis nemesis, History history) implements D
   public List<String> filesWith(String word) {
     List<String> files = new ArrayList<>();
     for (String office : history.members()) {
-      if (!nemesis.gaveOldFilesTo(office)) {
+      if (!wasGivenOldFiles.test(office)) {
         boolean votes = cluster.service().voters().contains(office);
         search(word, cluster.mirrorFolder(office))
             .forEach(it -> files.add(office + "'s mirror/" + it));

@@ -86,7 +86,7 @@ public final class Scenario {
 
   /** Adds auditors who give verdicts and an admin who erases records, under the same faults. */
   public Scenario reviewed(long seed) {
-    NodeDisks disks = new NodeDisks(cluster, nemesis, history);
+    NodeDisks disks = new NodeDisks(cluster, nemesis::gaveOldFilesTo, history);
     reviewers = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
     return this;
   }

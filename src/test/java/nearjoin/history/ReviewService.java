@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Verdicts and erasure, as a client sees them. A call that throws may or may not have acted. */
+/**
+ * Verdicts, earlier runs and erasure, as a client sees them. A call that throws may or may not have
+ * acted.
+ */
 public interface ReviewService {
   /**
    * What a voter says of two records in one run.
@@ -20,6 +23,9 @@ public interface ReviewService {
   /** Fails unless the pair's verdict still has this revision. */
   void judge(String voter, long run, Pair pair, long revision, String note)
       throws InterruptedException;
+
+  /** Gives nothing if the run is no longer kept. */
+  Optional<List<Pair>> pairs(String voter, long run) throws InterruptedException;
 
   /** One try. Returns, by node, why it may still hold the record's text. */
   Map<String, String> erase(String office, String id) throws InterruptedException;

@@ -9,7 +9,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** A night of the {@link Clients}, with auditors who give verdicts and an admin who erases. */
 public final class Reviewers {
+  private static final int RUNS_READ_AGAIN = 4;
+
   private final Clients clients;
+  private final History history;
+  private final ReviewService service;
   private final Auditors auditors;
   private final Erasures erasures;
   private final Random random;
@@ -20,6 +24,8 @@ public final class Reviewers {
   public Reviewers(
       Clients clients, History history, ReviewService service, Disks disks, long seed) {
     this.clients = clients;
+    this.history = history;
+    this.service = service;
     random = new Random(new SplittableRandom(~seed).nextLong());
     auditors = new Auditors(clients, history, service);
     erasures = new Erasures(clients, history, service, disks, new Random(random.nextLong()));
@@ -47,14 +53,29 @@ public final class Reviewers {
     return run;
   }
 
-  /** Call it after each night, once the cluster is healed. */
+  /** Call it after each night, once the cluster is healed. It reads the kept runs again. */
   public void morning() throws InterruptedException {
     erasures.finish();
-    clients.readFromEveryVoter();
+    List<RunFacts> complete = history.outcomes.stream().filter(RunFacts::complete).toList();
+    for (RunFacts run :
+        complete.subList(Math.max(0, complete.size() - RUNS_READ_AGAIN), complete.size())) {
+      for (String voter : clients.voters()) {
+        clients.insist("read run " + run.run() + " from " + voter, () -> read(voter, run.run()));
+      }
+    }
   }
 
   /** Call it after the last run. */
   public void finish() throws InterruptedException {
     auditors.readAll();
+  }
+
+  private long read(String voter, long run) throws InterruptedException {
+    History.Erased erased = history.erased();
+    service
+        .pairs(voter, run)
+        .ifPresent(
+            pairs -> history.read(voter, History.NO_RUN, erased, new Service.Reading(run, pairs)));
+    return run;
   }
 }

@@ -39,6 +39,13 @@ record DirectReview(SimulatedCluster cluster) implements ReviewService {
   }
 
   @Override
+  public Optional<List<Pair>> pairs(String voter, long run) throws InterruptedException {
+    return cluster
+        .direct()
+        .find(voter, node -> DirectService.pairs(open(node, run).pinned().result()));
+  }
+
+  @Override
   public Map<String, String> erase(String office, String id) throws InterruptedException {
     return cluster
         .direct()

@@ -244,7 +244,7 @@ final class DirectService implements Service {
         pairs(interim.result()));
   }
 
-  private static List<Pair> pairs(Result result) {
+  static List<Pair> pairs(Result result) {
     ResultRecords table = result.records();
     List<Pair> pairs = new ArrayList<>();
     result.forEachPair(

@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import nearjoin.faults.Folders;
+import nearjoin.faults.NodeDisks;
 import nearjoin.history.Checker;
 import nearjoin.history.Clients;
+import nearjoin.history.Edit;
 import nearjoin.history.History;
 import nearjoin.history.OverlapClients;
+import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Violation;
@@ -41,11 +44,20 @@ final class Rig implements AutoCloseable {
 
   /** A day of edits and its run, which may take as long as it needs. */
   RunFacts night(int edits, int clusterMembers) {
-    return clients.night(script.day(OFFICES, edits, clusterMembers), Simulation.PACE.patience());
+    return clients.night(day(edits, clusterMembers), Simulation.PACE.patience());
+  }
+
+  Map<String, List<Edit>> day(int edits, int clusterMembers) {
+    return script.day(OFFICES, edits, clusterMembers);
+  }
+
+  Reviewers reviewers() {
+    NodeDisks disks = new NodeDisks(cluster, _ -> false, history);
+    return new Reviewers(clients, history, cluster.review(), disks, 1);
   }
 
   void writeDay(int edits, int clusterMembers) {
-    clients.write(script.day(OFFICES, edits, clusterMembers), Duration.ZERO).join();
+    clients.write(day(edits, clusterMembers), Duration.ZERO).join();
   }
 
   /** For a run that something is meant to hold up. */

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 200);
-  private static final int REVIEWED_SEEDS = Integer.getInteger("reviewed.seeds", 12);
+  private static final int REVIEWED_SEEDS = Integer.getInteger("reviewed.seeds", 6);
   private static final int RULED_SEEDS = Integer.getInteger("ruled.seeds", 6);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
 

@@ -1,0 +1,109 @@
+package nearjoin.history;
+
+import static nearjoin.history.Violation.Kind.LOST_VERDICT;
+import static nearjoin.history.Violation.Kind.NOT_ERASED;
+import static nearjoin.history.Violation.Kind.WRONG_RESULT;
+import static nearjoin.history.Violation.Kind.WRONG_VERDICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import nearjoin.history.ReviewService.Standing;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Run 2 has a's record rewritten with the same tokens, and run 3 with one more. */
+class VerdictCheckerTest {
+  private static final Pair EQUAL = Pair.of("a", "1", "b", "1", 4, 4);
+  private static final Pair JUDGED = EQUAL.withoutScore();
+  private static final Pair FOUR_OF_FIVE = Pair.of("a", "1", "b", "1", 4, 5);
+
+  private final History history = new History(List.of("a", "b"));
+  private String note;
+
+  @BeforeEach
+  void threeRunsAndAVerdictOnTheFirst() {
+    write("b", 0, "P Q R S");
+    List<String> versions = List.of("P Q R S", "S R Q P", "P Q R S T");
+    for (int run = 1; run <= versions.size(); run++) {
+      write("a", run, versions.get(run - 1));
+      history.started(run, history.asking());
+      Map<String, Long> cutoffs = Map.of("a", (long) run, "b", 1L);
+      history.finished(new RunFacts(run, "", new BigDecimal("0.8"), cutoffs, 2, 1));
+    }
+    note = history.verdicts.sending(JUDGED, 1, "");
+    history.verdicts.acknowledged(JUDGED, List.of(), note);
+  }
+
+  @Test
+  void acceptsAVerdictThatIsCarriedOrWaitsToBeAndThenLapses() {
+    read(1, Optional.of(note), note);
+    assertThat(new VerdictChecker(history).awaitsCarrying(read(2, Optional.empty(), note)))
+        .isTrue();
+    read(2, Optional.of(note), note);
+    read(3, Optional.empty(), note);
+    assertThat(kinds()).isEmpty();
+  }
+
+  @Test
+  void findsAVerdictThatIsGoneBlankOrHidden() {
+    read(1, Optional.empty());
+    read(1, Optional.of(""), "");
+    read(1, Optional.empty(), note);
+    assertThat(kinds()).containsExactly(LOST_VERDICT, LOST_VERDICT, LOST_VERDICT);
+  }
+
+  @Test
+  void findsAWriteOverOneThatItsAuditorHadNotSeen() {
+    history.verdicts.acknowledged(JUDGED, List.of(), history.verdicts.sending(JUDGED, 1, ""));
+    assertThat(kinds()).containsExactly(LOST_VERDICT);
+  }
+
+  @Test
+  void findsAVerdictOnOtherTokensAndOneThatIsSavedTwice() {
+    read(3, Optional.of(note), note);
+    read(1, Optional.of(note), note, note);
+    assertThat(kinds()).containsExactly(WRONG_VERDICT, WRONG_VERDICT);
+  }
+
+  @Test
+  void letsARunLackARecordOnlyOnceItsErasureIsAskedFor() {
+    history.read("a", 3, new Service.Reading(3, List.of()));
+    history.erasing("a/1");
+    history.read("b", 3, new Service.Reading(3, List.of()));
+    history.read("b", 3, new Service.Reading(3, List.of(FOUR_OF_FIVE)));
+    read(1, Optional.of(""), "");
+    assertThat(kinds()).containsExactly(WRONG_RESULT);
+  }
+
+  @Test
+  void findsAPairANoteAndAWordThatOutlastAnErasure() {
+    history.erasing("a/1");
+    history.erased("a/1");
+    history.read("a", 3, new Service.Reading(3, List.of(FOUR_OF_FIVE)));
+    read(1, Optional.of(note), note);
+    history.searched("a/1", List.of("store"));
+    assertThat(kinds()).containsExactly(NOT_ERASED, NOT_ERASED, NOT_ERASED);
+  }
+
+  private void write(String office, int serial, String text) {
+    Edit edit = new Edit(serial, "1", false, List.of(text.split(" ", -1)));
+    long sequence = history.sending(office, List.of(edit));
+    history.acknowledged(office, sequence, sequence);
+  }
+
+  private VerdictRecord.Read read(long run, Optional<String> shown, String... notes) {
+    Standing standing = new Standing(true, 0, shown, List.of(notes));
+    VerdictRecord.Read read =
+        new VerdictRecord.Read(
+            "a", run, JUDGED, history.verdicts.known(JUDGED), history.erased(), standing);
+    history.verdicts.read(read);
+    return read;
+  }
+
+  private List<Violation.Kind> kinds() {
+    return Checker.check(history).stream().map(Violation::kind).toList();
+  }
+}
