@@ -1,5 +1,7 @@
 package nearjoin.join.signatures.leader;
 
+import java.util.HashSet;
+
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
@@ -40,8 +42,7 @@ final class DeltaBuilder {
   private final Accounts accounts;
   private final Baseline base;
   private final List<List<Cut>> cuts;
-  private final LongArrayList ends = new LongArrayList();
-  private final IntArrayList scores = new IntArrayList();
+  private final List<FindingsPage.Pairs> keptFromBase = new ArrayList<>();
   private final LongObjectHashMap<RecordRef> fromBase = new LongObjectHashMap<>();
 
   /** Each office's cuts begin with that of the first open run. */
@@ -61,7 +62,7 @@ final class DeltaBuilder {
         dead.put(account.office, account.deadBy(runAt(cuts.get(office).size())));
       }
     }
-    accounts.pages().map(FindingsPage::pairs).forEach(this::addFound);
+    
     int fewestCuts = cuts.stream().mapToInt(List::size).min().orElseThrow();
     for (int office = 0; office < cuts.size(); office++) {
       if (cuts.get(office).size() > fewestCuts) {
@@ -74,19 +75,12 @@ final class DeltaBuilder {
     return new ResultDelta(base.run() == 0, dropped, dead, listed(blocks), blocks);
   }
 
-  private void addFound(FindingsPage.Pairs pairs) {
-    for (int i = 0; i < pairs.size(); i++) {
-      long a = pairs.first()[i];
-      long b = pairs.second()[i];
-      int reached = reachedByBoth(a, b);
-      if (isAlive(a, reached) && isAlive(b, reached)) {
-        ends.add(a, b);
-        scores.add(pairs.overlap()[i], pairs.union()[i]);
-      }
-    }
+  private ChosenPairs found() {
+    return ChosenPairs.allOf(accounts.pages().map(FindingsPage::pairs).toList())
+        .where((a, b) -> isAlive(a, reachedByBoth(a, b)) && isAlive(b, reachedByBoth(a, b)));
   }
 
-  /**
+/**
    * A block's members need no such care: a corrected one is paired with the others by its tokens.
    */
   private void keepPairsWithOfficesBehind(long version, Set<String> dropped) {
@@ -107,8 +101,8 @@ final class DeltaBuilder {
             && !accounts.homeOf(otherVersion).isDeadBy(other.sequence(), run)) {
           fromBase.put(version, records.ref(record));
           fromBase.put(otherVersion, other);
-          ends.add(version, otherVersion);
-          scores.add(partner.score().overlap(), partner.score().union());
+          keptFromBase.add(
+              new FindingsPage.Pairs(new long[] {version}, new long[] {otherVersion}, new int[] {partner.score().overlap()}, new int[] {partner.score().union()}));
         }
       }
     }
@@ -120,57 +114,42 @@ final class DeltaBuilder {
         version ->
             fromBase.containsKey(version)
                 || accounts.homeOf(version).named.hasId(VersionId.sequence(version));
-    int[] pairs =
-        IntStream.range(0, ends.size() / 2)
-            .parallel()
-            .filter(i -> known.test(ends.get(2 * i)) && known.test(ends.get(2 * i + 1)))
-            .toArray();
-    pairs = withoutRepeats(pairs, blocks);
+    ChosenPairs pairs =
+        withoutRepeats(found().and(ChosenPairs.allOf(keptFromBase)).where((a, b) -> known.test(a) && known.test(b)), blocks);
     RecordTable records = recordsIn(pairs);
     ListedPairs.Builder listed = new ListedPairs.Builder(records);
-    for (int i : pairs) {
-      listed.add(
-          find(records, ends.get(2 * i)),
-          find(records, ends.get(2 * i + 1)),
-          scores.get(2 * i),
-          scores.get(2 * i + 1));
-    }
+    pairs.forEach((a, b, overlap, union) -> listed.add(find(records, a), find(records, b), overlap, union));
     return listed.build();
   }
 
-  private int[] withoutRepeats(int[] pairs, List<ResultDelta.BlockChange> blocks) {
-    int[] outdated =
-        Arrays.stream(pairs)
-            .filter(i -> !isCurrent(ends.get(2 * i)) || !isCurrent(ends.get(2 * i + 1)))
-            .toArray();
-    if (outdated.length == 0) {
+  private ChosenPairs withoutRepeats(ChosenPairs pairs, List<ResultDelta.BlockChange> blocks) {
+    ChosenPairs outdated = pairs.where((a, b) -> !isCurrent(a) || !isCurrent(b));
+    if (outdated.count() == 0) {
       return pairs;
     }
     RecordTable records = recordsIn(outdated);
     BlockArrivals arrivals = new BlockArrivals(blocks, base.result().blocks());
-    BitSet repeats = new BitSet();
-    for (int i : outdated) {
-      RecordRef a = records.ref(find(records, ends.get(2 * i)));
-      RecordRef b = records.ref(find(records, ends.get(2 * i + 1)));
-      repeats.set(i, isCurrent(ends.get(2 * i)) ? arrivals.joins(b, a) : arrivals.joins(a, b));
-    }
-    return Arrays.stream(pairs).filter(i -> !repeats.get(i)).toArray();
+    Set<List<Long>> repeats = new HashSet<>();
+    outdated.forEach(
+        (a, b, _, _) -> {
+          RecordRef first = records.ref(find(records, a));
+          RecordRef second = records.ref(find(records, b));
+          if (isCurrent(a) ? arrivals.joins(second, first) : arrivals.joins(first, second)) {
+            repeats.add(List.of(a, b));
+          }
+        });
+    return pairs.where((a, b) -> !repeats.contains(List.of(a, b)));
   }
 
-  /** Whether a listed version is still alive at its own office's last cut. */
+/** Whether a listed version is still alive at its own office's last cut. */
   private boolean isCurrent(long version) {
     List<Cut> own = cuts.get(VersionId.office(version));
     return own.isEmpty() || isAlive(version, own.size());
   }
 
-  private RecordTable recordsIn(int[] pairs) {
-    long[] versions =
-        Arrays.stream(pairs)
-            .mapToObj(i -> LongStream.of(ends.get(2 * i), ends.get(2 * i + 1)))
-            .flatMapToLong(it -> it)
-            .toArray();
-    Arrays.parallelSort(versions);
-    return RecordTable.of(
+  private RecordTable recordsIn(ChosenPairs pairs) {
+long[] versions = pairs.versions();
+return RecordTable.of(
         IntStream.range(0, cuts.size())
             .parallel()
             .mapToObj(office -> recordsOf(office, versions))
