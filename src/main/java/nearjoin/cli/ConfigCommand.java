@@ -37,6 +37,7 @@ final class ConfigCommand {
   static void print(Terminal terminal, ConfigCheck check) {
     check.problems().forEach(problem -> terminal.line("problem: " + problem));
     check.warnings().forEach(warning -> terminal.line("warning: " + warning));
+    check.notes().forEach(note -> terminal.line("note: " + note));
     if (check.problems().isEmpty()) {
       terminal.line("The configuration of " + check.office() + " is usable.");
     }

@@ -1,5 +1,7 @@
 package nearjoin.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +28,10 @@ import picocli.CommandLine.Parameters;
     name = "enrol",
     description = "Make an office's keys and configuration, with a token from `office invite`.")
 final class EnrolCommand extends Subcommand {
-  @Parameters(index = "0", paramLabel = "TOKEN_FILE", description = "Holds the token.")
+  @Parameters(
+      index = "0",
+      paramLabel = "TOKEN_FILE",
+      description = "Holds the token, or - for standard input.")
   Path tokenFile;
 
   @Parameters(
@@ -57,7 +62,13 @@ final class EnrolCommand extends Subcommand {
 
   @Override
   void execute(Terminal terminal) throws IOException, InterruptedException {
-    EnrolmentToken token = EnrolmentToken.parse(Files.readString(tokenFile));
+    EnrolmentToken token =
+        EnrolmentToken.parse(
+            new String(
+                tokenFile.toString().equals("-")
+                    ? terminal.in().readAllBytes()
+                    : Files.readAllBytes(tokenFile),
+                UTF_8));
     OfficeFolder.Machine machine =
         new OfficeFolder.Machine(data, mirror, rateCap == null ? null : Rate.parse(rateCap));
     OfficeFolder office = new OfficeFolder(folder);

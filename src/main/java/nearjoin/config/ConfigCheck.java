@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.net.pki.Certificates;
@@ -18,8 +19,10 @@ import nearjoin.net.pki.KeyFiles;
  * All that can be found wrong with a configuration without starting the node or reaching a peer.
  *
  * @param problems would stop the node, or lock its users out
+ * @param notes what the machine is good for
  */
-public record ConfigCheck(String office, List<String> problems, List<String> warnings) {
+public record ConfigCheck(
+    String office, List<String> problems, List<String> warnings, List<String> notes) {
   private static final Duration RENEWAL_NOTICE = Duration.ofDays(30);
 
   private interface Step {
@@ -27,7 +30,8 @@ public record ConfigCheck(String office, List<String> problems, List<String> war
   }
 
   public static ConfigCheck of(NodeConfig config) {
-    ConfigCheck check = new ConfigCheck(config.office(), new ArrayList<>(), new ArrayList<>());
+    ConfigCheck check =
+        new ConfigCheck(config.office(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     check.attempt(() -> check.nodeCertificate(config));
     KeyFiles https = config.https();
     if (https != null) {
@@ -76,11 +80,23 @@ public record ConfigCheck(String office, List<String> problems, List<String> war
     }
   }
 
-  private void founding(NodeConfig config) {
+  private void founding(NodeConfig config) throws IOException {
     BootstrapConfig founding = BootstrapConfig.read(config.founding());
-    if (founding.members().stream().noneMatch(member -> member.office().equals(office))) {
-      warnings.add(office + " is no founding member, so it needs: nearjoin office join");
+    Optional<BootstrapConfig.Member> self =
+        founding.members().stream().filter(member -> member.office().equals(office)).findAny();
+    MachineSize machine = MachineSize.here(existingAncestor(config.data()));
+    machine.warning().ifPresent(warnings::add);
+    // One that joins later may be given either role.
+    notes.addAll(
+        machine.notes(
+            self.map(BootstrapConfig.Member::voter).orElse(true),
+            self.map(BootstrapConfig.Member::ownerFit).orElse(true)));
+    if (self.isEmpty()) {
+      notes.add(
+          office
+              + " is no founding member. Unless it has enrolled, it needs: nearjoin office join");
     }
+
     if (founding.voters().size() < Math.min(3, founding.members().size())) {
       warnings.add("With fewer than three voters, the loss of one stops all runs.");
     }
@@ -100,11 +116,14 @@ public record ConfigCheck(String office, List<String> problems, List<String> war
     }
   }
 
+  private static Path existingAncestor(Path folder) {
+    return Files.exists(folder)
+        ? folder
+        : existingAncestor(Objects.requireNonNull(folder.getParent()));
+  }
+
   private Path writableAncestor(Path folder) {
-    Path existing = folder;
-    while (!Files.exists(existing)) {
-      existing = Objects.requireNonNull(existing.getParent());
-    }
+    Path existing = existingAncestor(folder);
     if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
       problems.add("This user cannot write in " + existing + ".");
     }

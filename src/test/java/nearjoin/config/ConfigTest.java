@@ -85,7 +85,21 @@ class ConfigTest {
   void aSoundConfigurationHasNoProblems() throws IOException {
     ConfigCheck check = ConfigCheck.of(read(NODE));
     assertThat(check.problems()).isEmpty();
-    assertThat(check.warnings()).singleElement().asString().contains("one disk");
+    assertThat(check.warnings())
+        .filteredOn(it -> !it.contains("heap"))
+        .singleElement()
+        .asString()
+        .contains("one disk");
+  }
+
+  @Test
+  void theCheckSaysWhatAMachineIsGoodFor() {
+    assertThat(new MachineSize(2L << 30, 2, 0).notes(true, false))
+        .last()
+        .asString()
+        .contains("about 8 million pairs");
+    assertThat(new MachineSize(1L << 30, 2, 0).warning()).isEmpty();
+    assertThat(new MachineSize(1L << 29, 2, 0).warning()).get().asString().contains("0.5 GB");
   }
 
   @Test

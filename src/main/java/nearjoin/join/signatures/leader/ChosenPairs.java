@@ -1,16 +1,16 @@
 package nearjoin.join.signatures.leader;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.Arrays;
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.stream.Stream;
 import nearjoin.join.signatures.messages.FindingsPage;
 
 /**
- * Some pairs of some pages. A first run has tens of millions, so they are marked where they lie, and
- * not copied.
+ * Some pairs of some pages. A first run has tens of millions, so they are marked where they lie,
+ * and not copied.
  */
 record ChosenPairs(List<FindingsPage.Pairs> pages, List<BitSet> chosen) {
   /** Judges a pair by its two versions. Many threads call it. */
@@ -35,7 +35,9 @@ record ChosenPairs(List<FindingsPage.Pairs> pages, List<BitSet> chosen) {
   }
 
   ChosenPairs where(Test test) {
-    return new ChosenPairs(pages, IntStream.range(0, pages.size()).parallel().mapToObj(at -> passing(at, test)).toList());
+    return new ChosenPairs(
+        pages,
+        IntStream.range(0, pages.size()).parallel().mapToObj(at -> passing(at, test)).toList());
   }
 
   int count() {
@@ -45,7 +47,11 @@ record ChosenPairs(List<FindingsPage.Pairs> pages, List<BitSet> chosen) {
   void forEach(Sink sink) {
     for (int at = 0; at < pages.size(); at++) {
       FindingsPage.Pairs page = pages.get(at);
-      chosen.get(at).stream().forEach(i -> sink.accept(page.first()[i], page.second()[i], page.overlap()[i], page.union()[i]));
+      chosen.get(at).stream()
+          .forEach(
+              i ->
+                  sink.accept(
+                      page.first()[i], page.second()[i], page.overlap()[i], page.union()[i]));
     }
   }
 
@@ -61,7 +67,9 @@ record ChosenPairs(List<FindingsPage.Pairs> pages, List<BitSet> chosen) {
   private BitSet passing(int at, Test test) {
     FindingsPage.Pairs page = pages.get(at);
     BitSet passing = new BitSet();
-    chosen.get(at).stream().filter(i -> test.passes(page.first()[i], page.second()[i])).forEach(passing::set);
+    chosen.get(at).stream()
+        .filter(i -> test.passes(page.first()[i], page.second()[i]))
+        .forEach(passing::set);
     return passing;
   }
 }

@@ -1,13 +1,9 @@
 package nearjoin.join.signatures.leader;
 
-import java.util.HashSet;
-
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.FindingsPage;
@@ -62,7 +57,7 @@ final class DeltaBuilder {
         dead.put(account.office, account.deadBy(runAt(cuts.get(office).size())));
       }
     }
-    
+
     int fewestCuts = cuts.stream().mapToInt(List::size).min().orElseThrow();
     for (int office = 0; office < cuts.size(); office++) {
       if (cuts.get(office).size() > fewestCuts) {
@@ -80,7 +75,7 @@ final class DeltaBuilder {
         .where((a, b) -> isAlive(a, reachedByBoth(a, b)) && isAlive(b, reachedByBoth(a, b)));
   }
 
-/**
+  /**
    * A block's members need no such care: a corrected one is paired with the others by its tokens.
    */
   private void keepPairsWithOfficesBehind(long version, Set<String> dropped) {
@@ -102,7 +97,11 @@ final class DeltaBuilder {
           fromBase.put(version, records.ref(record));
           fromBase.put(otherVersion, other);
           keptFromBase.add(
-              new FindingsPage.Pairs(new long[] {version}, new long[] {otherVersion}, new int[] {partner.score().overlap()}, new int[] {partner.score().union()}));
+              new FindingsPage.Pairs(
+                  new long[] {version},
+                  new long[] {otherVersion},
+                  new int[] {partner.score().overlap()},
+                  new int[] {partner.score().union()}));
         }
       }
     }
@@ -115,10 +114,15 @@ final class DeltaBuilder {
             fromBase.containsKey(version)
                 || accounts.homeOf(version).named.hasId(VersionId.sequence(version));
     ChosenPairs pairs =
-        withoutRepeats(found().and(ChosenPairs.allOf(keptFromBase)).where((a, b) -> known.test(a) && known.test(b)), blocks);
+        withoutRepeats(
+            found()
+                .and(ChosenPairs.allOf(keptFromBase))
+                .where((a, b) -> known.test(a) && known.test(b)),
+            blocks);
     RecordTable records = recordsIn(pairs);
     ListedPairs.Builder listed = new ListedPairs.Builder(records);
-    pairs.forEach((a, b, overlap, union) -> listed.add(find(records, a), find(records, b), overlap, union));
+    pairs.forEach(
+        (a, b, overlap, union) -> listed.add(find(records, a), find(records, b), overlap, union));
     return listed.build();
   }
 
@@ -141,15 +145,15 @@ final class DeltaBuilder {
     return pairs.where((a, b) -> !repeats.contains(List.of(a, b)));
   }
 
-/** Whether a listed version is still alive at its own office's last cut. */
+  /** Whether a listed version is still alive at its own office's last cut. */
   private boolean isCurrent(long version) {
     List<Cut> own = cuts.get(VersionId.office(version));
     return own.isEmpty() || isAlive(version, own.size());
   }
 
   private RecordTable recordsIn(ChosenPairs pairs) {
-long[] versions = pairs.versions();
-return RecordTable.of(
+    long[] versions = pairs.versions();
+    return RecordTable.of(
         IntStream.range(0, cuts.size())
             .parallel()
             .mapToObj(office -> recordsOf(office, versions))
