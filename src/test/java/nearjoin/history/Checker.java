@@ -135,6 +135,9 @@ public final class Checker {
   }
 
   private void checkInterimRead(History.InterimRead read) {
+    if (!read.notErased().isEmpty()) {
+      report(NOT_ERASED, "the interim result of run " + read.run() + " has " + read.notErased());
+    }
     if (read.run() <= read.newestSeenBefore()) {
       report(
           STALE_READ,

@@ -133,6 +133,7 @@ class CheckerTest {
     history.read(
         "a",
         history.newestSeen(),
+        history.erased(),
         new InterimReading(3, 2, cutoffs, lacking, Set.of(), List.of(pairs)));
   }
 

@@ -1,9 +1,9 @@
 package nearjoin.history;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -32,7 +32,7 @@ final class Erasures {
   private final Disks disks;
   private final Random random;
   private final List<Target> planted = new ArrayList<>();
-  private Optional<Target> tonight = Optional.empty();
+  private final List<Target> begun = new ArrayList<>();
   private int plantedEver;
 
   Erasures(Clients clients, History history, ReviewService service, Disks disks, Random random) {
@@ -58,36 +58,37 @@ final class Erasures {
     return id.startsWith("erasable");
   }
 
-  /** Adds to the day's edits, and returns the end of tonight's tries. */
-  CompletableFuture<?> begin(Day day) {
+  void plantIn(Day day) {
     for (int i = 0; i < PLANTED_A_DAY; i++) {
       day.anyPut(random).ifPresent(original -> plant(day, original));
     }
-    planted.removeIf(it -> !history.members().contains(it.office()));
-    if (planted.isEmpty() || random.nextInt(4) == 0) {
+  }
+
+  /** Adds a deletion at one of the offices to the day, and returns the end of the first tries. */
+  CompletableFuture<?> begin(Day day, Collection<String> offices) {
+    List<Target> choices = planted.stream().filter(it -> offices.contains(it.office())).toList();
+    if (choices.isEmpty() || random.nextInt(4) == 0) {
       return CompletableFuture.completedFuture(null);
     }
     // The oldest are the likeliest, since they are in kept runs and have verdicts.
-    Target target = planted.remove((int) (planted.size() * Math.pow(random.nextDouble(), 2)));
-    tonight = Optional.of(target);
+    Target target = choices.get((int) (choices.size() * Math.pow(random.nextDouble(), 2)));
+    planted.remove(target);
+    begun.add(target);
     Edit deletion = day.delete(target.office(), target.id(), random);
     return clients.start(() -> tryUnderFaults(target, deletion));
   }
 
-  /**
-   * Repeats the command on the healed cluster until it is complete, and then searches the disks.
-   */
+  /** Repeats each on the healed cluster until it is complete, and then searches the disks. */
   void finish() throws InterruptedException {
-    if (tonight.isPresent()) {
-      Target target = tonight.get();
-      tonight = Optional.empty();
+    for (Target target : begun) {
       clients.insist("erase " + target.name(), () -> complete(target));
       history.searched(target.name(), disks.filesWith(target.word()));
     }
+    begun.clear();
   }
 
   private void plant(Day day, Edit original) {
-    List<String> offices = history.members();
+    List<String> offices = List.copyOf(day.edits.keySet());
     String id = "erasable-" + plantedEver++;
     Target target = new Target(offices.get(random.nextInt(offices.size())), id, wordOf(id));
     List<String> tokens = new ArrayList<>(original.tokens());

@@ -38,7 +38,8 @@ public final class History {
 
   record Read(String voter, long newestSeenBefore, Erased erased, long run, List<Pair> pairs) {}
 
-  record InterimRead(String voter, long newestSeenBefore, long run) {}
+  /** With the records that were erased before the read, and that it has all the same. */
+  record InterimRead(String voter, long newestSeenBefore, long run, List<String> notErased) {}
 
   record Audit(String office, long acknowledged, Map<String, String> records) {}
 
@@ -162,6 +163,10 @@ public final class History {
     remains.put(record, filesWithItsText);
   }
 
+  synchronized List<RunFacts> completeRuns() {
+    return outcomes.stream().filter(RunFacts::complete).toList();
+  }
+
   synchronized Optional<Read> lastRead() {
     return reads.isEmpty() ? Optional.empty() : Optional.of(reads.getLast());
   }
@@ -189,8 +194,13 @@ public final class History {
     newestSeen = Math.max(newestSeen, reading.run());
   }
 
-  synchronized void read(String voter, long newestSeenBefore, InterimReading interim) {
-    interimReads.add(new InterimRead(voter, newestSeenBefore, interim.run()));
+  synchronized void read(
+      String voter, long newestSeenBefore, Erased before, InterimReading interim) {
+    List<String> notErased =
+        before.surely().stream()
+            .filter(record -> interim.pairs().stream().anyMatch(it -> it.hasAnyOf(Set.of(record))))
+            .toList();
+    interimReads.add(new InterimRead(voter, newestSeenBefore, interim.run(), notErased));
     interims.add(interim);
   }
 

@@ -105,8 +105,9 @@ public final class OverlapClients {
   private String keepReading(String voter) throws InterruptedException {
     while (!end.isDone()) {
       long newestSeen = history.newestSeen();
+      History.Erased erased = history.erased();
       try {
-        interims.read(voter).ifPresent(interim -> history.read(voter, newestSeen, interim));
+        interims.read(voter).ifPresent(interim -> history.read(voter, newestSeen, erased, interim));
       } catch (NearjoinException refused) {
         // A voter may always refuse. Only what it does say is judged.
       }

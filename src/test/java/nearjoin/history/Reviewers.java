@@ -1,9 +1,11 @@
 package nearjoin.history;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,7 +37,8 @@ public final class Reviewers {
   public RunFacts night(Map<String, List<Edit>> scripted, Duration deadline, Runnable onAsking) {
     Day day = new Day(scripted, () -> serial++);
     auditors.rewriteSome(day, random);
-    CompletableFuture<?> erasure = erasures.begin(day);
+    erasures.plantIn(day);
+    CompletableFuture<?> erasure = erasures.begin(day, history.members());
     boolean erases = !erasure.isDone();
     CompletableFuture<Void> end = new CompletableFuture<>();
     CompletableFuture<Void> judging = auditors.workUntil(end);
@@ -53,10 +56,26 @@ public final class Reviewers {
     return run;
   }
 
+  /** For a scenario with nights of its own: the same day, with some records to erase later. */
+  public Map<String, List<Edit>> withErasable(Map<String, List<Edit>> scripted) {
+    Day day = new Day(scripted, () -> serial++);
+    erasures.plantIn(day);
+    return day.edits;
+  }
+
+  /** Mostly tries to erase one of those. Returns its office. No writer may be at work. */
+  public Set<String> tryToErase(Collection<String> offices) {
+    Day day = new Day(Map.of(), () -> serial++);
+    CompletableFuture<?> erasure = erasures.begin(day, offices);
+    clients.write(day.edits, Duration.ZERO).join();
+    erasure.join();
+    return day.edits.keySet();
+  }
+
   /** Call it after each night, once the cluster is healed. It reads the kept runs again. */
   public void morning() throws InterruptedException {
     erasures.finish();
-    List<RunFacts> complete = history.outcomes.stream().filter(RunFacts::complete).toList();
+    List<RunFacts> complete = history.completeRuns();
     for (RunFacts run :
         complete.subList(Math.max(0, complete.size() - RUNS_READ_AGAIN), complete.size())) {
       for (String voter : clients.voters()) {

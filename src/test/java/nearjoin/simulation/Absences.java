@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import nearjoin.faults.Folders;
 import nearjoin.history.History;
@@ -38,6 +39,7 @@ final class Absences implements Steps {
   private final Map<String, Absence> absences = new TreeMap<>();
 
   private final Set<String> cutOff = new HashSet<>();
+  private final Set<String> rolledBack = ConcurrentHashMap.newKeySet();
 
   /** For those that have yet to leave, how many of their steps of the join are left. */
   private final Map<String, Integer> stepsLeft = new TreeMap<>();
@@ -85,6 +87,10 @@ final class Absences implements Steps {
 
   synchronized boolean takesWrites(String office) {
     return !absences.containsKey(office) || absences.get(office).kind() == Kind.CUT_OFF;
+  }
+
+  boolean wasRolledBack(String office) {
+    return rolledBack.contains(office);
   }
 
   /** Returns the offices that came back. */
@@ -145,6 +151,9 @@ final class Absences implements Steps {
         Folders.replace(data.resolve("work"), old.resolve("work"));
       }
       case DISK_ROLLED_BACK -> Folders.replace(data, old);
+    }
+    if (kind != Kind.DOWN && kind != Kind.WORK_WIPED) {
+      rolledBack.add(office);
     }
     if (kind != Kind.DOWN && kind != Kind.CELLS_ROLLED_BACK) {
       history.lostWork(office);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -15,10 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import nearjoin.faults.NodeDisks;
 import nearjoin.history.Checker;
 import nearjoin.history.Clients;
+import nearjoin.history.Edit;
 import nearjoin.history.History;
 import nearjoin.history.OverlapClients;
+import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.net.transport.MemoryNetwork.Faults;
@@ -48,6 +52,7 @@ final class OverlapScenario implements AutoCloseable {
   private final Absences absences;
   private final Consumer<String> diary;
   private final Set<Long> mayTimeOut = new HashSet<>();
+  private Optional<Reviewers> admin = Optional.empty();
 
   OverlapScenario(long seed, Path folder, Consumer<String> diary) {
     this.diary = diary;
@@ -61,6 +66,12 @@ final class OverlapScenario implements AutoCloseable {
     cluster.network().setFaults(random.nextInt(3) == 0 ? Simulation.BAD_LINKS : Faults.NONE);
     cluster.useSignatures(random.nextInt(1, MOST_CELLS + 1));
     cluster.watch(absences);
+  }
+
+  /** Adds an admin who erases a record after some nights, whoever is away. */
+  void addErasures(long seed) {
+    NodeDisks disks = new NodeDisks(cluster, absences::wasRolledBack, history);
+    admin = Optional.of(new Reviewers(clients, history, cluster.review(), disks, seed));
   }
 
   /** Throws if a promise was broken or the cluster got stuck. */
@@ -78,6 +89,9 @@ final class OverlapScenario implements AutoCloseable {
       night(night, operator);
     }
     bringBack(Integer.MAX_VALUE);
+    if (admin.isPresent()) {
+      admin.get().morning();
+    }
     operator.askByHand(LONG_DEADLINE);
     List<RunFacts> runs = operator.finish();
     clients.readFromEveryVoter();
@@ -87,6 +101,7 @@ final class OverlapScenario implements AutoCloseable {
     runs.getLast().requireComplete();
     runs.stream()
         .filter(run -> !run.failure().contains("was complete first"))
+        .filter(run -> !(admin.isPresent() && run.failure().contains("erased")))
         .filter(run -> !(mayTimeOut.contains(run.run()) && run.failure().contains("deadline")))
         .forEach(RunFacts::requireComplete);
     return history;
@@ -123,6 +138,16 @@ final class OverlapScenario implements AutoCloseable {
     offices.stream()
         .filter(office -> !absences.away().contains(office) && random.nextInt(3) == 0)
         .forEach(absences::copy);
+    admin.filter(_ -> night % 2 == 0).ifPresent(this::erase);
+  }
+
+  /** The record's office deletes its working files. */
+  private void erase(Reviewers reviewers) {
+    List<String> present = offices.stream().filter(it -> !absences.away().contains(it)).toList();
+    for (String office : reviewers.tryToErase(present)) {
+      diary.accept("a record of " + office + " was to be erased");
+      history.lostWork(office);
+    }
   }
 
   private void ask(long run, OverlapClients operator) throws InterruptedException {
@@ -140,7 +165,8 @@ final class OverlapScenario implements AutoCloseable {
 
   private CompletableFuture<Void> write(Predicate<String> to, int edits, int clusterMembers) {
     List<String> homes = offices.stream().filter(to).toList();
-    return clients.write(script.day(homes, edits, clusterMembers), Duration.ZERO);
+    Map<String, List<Edit>> day = script.day(homes, edits, clusterMembers);
+    return clients.write(admin.map(it -> it.withErasable(day)).orElse(day), Duration.ZERO);
   }
 
   private void planAbsence(int night) {

@@ -21,12 +21,13 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Dfirst.seed} and {@code -Dat.once};
- * see docs/testing.md.
+ * Takes {@code -Doverlaps}, {@code -Druled.overlaps}, {@code -Derasing.overlaps}, {@code
+ * -Dfirst.seed} and {@code -Dat.once}; see docs/testing.md.
  */
 class OverlapSimulationTest {
   private static final int SEEDS = Integer.getInteger("overlaps", 12);
   private static final int RULED_SEEDS = Integer.getInteger("ruled.overlaps", 4);
+  private static final int ERASING_SEEDS = Integer.getInteger("erasing.overlaps", 2);
   private static final long FIRST_SEED = Long.getLong("first.seed", 1);
   private static final int AT_ONCE =
       Integer.getInteger("at.once", Math.min(12, 2 * Runtime.getRuntime().availableProcessors()));
@@ -35,26 +36,30 @@ class OverlapSimulationTest {
   private final Map<Long, String> failures = new ConcurrentSkipListMap<>();
   private final AtomicInteger interims = new AtomicInteger();
 
-  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS > 1);
+  @RegisterExtension final QuietLogs logs = new QuietLogs(SEEDS + RULED_SEEDS + ERASING_SEEDS > 1);
 
   @Test
   void everyPromiseHoldsWhileOfficesComeAndGo(
       @TempDir(factory = InMemoryIfRoomy.class, cleanup = CleanupMode.ON_SUCCESS) Path folder) {
     try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
-      for (long i = 0; i < SEEDS + RULED_SEEDS; i++) {
+      for (long i = 0; i < SEEDS + RULED_SEEDS + ERASING_SEEDS; i++) {
         long seed = FIRST_SEED + i;
-        boolean ruled = i >= SEEDS;
-        threads.execute(() -> play(seed, ruled, folder.resolve("seed-" + seed)));
+        boolean erasing = i >= SEEDS + RULED_SEEDS;
+        boolean ruled = erasing ? seed % 2 == 0 : i >= SEEDS;
+        threads.execute(() -> play(seed, ruled, erasing, folder.resolve("seed-" + seed)));
       }
     }
     assertThat(failures).as("seeds that failed, as printed above").isEmpty();
     assertThat(interims.get()).as("interim results checked").isGreaterThanOrEqualTo(SEEDS);
   }
 
-  private void play(long seed, boolean ruled, Path folder) {
+  private void play(long seed, boolean ruled, boolean erasing, Path folder) {
     List<String> diary = new CopyOnWriteArrayList<>();
     try (SeedLog log = new SeedLog()) {
       try (OverlapScenario scenario = new OverlapScenario(seed, folder, diary::add)) {
+        if (erasing) {
+          scenario.addErasures(seed);
+        }
         History history =
             ThreadDump.onTimeout(
                 HUNG, () -> scenario.play(Optional.of(new Random(seed)).filter(_ -> ruled)));
