@@ -2,7 +2,6 @@ package nearjoin.trial;
 
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.records.tokens.Threshold;
 
 /**
  * What a first run sends for one rule, without what every run sends anyway. Signatures are priced
@@ -12,16 +11,19 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
   /** A crowded record is named in the question for its longer signature. */
   private static final double PLACE_BYTES = 0.6;
 
-  private static final double CANDIDATE_BYTES = 8;
+  /** A digest from each end, and the question for it. */
+  private static final double MATCH_BYTES = 8;
 
-  /** Each token by which a pair may differ takes a position or a power sum. */
-  private static final double CANDIDATE_BYTES_PER_DIFFERENCE = 1.5;
+  /** The tokens by which a match differs take positions or power sums. */
+  private static final double MATCH_BYTES_PER_TOKEN = 0.4;
+
+  private static final double FALSE_CANDIDATE_BYTES = 25;
 
   /** A finding, and its copies on the voters. */
-  private static final double PAIR_BYTES = 8;
+  private static final double PAIR_BYTES = 3.5;
 
   /** An id, and its copies on the voters. */
-  private static final double RECORD_BYTES = 10;
+  private static final double RECORD_BYTES = 8;
 
   private static final double BLOCK_BYTES_PER_TOKEN = 1;
 
@@ -51,13 +53,11 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
                 }));
   }
 
-  /** Few false candidates outlast the later steps, so this goes by the true partners. */
   private static Range verification(Observations seen) {
-    Threshold threshold = seen.plan().settings().threshold();
-    double mayDiffer =
-        2 * seen.meanTokens() * (threshold.q() - threshold.p()) / (threshold.q() + threshold.p());
-    double bytes = CANDIDATE_BYTES + CANDIDATE_BYTES_PER_DIFFERENCE * mayDiffer;
-    return seen.partners().total(count -> isInBlock(seen, count) ? 0 : bytes * count / 2);
+    double bytes = MATCH_BYTES + MATCH_BYTES_PER_TOKEN * seen.meanTokens();
+    return seen.partners()
+        .total(count -> isInBlock(seen, count) ? 0 : bytes * count / 2)
+        .plus(seen.falseCandidates().total(count -> FALSE_CANDIDATE_BYTES * count / 2));
   }
 
   private static Range results(Observations seen) {

@@ -75,6 +75,25 @@ record Observations(
     return tally(counts);
   }
 
+  /**
+   * Those that a signed probe has at the first step that does not crowd it, and that the last step
+   * would have refuted.
+   */
+  Tally falseCandidates() {
+    int last = plan().steps() - 1;
+    List<long[]> byStep =
+        IntStream.rangeClosed(0, last).mapToObj(step -> candidates(step).counts()).toList();
+    long[] counts = new long[byStep.getFirst().length];
+    for (int probe = 0; probe < counts.length; probe++) {
+      int step = 0;
+      while (step < last && byStep.get(step)[probe] >= plan().crowdLimit(step)) {
+        step++;
+      }
+      counts[probe] = byStep.get(step)[probe] - byStep.get(last)[probe];
+    }
+    return tally(counts);
+  }
+
   /** The mean over all records. */
   double bytesPerSignature(int step) {
     double bits = 0;

@@ -10,7 +10,7 @@ import nearjoin.join.signatures.plan.OwnerCapacity;
  * fitted to real runs: see journal/trials.md.
  */
 record RunForecast(List<RuleTrial> rules, int offices) {
-  private static final double BYTE_ERROR = 1.4;
+  private static final double BYTE_ERROR = 1.5;
   private static final double TIME_TOO_HIGH = 3;
   private static final double TIME_TOO_LOW = 4;
 
