@@ -8,7 +8,7 @@ import nearjoin.records.tokens.Threshold;
  * length is exact: a short signature only leaves more pairs in doubt.
  *
  * <p>A signature has its record's prefix and a margin. Each later step adds to the margin, and the
- * last takes every token. A later step also goes on to the rank at which a typical record's step
+ * last takes every token. A later step also goes on to about the rank at which a typical record's step
  * before would end. That takes it through a passage that the plan has never seen, whose words crowd
  * the record's own out of the first ranks.
  */
@@ -93,7 +93,9 @@ public final class LengthRule {
 
   /** Never past a typical record's end: a long record's passages are mostly listed ones. */
   private int leastLastRank(int size, int step) {
-    long tokens = Math.min(tokens(size, step - 1), tokens(typicalSize(), step));
+    // Step 1 parts a crowd, and not all records, so it needs fewer than step 0 does.
+    long own = tokens(size, step - 1) - (step == 1 ? prefix(size) / 4 + 1 : 0);
+    long tokens = Math.clamp(own, 0, tokens(typicalSize(), step));
     return rankByTokens[(int) Math.min(typicalSize() - 1, tokens)];
   }
 
@@ -101,8 +103,12 @@ public final class LengthRule {
     return rankByTokens.length;
   }
 
+  private long prefix(int size) {
+    return (long) size * (threshold.q() - threshold.p()) / threshold.q() + 1;
+  }
+
   private long tokens(int size, int step) {
-    long prefix = (long) size * (threshold.q() - threshold.p()) / threshold.q() + 1;
+    long prefix = prefix(size);
     long tokens = prefix + margin + (prefix < SHORT_PREFIX ? 1 : 0);
     // A record far longer than most fills its ranks, and strangers share more of them by chance.
     tokens += tokens * Math.max(0, size - typicalSize()) / ((long) typicalSize() * resolution);
