@@ -108,7 +108,12 @@ final class CellSession implements AutoCloseable {
       commit();
     }
     SignatureTable all = state.steps.getFirst().table;
-    if ((state.hasNew() && quiet && !assignment.more())
+    // A crowd that is joined in parts seems smaller than it is, and is then paid for by the pair.
+    boolean waveIsOver =
+        quiet
+            && withMoreQuestions.stream()
+                .allMatch(it -> calls.isAway(it.office) || !calls.isFree(it.office));
+    if ((state.hasNew() && waveIsOver && !assignment.more())
         || all.newCount() >= Math.max(MANY_NEW, all.count() / 2)) {
       join();
     }

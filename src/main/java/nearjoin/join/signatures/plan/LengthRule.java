@@ -8,9 +8,9 @@ import nearjoin.records.tokens.Threshold;
  * length is exact: a short signature only leaves more pairs in doubt.
  *
  * <p>A signature has its record's prefix and a margin. Each later step adds to the margin, and the
- * last takes every token. A later step also goes on to about the rank at which a typical record's step
- * before would end. That takes it through a passage that the plan has never seen, whose words crowd
- * the record's own out of the first ranks.
+ * last takes every token. A later step also goes on to about the rank at which a typical record's
+ * step before would end. That takes it through a passage that the plan has never seen, whose words
+ * crowd the record's own out of the first ranks.
  */
 public final class LengthRule {
   public static final int STEPS = 4;
