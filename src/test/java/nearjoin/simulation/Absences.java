@@ -16,7 +16,12 @@ final class Absences implements Steps {
   private static final List<String> JOIN_PHASES =
       List.of("(statements)", "(signatures)", "(crowds)", "(verify)", "(ids)", "(tokens)");
 
-  private static final String OFFICE_FILES = "work/signatures/office";
+  /** Those of each of the three rules that a scenario can have. */
+  private static final List<String> OFFICE_FILES =
+      List.of(
+          "work/signatures/office",
+          "work/signatures/rule-1/office",
+          "work/signatures/rule-2/office");
 
   /** How an office is away, and what has happened to it by its return. */
   enum Kind {
@@ -147,7 +152,7 @@ final class Absences implements Steps {
       case WORK_WIPED -> Folders.wipe(data.resolve("work"));
       case WORK_ROLLED_BACK -> Folders.replace(data.resolve("work"), old.resolve("work"));
       case CELLS_ROLLED_BACK -> {
-        Folders.replace(old.resolve(OFFICE_FILES), data.resolve(OFFICE_FILES));
+        OFFICE_FILES.forEach(it -> Folders.replace(old.resolve(it), data.resolve(it)));
         Folders.replace(data.resolve("work"), old.resolve("work"));
       }
       case DISK_ROLLED_BACK -> Folders.replace(data, old);
