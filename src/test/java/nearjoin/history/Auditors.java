@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -61,6 +62,25 @@ record Auditors(Clients clients, History history, ReviewService service) {
             });
       }
     }
+  }
+
+  /** Each in the run that was judged, since the latest may no longer have the pair. */
+  void readNewOnes() {
+    Set<VerdictRecord.Write> writes = history.verdicts.takeUnread();
+    clients.voters().stream()
+        .map(voter -> clients.start(() -> readEach(voter, writes)))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private String readEach(String voter, Set<VerdictRecord.Write> writes)
+      throws InterruptedException {
+    for (VerdictRecord.Write write : writes) {
+      var _ =
+          clients.insist(
+              "read a verdict from " + voter, () -> read(voter, write.run(), write.pair()));
+    }
+    return voter;
   }
 
   private String keepJudging(String voter, CompletableFuture<?> end) throws InterruptedException {

@@ -72,8 +72,9 @@ public final class Reviewers {
     return day.edits.keySet();
   }
 
-  /** Call it after each night, once the cluster is healed. It reads the kept runs again. */
+  /** Call it after each night, once the cluster is healed. It reads new verdicts and kept runs. */
   public void morning() throws InterruptedException {
+    auditors.readNewOnes();
     erasures.finish();
     List<RunFacts> complete = history.completeRuns();
     for (RunFacts run :

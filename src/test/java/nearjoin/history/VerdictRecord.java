@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import nearjoin.history.ReviewService.Standing;
 
 /** The verdicts in a {@link History}. No two have the same note, so a note names its write. */
@@ -32,9 +33,17 @@ final class VerdictRecord {
   final List<List<String>> acknowledged = new ArrayList<>();
 
   private final Map<Pair, List<String>> known = new LinkedHashMap<>();
+  private final List<Write> unread = new ArrayList<>();
 
   synchronized List<Pair> judged() {
     return List.copyOf(known.keySet());
+  }
+
+  /** Those sent since the last call. */
+  synchronized Set<Write> takeUnread() {
+    Set<Write> taken = Set.copyOf(unread);
+    unread.clear();
+    return taken;
   }
 
   synchronized List<String> known(Pair pair) {
@@ -45,6 +54,7 @@ final class VerdictRecord {
   synchronized String sending(Pair pair, long run, String quote) {
     String note = "note " + writes.size() + " " + quote + ".";
     writes.put(note, new Write(pair, run));
+    unread.add(writes.get(note));
     known.putIfAbsent(pair, List.of());
     return note;
   }
