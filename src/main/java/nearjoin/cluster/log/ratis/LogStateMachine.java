@@ -1,23 +1,17 @@
 package nearjoin.cluster.log.ratis;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -26,29 +20,20 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Applies committed entries to a {@link LogState}, keeps snapshots of it, and syncs what Ratis does
- * not.
- */
+/** Applies committed entries to a {@link LogState}, and takes and loads snapshots of it. */
 final class LogStateMachine extends BaseStateMachine {
   private final Disk disk;
   private final Object writingSnapshot = new Object();
-  private volatile SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final StateMachineFiles files;
   private LogState state = new LogState();
-  private volatile @Nullable RaftStorage files;
   private volatile boolean logFailed;
   private volatile @Nullable String whyHalted;
 
@@ -69,6 +54,7 @@ final class LogStateMachine extends BaseStateMachine {
    */
   LogStateMachine(Disk disk) {
     this.disk = disk;
+    files = new StateMachineFiles(disk);
   }
 
   Disk disk() {
@@ -205,7 +191,7 @@ final class LogStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     try {
-      disk.syncFolder(folders().getCurrentDir().toPath());
+      files.syncLogFolder();
       return CompletableFuture.allOf();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -216,15 +202,14 @@ final class LogStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, group, raftStorage);
-    storage.init(raftStorage);
-    files = raftStorage;
+    files.open(raftStorage);
     getLifeCycle().startAndTransition(this::load);
   }
 
   /** Ratis pauses the machine to install a leader's snapshot, then reinitializes it. */
   @Override
   public synchronized void pause() {
-    syncArrivedSnapshot();
+    files.syncArrivedSnapshot();
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -245,15 +230,11 @@ final class LogStateMachine extends BaseStateMachine {
   }
 
   private synchronized void load() throws IOException {
-    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-    if (snapshot == null
-        && SnapshotFile.newestIn(folders().getStateMachineDir().toPath()).isPresent()) {
-      throw new IOException("Ratis could not look for the snapshot");
-    }
+    StateMachineFiles.Snapshot snapshot = files.readLatest().orElse(null);
     if (snapshot != null) {
-      state = new SnapshotFile(disk, snapshot.getFile().getPath()).read();
-      lastEntryIndex = snapshot.getIndex();
-      setLastAppliedTermIndex(snapshot.getTermIndex());
+      state = snapshot.state();
+      lastEntryIndex = snapshot.last().getIndex();
+      setLastAppliedTermIndex(snapshot.last());
       notifyAll();
     }
   }
@@ -269,14 +250,11 @@ final class LogStateMachine extends BaseStateMachine {
   /** The state in memory is intact, so it can replace a snapshot that has been damaged since. */
   void renewSnapshotIfLost() throws IOException {
     synchronized (writingSnapshot) {
-      SingleFileSnapshotInfo old = storage.getLatestSnapshot();
-      if (old != null && new SnapshotFile(disk, old.getFile().getPath()).isLost()) {
+      Optional<Path> lost = files.lostSnapshot();
+      if (lost.isPresent()) {
         writeSnapshot();
-        // A new storage, since the old one would keep its digest for a snapshot of the same index.
-        SimpleStateMachineStorage renewed = new SimpleStateMachineStorage();
-        renewed.init(Objects.requireNonNull(files));
-        storage = renewed;
-        LOG.warn("{} was damaged, and has been written anew.", old.getFile().getPath());
+        files.forgetDigests();
+        LOG.warn("{} was damaged, and has been written anew.", lost.get());
       }
     }
   }
@@ -288,40 +266,12 @@ final class LogStateMachine extends BaseStateMachine {
       last = getLastAppliedTermIndex();
       encoded = ControlCodec.encode(state);
     }
-    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    try {
-      new SnapshotFile(disk, file.toPath()).write(encoded);
-    } catch (NearjoinException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    FileInfo written = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(written, last));
+    files.write(encoded, last);
     return last.getIndex();
   }
 
   @Override
   public StateMachineStorage getStateMachineStorage() {
-    return storage;
-  }
-
-  /**
-   * Ratis never syncs a snapshot that it has received. After the pause it moves the files into
-   * place, deletes the older snapshots and purges the log, so a power cut could leave none intact.
-   */
-  private void syncArrivedSnapshot() {
-    Path folder = folders().getTmpDir().toPath();
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.toList()) {
-        try (FileChannel channel = disk.open(file)) {
-          channel.force(true);
-        }
-      }
-    } catch (IOException e) {
-      throw DiskErrors.cannotWrite(folder, e);
-    }
-  }
-
-  private RaftStorageDirectory folders() {
-    return Objects.requireNonNull(files).getStorageDir();
+    return files.snapshots();
   }
 }
