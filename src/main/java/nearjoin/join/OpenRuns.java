@@ -28,7 +28,7 @@ public interface OpenRuns {
   void publishInterim(Interim interim) throws InterruptedException;
 
   /** Tells the status view where the work stands. It is not logged, and costs nothing. */
-  void report(Standing standing);
+  void report(Status standing);
 
   /** A published run, with what its {@link Join.Outcome} left. */
   record Base(long run, Result result, byte[] checkpoint) {}
@@ -80,5 +80,5 @@ public interface OpenRuns {
    * @param detail a sentence or two on who is working, how far they are, and how long it may take
    * @param awaited the offices that do not answer, each with the reason
    */
-  record Standing(String phase, String detail, List<String> owners, Map<String, String> awaited) {}
+  record Status(String phase, String detail, List<String> owners, Map<String, String> awaited) {}
 }

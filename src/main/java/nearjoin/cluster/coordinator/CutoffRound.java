@@ -57,7 +57,7 @@ final class CutoffRound {
                         office,
                         overlapping
                             ? board.waitOut(office, request)
-                            : board.insist(office, request));
+                            : board.retryUntilSuccess(office, request));
                     unanswered.countDown();
                     return null;
                   }));

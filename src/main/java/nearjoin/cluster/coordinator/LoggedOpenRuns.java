@@ -74,9 +74,8 @@ record LoggedOpenRuns(
   }
 
   @Override
-  public void report(Standing standing) {
-    board.report(
-        standing, voter.log().read(state -> state.runs().withoutCutoff(attempt).isEmpty()));
+  public void report(Status status) {
+    board.report(status, voter.log().read(state -> state.runs().withoutCutoff(attempt).isEmpty()));
   }
 
   private Window window(LogState state) {

@@ -63,17 +63,20 @@ final class ProgressBoard implements Waits {
   }
 
   /** The join works on the cutoffs that are in, but a run is shown in its earliest open phase. */
-  synchronized void report(OpenRuns.Standing standing, boolean hasAllCutoffs) {
-    phase = hasAllCutoffs ? standing.phase() : CUTOFF;
-    detail = standing.detail();
-    owners = standing.owners();
-    awaitedByJoin.keySet().retainAll(standing.awaited().keySet());
-    standing
+  synchronized void report(OpenRuns.Status status, boolean hasAllCutoffs) {
+    phase = hasAllCutoffs ? status.phase() : CUTOFF;
+    detail = status.detail();
+    owners = status.owners();
+    awaitedByJoin.keySet().retainAll(status.awaited().keySet());
+    status
         .awaited()
         .forEach((office, reason) -> note(awaitedByJoin, office, reason, context.clock().millis()));
   }
 
-  /** Like {@link #insist}, for an office without which all other work goes on, whatever ails it. */
+  /**
+   * Like {@link #retryUntilSuccess}, for an office without which all other work goes on, whatever
+   * ails it.
+   */
   <T> T waitOut(String office, RetryPolicy.Request<T> request) throws InterruptedException {
     long sinceMillis = context.clock().millis();
     long sinceNanos = System.nanoTime();
@@ -97,7 +100,8 @@ final class ProgressBoard implements Waits {
 
   /** Repeats a request to a node while that can help, and names the node as awaited meanwhile. */
   @Override
-  public <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
+  public <T> T retryUntilSuccess(String node, RetryPolicy.Request<T> request)
+      throws InterruptedException {
     long sinceMillis = context.clock().millis();
     T answer =
         context

@@ -13,7 +13,7 @@ public final class BackgroundTask implements AutoCloseable {
 
   private final Thread thread;
   private final Semaphore wakeUps = new Semaphore(0);
-  private volatile @Nullable String trouble;
+  private volatile @Nullable String lastError;
 
   /** One turn of the task. */
   public interface Step {
@@ -35,8 +35,8 @@ public final class BackgroundTask implements AutoCloseable {
   }
 
   /** Why the last step failed, if it did. */
-  public @Nullable String trouble() {
-    return trouble;
+  public @Nullable String lastError() {
+    return lastError;
   }
 
   @Override
@@ -69,7 +69,7 @@ public final class BackgroundTask implements AutoCloseable {
         if (tryOnce(step)) {
           wakeUps.acquire();
         }
-        failures = trouble == null ? 0 : failures + 1;
+        failures = lastError == null ? 0 : failures + 1;
         Thread.sleep(new RetryPolicy(timing.pause(), timing.election()).pause(failures));
       }
     } catch (InterruptedException e) {
@@ -80,15 +80,15 @@ public final class BackgroundTask implements AutoCloseable {
   private boolean tryOnce(Step step) throws InterruptedException {
     try {
       boolean done = step.take();
-      trouble = null;
+      lastError = null;
       return done;
     } catch (RuntimeException e) {
       String message = e instanceof NearjoinException ? e.getMessage() : e.toString();
-      if (message != null && !message.equals(trouble)) {
+      if (message != null && !message.equals(lastError)) {
         Throwable unexpected = e instanceof NearjoinException ? null : e;
         LOG.log(Level.INFO, Thread.currentThread().getName() + ": " + message, unexpected);
       }
-      trouble = message;
+      lastError = message;
       return false;
     }
   }

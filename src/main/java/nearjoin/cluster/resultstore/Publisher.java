@@ -147,7 +147,7 @@ public record Publisher(ResultStore store, Waits waits) {
 
   /** A full disk holds a run up until there is room, and does not fail it. */
   private <T> T onOwnDisk(RetryPolicy.Request<T> work) throws InterruptedException {
-    return waits.insist(store.context().self(), work);
+    return waits.retryUntilSuccess(store.context().self(), work);
   }
 
   private static Result resultOf(Optional<Base> base) {

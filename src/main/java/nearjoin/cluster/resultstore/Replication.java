@@ -31,7 +31,9 @@ public record Replication(StoreContext context, Waits waits) {
         for (String voter : voters) {
           var _ =
               copies.submit(
-                  () -> waits.insist(voter, () -> ask(voter, hold, holding, tried, firstTries)));
+                  () ->
+                      waits.retryUntilSuccess(
+                          voter, () -> ask(voter, hold, holding, tried, firstTries)));
         }
         awaitMajority(copies, voters.size());
         var _ =

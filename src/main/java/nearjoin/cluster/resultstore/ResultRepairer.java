@@ -23,7 +23,7 @@ public final class ResultRepairer implements AutoCloseable {
 
   /** Why the store may be incomplete, if it may. */
   public Optional<String> obstacle() {
-    return Optional.ofNullable(task.trouble())
+    return Optional.ofNullable(task.lastError())
         .or(() -> secured == null ? Optional.of("It is checking its results.") : Optional.empty());
   }
 

@@ -6,7 +6,7 @@ import nearjoin.config.Timing;
 /** How a caller waits for a voter, and shows that it does. */
 public interface Waits {
   /** Repeats a request to a node while that can help. */
-  <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException;
+  <T> T retryUntilSuccess(String node, RetryPolicy.Request<T> request) throws InterruptedException;
 
   /** The node is no longer waited for. */
   void arrived(String node);
@@ -15,7 +15,8 @@ public interface Waits {
   static Waits briefly(Timing timing) {
     return new Waits() {
       @Override
-      public <T> T insist(String node, RetryPolicy.Request<T> request) throws InterruptedException {
+      public <T> T retryUntilSuccess(String node, RetryPolicy.Request<T> request)
+          throws InterruptedException {
         return timing.retries().within(timing.leaderWait(), request);
       }
 

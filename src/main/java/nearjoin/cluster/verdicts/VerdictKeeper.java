@@ -52,7 +52,7 @@ public final class VerdictKeeper implements AutoCloseable {
   public Optional<String> obstacle() {
     return securedVersion >= 0 && securedVersion == head().filesVersion()
         ? indexer.obstacle()
-        : Optional.ofNullable(filing.trouble())
+        : Optional.ofNullable(filing.lastError())
             .or(() -> Optional.of("It is checking its verdicts.").filter(_ -> securedVersion < 0));
   }
 

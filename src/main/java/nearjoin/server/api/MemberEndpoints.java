@@ -70,8 +70,8 @@ final class MemberEndpoints {
   }
 
   private Response replaceVoter(Request request) throws IOException, InterruptedException {
-    Replacement seat = request.json(Replacement.class);
-    control.replaceVoter(seat.leaving, seat.joining);
+    Replacement change = request.json(Replacement.class);
+    control.replaceVoter(change.leaving, change.joining);
     return members();
   }
 

@@ -10,9 +10,9 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.records.store.Position;
+import nearjoin.server.node.MachineHealth;
+import nearjoin.server.node.MachineHealth.DiskSpace;
 import nearjoin.server.node.Node;
-import nearjoin.server.node.Vitals;
-import nearjoin.server.node.Vitals.DiskSpace;
 
 /** Prometheus metrics. Those of runs are apart, since they cost a call to the leader. */
 final class MetricsEndpoints {
@@ -56,7 +56,7 @@ final class MetricsEndpoints {
         .toResponse();
   }
 
-  private static MetricsText ofMachine(Vitals vitals) {
+  private static MetricsText ofMachine(MachineHealth vitals) {
     MetricsText metrics =
         new MetricsText()
             .gaugeBy(

@@ -50,7 +50,8 @@ record ResultQuery(Request request) {
 
   Selection selection(Review review) {
     Show show = request.choice("show", Show.values()).orElse(Show.ALL);
-    Optional<Selection.Standing> verdict = request.choice("verdict", Selection.Standing.values());
+    Optional<Selection.VerdictFilter> verdict =
+        request.choice("verdict", Selection.VerdictFilter.values());
     if (show == Show.UNREVIEWED && verdict.isPresent()) {
       throw Request.badInput("The query takes 'show=unreviewed' or 'verdict', not both.");
     }
@@ -64,7 +65,7 @@ record ResultQuery(Request request) {
                 .map(Long::intValue)
                 .orElse(Selection.ABOVE_ALL_SCORES),
             show == Show.NEW,
-            show == Show.UNREVIEWED ? Optional.of(Selection.Standing.NONE) : verdict,
+            show == Show.UNREVIEWED ? Optional.of(Selection.VerdictFilter.NONE) : verdict,
             request.query("assignee"),
             request.number("min_size").orElse(2L),
             request.number("max_size").orElse(Long.MAX_VALUE))

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DuplicateGuard implements AutoCloseable {
   /** Asks the observer. Both answer whether the claimant is the process at the office's address. */
-  static final Call<Claim, Boolean> WITNESS =
+  static final Call<Claim, Boolean> OBSERVE =
       new Call<>(Route.toAnyProcess(37, "members"), Claim.class, Boolean.class);
 
   static final Call<Claim, Boolean> IDENTIFY =
@@ -64,7 +64,7 @@ final class DuplicateGuard implements AutoCloseable {
     this.context = context;
     this.roster = roster;
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
-    WITNESS.serve(
+    OBSERVE.serve(
         forMembers,
         (office, claim) ->
             IDENTIFY.ask(context.transport(), office, claim, context.timing().briefPatience()));
@@ -174,7 +174,7 @@ final class DuplicateGuard implements AutoCloseable {
   private void ask(String observer) throws InterruptedException {
     Claim claim = new Claim(process, duplicate ? whereabouts() : null);
     duplicate =
-        !WITNESS.ask(context.transport(), observer, claim, context.timing().briefPatience());
+        !OBSERVE.ask(context.transport(), observer, claim, context.timing().briefPatience());
     known = true;
     if (!duplicate) {
       home.confirm();

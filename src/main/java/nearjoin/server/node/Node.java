@@ -34,7 +34,7 @@ public final class Node implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Node.class.getName());
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
-  private final NodeContext parts;
+  private final NodeContext context;
   private final RecordStore store;
   private final OfficeInputs inputs;
   private final TrafficMeter meter;
@@ -45,20 +45,20 @@ public final class Node implements AutoCloseable {
   private final Audits audits;
   private final Trials trials;
   private final ClusterCredentials credentials;
-  private final VitalsProbe vitals;
+  private final MachineProbe vitals;
   private final Peering peering;
 
   /** The transport stays the caller's to close. */
-  public Node(NodeContext parts) {
-    this.parts = parts;
-    KnownRoster roster = new KnownRoster(parts);
-    AnyVoter voters = new AnyVoter(parts, roster);
-    meter = new TrafficMeter(office(), parts.traffic());
+  public Node(NodeContext context) {
+    this.context = context;
+    KnownRoster roster = new KnownRoster(context);
+    AnyVoter voters = new AnyVoter(context, roster);
+    meter = new TrafficMeter(office(), context.traffic());
     store =
         own(
             RecordStore.open(
-                parts.disk(), parts.stamp(), List.of(parts.storeFolder(), parts.mirror())));
-    inputs = OfficeInputs.open(parts, store);
+                context.disk(), context.stamp(), List.of(context.storeFolder(), context.mirror())));
+    inputs = OfficeInputs.open(context, store);
     own(new CarrierGuard(CarrierGuard.STALL));
     AuthorizingTransport.Screen membersOnly =
         caller -> {
@@ -70,32 +70,32 @@ public final class Node implements AutoCloseable {
     duplicates =
         own(
             new DuplicateGuard(
-                parts,
+                context,
                 roster,
-                new HomeMachine(parts, !knownDisk),
-                new AuthorizingTransport(parts.transport(), membersOnly)));
-    Transport guarded = new GuardedTransport(parts.transport(), duplicates);
+                new HomeMachine(context, !knownDisk),
+                new AuthorizingTransport(context.transport(), membersOnly)));
+    Transport guarded = new GuardedTransport(context.transport(), duplicates);
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
     try {
-      joins = own(parts.joinFactory().create(parts, forMembers, store));
+      joins = own(context.joinFactory().create(context, forMembers, store));
     } catch (RuntimeException e) {
       close();
       throw e;
     }
-    voterRole = own(new VoterLifecycle(parts, guarded, roster, meter, joins));
-    gate = own(new WriteGate(parts, store, roster, voters, duplicates, knownDisk));
-    own(new PositionLodger(parts, store, gate, voters));
-    credentials = new ClusterCredentials(parts, roster, voters, voterRole);
-    control = new NodeControl(parts, roster, voters, voterRole);
-    new OfficeRpcHandlers(parts, store, gate, roster, meter, inputs)
-        .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
-    new ErasureRpcHandlers(parts, store, gate, joins)
-        .serve(new AuthorizingTransport(parts.transport(), roster::requireVoter));
-    vitals = new VitalsProbe(parts);
-    Transport forVoters = new AuthorizingTransport(parts.transport(), roster::requireVoter);
-    audits = own(new Audits(forVoters, store, parts.traffic(), parts.timing()));
-    trials = own(new Trials(forVoters, store, parts.traffic(), parts.timing()));
+    voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins));
+    gate = own(new WriteGate(context, store, roster, voters, duplicates, knownDisk));
+    own(new PositionReporter(context, store, gate, voters));
+    credentials = new ClusterCredentials(context, roster, voters, voterRole);
+    control = new NodeControl(context, roster, voters, voterRole);
+    new OfficeRpcHandlers(context, store, gate, roster, meter, inputs)
+        .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
+    new ErasureRpcHandlers(context, store, gate, joins)
+        .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
+    vitals = new MachineProbe(context);
+    Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);
+    audits = own(new Audits(forVoters, store, context.traffic(), context.timing()));
+    trials = own(new Trials(forVoters, store, context.traffic(), context.timing()));
     peering =
         new Peering(forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster);
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
   }
 
   public String office() {
-    return parts.office();
+    return context.office();
   }
 
   public Control control() {
@@ -161,7 +161,7 @@ public final class Node implements AutoCloseable {
     return peering;
   }
 
-  public VitalsProbe vitals() {
+  public MachineProbe vitals() {
     return vitals;
   }
 
@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
   }
 
   public Traffic traffic() {
-    return parts.traffic();
+    return context.traffic();
   }
 
   public void requireVoter() throws InterruptedException {
@@ -235,7 +235,7 @@ public final class Node implements AutoCloseable {
 
   private Health health() {
     long run = meter.markedRun();
-    Vitals machine = vitals.read();
+    MachineHealth machine = vitals.read();
     return new Health(
         store.position(),
         // A full disk is no obstacle: the node still serves reads, and must be sent the next write.

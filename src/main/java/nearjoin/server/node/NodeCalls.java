@@ -58,7 +58,7 @@ final class NodeCalls {
       @JsonProperty("run") long run,
       @JsonProperty("sentInRun") long sentInRun,
       @JsonProperty("sources") Map<String, Long> sources,
-      @JsonProperty("vitals") Vitals vitals,
+      @JsonProperty("vitals") MachineHealth vitals,
       @JsonProperty("overview") @Nullable Overview overview) {}
 
   /** The runs as one voter sees them, unconfirmed. */

@@ -124,7 +124,7 @@ record StatusRound(Roster roster, Replies<Health> health) {
   }
 
   private static List<String> warnings(
-      String office, Vitals vitals, Overview overview, long usualClock) {
+      String office, MachineHealth vitals, Overview overview, long usualClock) {
     List<String> warnings = new ArrayList<>(vitals.warnings());
     if (Math.abs(vitals.clockMillis() - usualClock) > CLOCK_TOLERANCE.toMillis()) {
       warnings.add(

@@ -165,7 +165,7 @@ final class VoterLifecycle implements AutoCloseable {
 
   private String whyAbsent() {
     return Optional.ofNullable(whyHalted)
-        .or(() -> Optional.ofNullable(task.trouble()))
+        .or(() -> Optional.ofNullable(task.lastError()))
         .orElse(parts.office() + " is opening the run log.");
   }
 }

@@ -37,8 +37,8 @@ final class ClusterFilters {
             .forEach(range -> clusters.clear(range.from(), range.to()));
   }
 
-  static ClusterFilter standing(Selection.Standing standing, Verdicts verdicts) {
-    if (standing == Selection.Standing.NONE) {
+  static ClusterFilter standing(Selection.VerdictFilter standing, Verdicts verdicts) {
+    if (standing == Selection.VerdictFilter.NONE) {
       return verdicts.unreviewed();
     }
     Verdict.Finding finding = Verdict.Finding.valueOf(standing.name());

@@ -24,14 +24,14 @@ public record Selection(
     int leastPercent,
     int belowPercent,
     boolean onlyNew,
-    Optional<Standing> verdict,
+    Optional<VerdictFilter> verdict,
     Optional<String> assignee,
     long leastSize,
     long mostSize) {
   public static final int ABOVE_ALL_SCORES = 101;
 
   /** What was made of a whole cluster. */
-  public enum Standing {
+  public enum VerdictFilter {
     NONE,
     DUPLICATE,
     DISTINCT,

@@ -44,7 +44,7 @@ public final class LoneVoter {
   private static final Waits NO_WAITS =
       new Waits() {
         @Override
-        public <T> T insist(String node, RetryPolicy.Request<T> request)
+        public <T> T retryUntilSuccess(String node, RetryPolicy.Request<T> request)
             throws InterruptedException {
           return request.make();
         }

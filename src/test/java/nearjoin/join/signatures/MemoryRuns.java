@@ -37,7 +37,7 @@ final class MemoryRuns implements OpenRuns {
 
   final List<Published> published = new CopyOnWriteArrayList<>();
   final List<Offered> offered = new CopyOnWriteArrayList<>();
-  volatile Standing standing = new Standing("", "", List.of(), Map.of());
+  volatile Status standing = new Status("", "", List.of(), Map.of());
 
   private final List<Run> open = new ArrayList<>();
   private final Map<String, byte[]> kept = new ConcurrentHashMap<>();
@@ -135,7 +135,7 @@ final class MemoryRuns implements OpenRuns {
   }
 
   @Override
-  public void report(Standing now) {
+  public void report(Status now) {
     standing = now;
   }
 

@@ -26,9 +26,10 @@ class VitalsTest {
         .containsExactly("Its certificate expires at 1970-01-30T00:00:00Z. Renew it.");
   }
 
-  private static Vitals vitals(long freeBytes, int certificateDays) {
-    Vitals.DiskSpace disk = new Vitals.DiskSpace("data", "/data", freeBytes, 100 * GIB);
-    return new Vitals(
+  private static MachineHealth vitals(long freeBytes, int certificateDays) {
+    MachineHealth.DiskSpace disk =
+        new MachineHealth.DiskSpace("data", "/data", freeBytes, 100 * GIB);
+    return new MachineHealth(
         Release.THIS, 0, List.of(disk), false, Duration.ofDays(certificateDays).toMillis());
   }
 }

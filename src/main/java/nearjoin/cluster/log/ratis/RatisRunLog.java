@@ -148,7 +148,8 @@ public final class RatisRunLog implements RunLog {
     }
     return caughtUp && read(LogState::founded)
         ? Optional.empty()
-        : Optional.ofNullable(catchingUp.trouble()).or(() -> Optional.of("It waits for a leader."));
+        : Optional.ofNullable(catchingUp.lastError())
+            .or(() -> Optional.of("It waits for a leader."));
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
-import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
@@ -70,7 +70,7 @@ final class Cells implements AutoCloseable {
   /**
    * @param covered for each office, the cuts that its statement covers
    */
-  void follow(OpenRuns.Window window, Baseline base, List<List<Cut>> covered, boolean more)
+  void follow(OpenRuns.Window window, Baseline base, List<List<LoggedCutoff>> covered, boolean more)
       throws InterruptedException {
     for (int cell = 0; cell < clients.size(); cell++) {
       moveIfDue(cell, window, covered);
@@ -145,7 +145,7 @@ final class Cells implements AutoCloseable {
     return new CellClient(node, mailbox, accounts, cell, layout.owner(cell), onChange);
   }
 
-  private void moveIfDue(int cell, OpenRuns.Window window, List<List<Cut>> covered)
+  private void moveIfDue(int cell, OpenRuns.Window window, List<List<LoggedCutoff>> covered)
       throws InterruptedException {
     CellAccount account = accounts.cells.get(cell);
     String owner = layout.owner(cell);

@@ -13,8 +13,8 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import nearjoin.join.shared.VersionId;
-import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.results.Blocks;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.OfficeRecords;
@@ -36,12 +36,12 @@ import org.jspecify.annotations.Nullable;
 final class DeltaBuilder {
   private final Accounts accounts;
   private final Baseline base;
-  private final List<List<Cut>> cuts;
+  private final List<List<LoggedCutoff>> cuts;
   private final List<FindingsPage.Pairs> keptFromBase = new ArrayList<>();
   private final LongObjectHashMap<RecordRef> fromBase = new LongObjectHashMap<>();
 
   /** Each office's cuts begin with that of the first open run. */
-  DeltaBuilder(Accounts accounts, Baseline base, List<List<Cut>> cuts) {
+  DeltaBuilder(Accounts accounts, Baseline base, List<List<LoggedCutoff>> cuts) {
     this.accounts = accounts;
     this.base = base;
     this.cuts = cuts;
@@ -147,7 +147,7 @@ final class DeltaBuilder {
 
   /** Whether a listed version is still alive at its own office's last cut. */
   private boolean isCurrent(long version) {
-    List<Cut> own = cuts.get(VersionId.office(version));
+    List<LoggedCutoff> own = cuts.get(VersionId.office(version));
     return own.isEmpty() || isAlive(version, own.size());
   }
 
@@ -192,7 +192,7 @@ final class DeltaBuilder {
       if (group.baseBlocks().size() > 1
           || members.length > (group.baseBlocks().isEmpty() ? 1 : 0)) {
         List<String> pivot =
-            Needs.pivotOf(group, members, accounts, base, _ -> false).orElseThrow();
+            MissingRecords.pivotOf(group, members, accounts, base, _ -> false).orElseThrow();
         List<ResultDelta.Member> added =
             Arrays.stream(members)
                 .mapToObj(version -> Objects.requireNonNull(tokensOf(version)).around(pivot))

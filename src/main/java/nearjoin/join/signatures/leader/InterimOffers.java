@@ -72,7 +72,7 @@ final class InterimOffers {
   }
 
   private boolean owesNames(int office) {
-    return rules.stream().anyMatch(rule -> rule.naming.owes(office));
+    return rules.stream().anyMatch(rule -> rule.idFetcher.owes(office));
   }
 
   /** Cells are numbered through all rules. */

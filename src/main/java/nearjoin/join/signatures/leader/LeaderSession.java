@@ -60,13 +60,13 @@ final class LeaderSession implements AutoCloseable {
       }
       boolean ownersRest = !more && all(rule -> rule.cells.areAtRest());
       if (ownersRest) {
-        rules.forEach(rule -> rule.naming.ask(window.runs().getFirst().number(), rule.covered));
+        rules.forEach(rule -> rule.idFetcher.ask(window.runs().getFirst().number(), rule.covered));
       }
       OptionalInt complete = completeRun();
       if (complete.isPresent()) {
         return Optional.of(complete(complete.getAsInt()));
       }
-      boolean named = ownersRest && all(rule -> rule.naming.isAtRest());
+      boolean named = ownersRest && all(rule -> rule.idFetcher.isAtRest());
       boolean preparing = !all(rule -> !rule.statements.isWorking());
       report(preparing, more);
       interims.offerIfDue(window, named);
@@ -128,7 +128,7 @@ final class LeaderSession implements AutoCloseable {
   private OverlappingJoin.Completed complete(int index) throws InterruptedException {
     long run = window.runs().get(index).number();
     runs.report(
-        new OpenRuns.Standing(
+        new OpenRuns.Status(
             timeline.reach(Timeline.Phase.RESULT).toString(), "", owners(), Map.of()));
     int[] reached = window.offices().stream().mapToInt(_ -> index + 1).toArray();
     Map<String, ResultDelta> deltas = cores.compute(() -> RuleSession.deltas(rules, reached));
@@ -142,7 +142,7 @@ final class LeaderSession implements AutoCloseable {
   private void report(boolean preparing, boolean more) {
     Map<String, String> awaited = new TreeMap<>();
     for (RuleSession rule : rules) {
-      awaited.putAll(rule.naming.awaited());
+      awaited.putAll(rule.idFetcher.awaited());
       awaited.putAll(rule.cells.awaited());
       awaited.putAll(rule.statements.awaited());
     }
@@ -160,7 +160,7 @@ final class LeaderSession implements AutoCloseable {
                 ? Timeline.Phase.CUTOFF
                 : preparing ? Timeline.Phase.SIGNATURES : earliest);
     runs.report(
-        new OpenRuns.Standing(phase.toString(), Timeline.detail(rules, window), owners(), awaited));
+        new OpenRuns.Status(phase.toString(), Timeline.detail(rules, window), owners(), awaited));
   }
 
   private List<String> owners() {

@@ -36,11 +36,11 @@ final class MemberFetch {
   private final Deque<Pending> pending = new ArrayDeque<>();
 
   /** The members ascend. Those of one block have the very same pivot, unless that is empty. */
-  MemberFetch(String office, long cutHash, List<Needs.Member> members) {
+  MemberFetch(String office, long cutHash, List<MissingRecords.Member> members) {
     this.office = office;
     this.cutHash = cutHash;
     IdentityHashMap<List<String>, LongArrayList> byPivot = new IdentityHashMap<>();
-    for (Needs.Member member : members) {
+    for (MissingRecords.Member member : members) {
       if (member.pivot().isEmpty()) {
         pending.add(new Pending(List.of(), new long[] {member.name()}));
       } else {

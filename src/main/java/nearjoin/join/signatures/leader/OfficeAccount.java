@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
-import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.CutStatement;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.OfficeStatement;
 
 /** What one office has told this leader: what it owes, and which of its names have died. */
@@ -17,7 +17,7 @@ final class OfficeAccount {
   final NamedVersions named = new NamedVersions();
   private final List<CutStatement> cuts = new ArrayList<>();
   private final LongLongHashMap deaths = new LongLongHashMap();
-  private List<Cut> stated = List.of();
+  private List<LoggedCutoff> stated = List.of();
   private long lineage;
 
   /** The statement no longer holds, since the office has lost something. */
@@ -28,7 +28,7 @@ final class OfficeAccount {
   }
 
   /** Returns whether the office has begun another lineage than the one stated before. */
-  boolean accept(List<Cut> asked, OfficeStatement statement) {
+  boolean accept(List<LoggedCutoff> asked, OfficeStatement statement) {
     boolean another = lineage != 0 && lineage != statement.lineage();
     if (!statement.appends()) {
       cuts.clear();
@@ -56,17 +56,17 @@ final class OfficeAccount {
   }
 
   /** The cuts that the office has logged for the open runs. */
-  List<Cut> cutsIn(OpenRuns.Window window) {
-    List<Cut> logged = new ArrayList<>();
+  List<LoggedCutoff> cutsIn(OpenRuns.Window window) {
+    List<LoggedCutoff> logged = new ArrayList<>();
     for (OpenRuns.Run run : window.runs()) {
       Optional.ofNullable(run.cutoffs().get(office))
-          .ifPresent(it -> logged.add(new Cut(run.number(), it)));
+          .ifPresent(it -> logged.add(new LoggedCutoff(run.number(), it)));
     }
     return logged;
   }
 
   /** Those of them that its statement covers. A cut with no write since the last needs no other. */
-  List<Cut> coveredIn(OpenRuns.Window window) {
+  List<LoggedCutoff> coveredIn(OpenRuns.Window window) {
     return stated.isEmpty()
         ? List.of()
         : cutsIn(window).stream()
@@ -78,9 +78,9 @@ final class OfficeAccount {
             .toList();
   }
 
-  Assignment.Owed owed(int cell, List<Cut> covered) {
+  Assignment.Owed owed(int cell, List<LoggedCutoff> covered) {
     List<Assignment.Head> heads = new ArrayList<>();
-    for (Cut cut : covered) {
+    for (LoggedCutoff cut : covered) {
       long hash = inForceAt(cut.run()).orElseThrow().heads()[cell];
       if (!heads.isEmpty() && heads.getLast().hash() == hash) {
         heads.removeLast();
@@ -123,7 +123,7 @@ final class OfficeAccount {
   }
 
   /** A name is the sequence number of a version, which no earlier cut had. */
-  boolean isAliveAt(long name, Cut cut) {
+  boolean isAliveAt(long name, LoggedCutoff cut) {
     return name <= cut.position().sequence() && !isDeadBy(name, cut.run());
   }
 }

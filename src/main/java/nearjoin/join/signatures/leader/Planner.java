@@ -66,7 +66,7 @@ record Planner(SignatureContext node, OpenRuns runs) {
       NavigableMap<String, Position> cutoffs = new TreeMap<>(window.runs().getFirst().cutoffs());
       boolean patient = System.nanoTime() - startNanos < node.timing().patience().toNanos();
       if (cutoffs.size() >= (patient ? ENOUGH_OFFICES * window.offices().size() : 1)) {
-        runs.report(new OpenRuns.Standing("plan", "", List.of(), Map.of()));
+        runs.report(new OpenRuns.Status("plan", "", List.of(), Map.of()));
         List<OwnerCapacity> candidates =
             bestOf(window.owners().stream().filter(cutoffs::containsKey).toList());
         if (!candidates.isEmpty()) {

@@ -74,8 +74,8 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
   }
 
   @Override
-  public void report(Standing standing) {
-    all.report(standing);
+  public void report(Status status) {
+    all.report(status);
   }
 
   private String own(String key) {

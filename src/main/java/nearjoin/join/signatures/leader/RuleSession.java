@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.join.OpenRuns;
-import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -19,11 +19,11 @@ final class RuleSession implements AutoCloseable {
   final Accounts accounts;
   final Statements statements;
   final Cells cells;
-  final Naming naming;
+  final IdFetcher idFetcher;
   private final RuleRuns runs;
 
   /** For each office, the cuts of the open runs that its statement covers. */
-  List<List<Cut>> covered = List.of();
+  List<List<LoggedCutoff>> covered = List.of();
 
   boolean changedSinceInterim = true;
 
@@ -39,7 +39,7 @@ final class RuleSession implements AutoCloseable {
     this.base = base;
     this.accounts = accounts;
     rule = runs.rule().rule();
-    naming = new Naming(node, mailbox, accounts, base, this::noteChange);
+    idFetcher = new IdFetcher(node, mailbox, accounts, base, this::noteChange);
     statements = new Statements(node, mailbox, accounts, base, liveSlots, this::noteChange);
     cells = new Cells(node, runs, mailbox, accounts, layout, this::noteChange);
   }
@@ -49,7 +49,7 @@ final class RuleSession implements AutoCloseable {
   }
 
   void askOffices(OpenRuns.Window window) {
-    List<List<Cut>> before = covered;
+    List<List<LoggedCutoff>> before = covered;
     covered = accounts.offices.stream().map(office -> office.coveredIn(window)).toList();
     if (!covered.equals(before)) {
       noteChange();
@@ -64,7 +64,7 @@ final class RuleSession implements AutoCloseable {
             .allMatch(
                 office ->
                     index < covered.get(office).size()
-                        && naming.hasAll(office, covered.get(office).get(index)));
+                        && idFetcher.hasAll(office, covered.get(office).get(index)));
   }
 
   /** By rule, with each office as of so many of the open runs. */
@@ -73,7 +73,7 @@ final class RuleSession implements AutoCloseable {
   }
 
   private ResultDelta delta(int[] reached) {
-    List<List<Cut>> cuts =
+    List<List<LoggedCutoff>> cuts =
         IntStream.range(0, reached.length)
             .mapToObj(office -> covered.get(office).subList(0, reached[office]))
             .toList();
@@ -93,11 +93,11 @@ final class RuleSession implements AutoCloseable {
   public void close() {
     statements.close();
     cells.close();
-    naming.close();
+    idFetcher.close();
   }
 
   private void noteChange() {
-    naming.outdate();
+    idFetcher.outdate();
     changedSinceInterim = true;
   }
 }

@@ -26,7 +26,7 @@ public record PrepareRequest(
     long baseRun,
     long baseHash,
     long known,
-    List<Cut> cuts,
+    List<LoggedCutoff> cuts,
     long liveSlots) {
 
   public byte[] encode() {
@@ -48,7 +48,7 @@ public record PrepareRequest(
             in.number(),
             in.fixed(Long.BYTES),
             in.fixed(Long.BYTES),
-            in.list(() -> new Cut(in.number(), Position.read(in))),
+            in.list(() -> new LoggedCutoff(in.number(), Position.read(in))),
             in.remaining() == 0 ? 1 : in.number());
     if (request.cuts.isEmpty()) {
       throw ByteReader.malformed("a request to prepare for no run");

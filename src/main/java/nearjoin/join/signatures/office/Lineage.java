@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
-import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.Gaps;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
@@ -38,13 +38,13 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
   }
 
   /** One cut, with its encoded {@link Deaths}. */
-  record Entry(Cut cut, long hash, Blob deaths) {
+  record Entry(LoggedCutoff cut, long hash, Blob deaths) {
     long run() {
       return cut.run();
     }
   }
 
-  static Lineage begin(long settings, long baseRun, Cut first, ManifestFolder files) {
+  static Lineage begin(long settings, long baseRun, LoggedCutoff first, ManifestFolder files) {
     long id = Nonce.next();
     Entry entry = new Entry(first, hash(id, first), putDeaths(Deaths.NONE, files));
     return new Lineage(id, settings, baseRun, List.of(entry), files.put(Aliases.NONE.encode()));
@@ -80,7 +80,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
         id, settings, run, kept, files.put(aliases(files).withoutDeadBy(run).encode()));
   }
 
-  Lineage with(Cut cut, Deaths deaths, Aliases now, ManifestFolder files) {
+  Lineage with(LoggedCutoff cut, Deaths deaths, Aliases now, ManifestFolder files) {
     List<Entry> all = new ArrayList<>(entries);
     all.add(new Entry(cut, hash(entries.getLast().hash(), cut), putDeaths(deaths, files)));
     return new Lineage(id, settings, baseRun, all, files.put(now.encode()));
@@ -116,7 +116,9 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
         in.number(),
         in.number(),
         in.list(
-            () -> new Entry(new Cut(in.number(), Position.read(in)), in.number(), Blob.read(in))),
+            () ->
+                new Entry(
+                    new LoggedCutoff(in.number(), Position.read(in)), in.number(), Blob.read(in))),
         Blob.read(in));
   }
 
@@ -125,7 +127,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
         || (later.incarnation() == earlier.incarnation() && later.sequence() > earlier.sequence());
   }
 
-  private static long hash(long before, Cut cut) {
+  private static long hash(long before, LoggedCutoff cut) {
     return Hashes.digest(
         cut.position().write(new ByteWriter().number(before).number(cut.run())).toBytes());
   }

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.plan.Plan;
@@ -50,8 +50,8 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
   private OfficeState advance(OfficeState state) {
     Lineage lineage = state.lineage();
     int known = lineage.entries().size();
-    for (Cut cut : request.cuts()) {
-      Cut last = lineage.entries().getLast().cut();
+    for (LoggedCutoff cut : request.cuts()) {
+      LoggedCutoff last = lineage.entries().getLast().cut();
       if (cut.run() > last.run() && !cut.position().equals(last.position())) {
         lineage = new Rewrites(node.snapshots(), plan.settings(), files).advance(lineage, cut);
       }

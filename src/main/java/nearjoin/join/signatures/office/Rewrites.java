@@ -9,7 +9,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.shared.Ids;
 import nearjoin.join.shared.TokenisingScan;
-import nearjoin.join.signatures.messages.Cut;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshot;
@@ -25,7 +25,7 @@ import nearjoin.records.tokens.Tokeniser;
 record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
   private record Content(long sequence, long idHash, long hash, boolean hasTokens) {}
 
-  Lineage advance(Lineage lineage, Cut cut) {
+  Lineage advance(Lineage lineage, LoggedCutoff cut) {
     Position before = lineage.entries().getLast().cut().position();
     Snapshot now = store.at(cut.position());
     long[] died = now.diedAfter(before.sequence());

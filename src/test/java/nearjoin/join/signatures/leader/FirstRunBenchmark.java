@@ -22,9 +22,9 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
-import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.IdAnswers;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.records.store.Position;
@@ -85,11 +85,11 @@ final class FirstRunBenchmark {
     for (int page = 0; page < pairs / PAIRS_IN_A_PAGE; page++) {
       accounts.cells.getFirst().pages.add(findings(random, positions));
     }
-    Needs needs = new Needs(accounts, NOTHING, 1, _ -> false);
+    MissingRecords needs = new MissingRecords(accounts, NOTHING, 1, _ -> false);
     IntStream.range(0, OFFICES.size())
         .parallel()
         .forEach(at -> giveIds(accounts.offices.get(at), needs.byOffice.get(at).ids()));
-    Cut all = new Cut(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
+    LoggedCutoff all = new LoggedCutoff(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
     return new DeltaBuilder(accounts, NOTHING, Collections.nCopies(OFFICES.size(), List.of(all)))
         .build();
   }

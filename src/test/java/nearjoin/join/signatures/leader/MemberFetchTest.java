@@ -27,7 +27,7 @@ class MemberFetchTest {
   private final Random random = new Random(3);
   private final Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
   private final List<TokenSet> records = new ArrayList<>();
-  private final List<Needs.Member> members = new ArrayList<>();
+  private final List<MissingRecords.Member> members = new ArrayList<>();
   private int mostAnswered = Integer.MAX_VALUE;
   private int requests;
   private int bytes;
@@ -119,7 +119,7 @@ class MemberFetchTest {
   }
 
   private void add(List<String> pivot, List<String> words) {
-    members.add(new Needs.Member(records.size(), pivot, false));
+    members.add(new MissingRecords.Member(records.size(), pivot, false));
     records.add(tokeniser.tokenise(Registry.fields(String.join(" ", words))));
   }
 

@@ -70,7 +70,7 @@ class MessageFuzzTest {
                 new Assignment.Owed(5, List.of(new Assignment.Head(3, -8)))));
     return Stream.of(
         Message.of(
-            new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new Cut(3, POSITION)), 5),
+            new PrepareRequest(4, -1, "a", 5, 2, 77, 0, List.of(new LoggedCutoff(3, POSITION)), 5),
             PrepareRequest::encode,
             PrepareRequest::decode),
         Message.of(

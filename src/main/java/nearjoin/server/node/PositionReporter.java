@@ -10,14 +10,14 @@ import nearjoin.records.store.RecordStore;
  * mirror have both gone back. It waits first: one message then covers a burst of writes, and none
  * is needed if a run takes its cutoff meanwhile. An office that does not write sends nothing.
  */
-final class PositionLodger implements AutoCloseable {
+final class PositionReporter implements AutoCloseable {
   private final NodeContext context;
   private final RecordStore store;
   private final WriteGate gate;
   private final AnyVoter voters;
   private final BackgroundTask task;
 
-  PositionLodger(NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters) {
+  PositionReporter(NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters) {
     this.context = context;
     this.store = store;
     this.gate = gate;

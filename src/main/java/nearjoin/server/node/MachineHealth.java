@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param certificatesEndMillis when the first of its certificates expires; null if it has none
  */
-public record Vitals(
+public record MachineHealth(
     @JsonProperty("release") Release release,
     @JsonProperty("clockMillis") long clockMillis,
     @JsonProperty("disks") List<DiskSpace> disks,

@@ -7,4 +7,4 @@ import nearjoin.records.store.Position;
  *
  * @param run the first run for which it holds; it holds until the office's next cut
  */
-public record Cut(long run, Position position) {}
+public record LoggedCutoff(long run, Position position) {}

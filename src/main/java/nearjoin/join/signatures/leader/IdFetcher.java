@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.join.signatures.messages.Cut;
 import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.join.signatures.messages.IdRequest;
+import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.runtime.Mailbox;
 import nearjoin.join.signatures.runtime.PeerCalls;
@@ -16,7 +16,7 @@ import nearjoin.join.signatures.runtime.SignatureContext;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the offices for the ids of matched records, and for the tokens of new block members. */
-final class Naming implements AutoCloseable {
+final class IdFetcher implements AutoCloseable {
   private static final int IDS_PER_REQUEST = 1 << 16;
 
   private final SignatureContext node;
@@ -24,10 +24,10 @@ final class Naming implements AutoCloseable {
   private final Baseline base;
   private final PeerCalls calls;
   private final Runnable onChange;
-  private @Nullable Needs needs;
+  private @Nullable MissingRecords needs;
   private boolean outdated = true;
 
-  Naming(
+  IdFetcher(
       SignatureContext node, Mailbox mailbox, Accounts accounts, Baseline base, Runnable onChange) {
     this.node = node;
     this.accounts = accounts;
@@ -42,13 +42,13 @@ final class Naming implements AutoCloseable {
   }
 
   /** Works in waves, since finding out what is needed reads all the findings. */
-  void ask(long firstOpenRun, List<List<Cut>> covered) {
+  void ask(long firstOpenRun, List<List<LoggedCutoff>> covered) {
     if (!calls.isQuiet()) {
       return;
     }
     if (outdated || needs == null) {
       needs =
-          new Needs(
+          new MissingRecords(
               accounts,
               base,
               firstOpenRun,
@@ -70,7 +70,7 @@ final class Naming implements AutoCloseable {
   }
 
   /** Whether the office has said all that is needed of its versions that are alive at a cut. */
-  boolean hasAll(int office, Cut cut) {
+  boolean hasAll(int office, LoggedCutoff cut) {
     OfficeAccount account = accounts.offices.get(office);
     return !outdated
         && needs != null
@@ -90,9 +90,10 @@ final class Naming implements AutoCloseable {
     calls.close();
   }
 
-  private void ask(OfficeAccount account, Needs.OfOffice owed) {
+  private void ask(OfficeAccount account, MissingRecords.OfOffice owed) {
     long cutHash = account.last().orElseThrow().hash();
-    List<Needs.Member> members = owed.members().stream().filter(it -> !it.waitsForPivot()).toList();
+    List<MissingRecords.Member> members =
+        owed.members().stream().filter(it -> !it.waitsForPivot()).toList();
     if (owed.ids().length == 0 && members.isEmpty()) {
       return;
     }

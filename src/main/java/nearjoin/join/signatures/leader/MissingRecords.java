@@ -17,7 +17,7 @@ import nearjoin.join.signatures.messages.FindingsPage;
 import org.jspecify.annotations.Nullable;
 
 /** What the offices must still say, before the findings can go into a result. */
-final class Needs {
+final class MissingRecords {
   /** Asked for all their tokens. The pivot in the result is then taken from all that are known. */
   private static final int FIRST_SAMPLES = 3;
 
@@ -38,7 +38,7 @@ final class Needs {
   /**
    * @param isAway of an office's number
    */
-  Needs(Accounts accounts, Baseline base, long firstOpenRun, IntPredicate isAway) {
+  MissingRecords(Accounts accounts, Baseline base, long firstOpenRun, IntPredicate isAway) {
     this.accounts = accounts;
     this.base = base;
     LongPredicate alive =

@@ -10,14 +10,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Release;
-import nearjoin.server.node.Vitals.DiskSpace;
+import nearjoin.server.node.MachineHealth.DiskSpace;
 
-/** Measures a node's {@link Vitals}. */
-public final class VitalsProbe {
+/** Measures a node's {@link MachineHealth}. */
+public final class MachineProbe {
   private final NodeContext context;
   private final List<Supplier<Instant>> certificateEnds = new CopyOnWriteArrayList<>();
 
-  VitalsProbe(NodeContext context) {
+  MachineProbe(NodeContext context) {
     this.context = context;
   }
 
@@ -26,8 +26,8 @@ public final class VitalsProbe {
     certificateEnds.add(end);
   }
 
-  public Vitals read() {
-    return new Vitals(
+  public MachineHealth read() {
+    return new MachineHealth(
         Release.THIS,
         context.clock().millis(),
         Stream.of(
