@@ -59,7 +59,7 @@ final class JoinPass implements AutoCloseable {
     } catch (NearjoinException e) {
       if (Outlook.of(e.code()) == Outlook.LASTING && !statementsAsked) {
         // A damaged index gives answers that make no sense. Its office says so here.
-        statements(order);
+        statements(order, List.of());
       }
       throw e;
     }
@@ -85,7 +85,8 @@ final class JoinPass implements AutoCloseable {
     }
 
     progress.enter("ledger");
-    var answers = Parallel.both(() -> verification.identify(verified), () -> statements(order));
+    var answers =
+        Parallel.both(() -> verification.identify(verified), () -> statements(order, shards));
     CompletenessCheck completeness =
         new CompletenessCheck(plan.offices(), answers.second(), shards, verified);
     completeness.requireBalanced();
@@ -112,7 +113,10 @@ final class JoinPass implements AutoCloseable {
     Parallel.mapToTheEnd(
         present.size(),
         office ->
-            statement(order, Envelope.SessionInit.of(present.get(office), office, sources, false)));
+            statement(
+                order,
+                Envelope.SessionInit.of(present.get(office), office, sources, false),
+                List.of()));
   }
 
   Set<String> lostState() {
@@ -157,13 +161,17 @@ final class JoinPass implements AutoCloseable {
         : new JoinCheckpoint.Shard(input.owners().get(shard % input.owners().size()), 0);
   }
 
-  private List<OfficeChecksums> statements(TokenOrder order) throws InterruptedException {
+  private List<OfficeChecksums> statements(TokenOrder order, List<FinishedShard> shards)
+      throws InterruptedException {
     statementsAsked = true;
     String self = node.transport().self();
     return Parallel.map(
         plan.offices().size(),
         office ->
-            statement(order, new Envelope.SessionInit(plan.offices().get(office), self, false)));
+            statement(
+                order,
+                new Envelope.SessionInit(plan.offices().get(office), self, false),
+                shards.stream().map(it -> it.report().builds().get(office)).toList()));
   }
 
   private Map<String, long[]> died(List<OfficeChecksums> statements) {
@@ -174,13 +182,16 @@ final class JoinPass implements AutoCloseable {
     return died;
   }
 
-  private OfficeChecksums statement(TokenOrder order, Envelope.SessionInit init)
+  private OfficeChecksums statement(
+      TokenOrder order, Envelope.SessionInit init, List<Integer> earlierBuilds)
       throws InterruptedException {
     Envelope envelope = new Envelope(plan.generation(), order.digest(), 0, 0, init);
     ByteReader answer =
         new ByteReader(
             offices.ask(init.plan().name(), JoinRoutes.STATEMENT, envelope.write().toBytes()));
     order.requireDigest(answer.fixed(Long.BYTES));
+    int build = (int) answer.fixed(Integer.BYTES);
+    earlierBuilds.forEach(earlier -> offices.requireSameIndex(init.plan().name(), earlier, build));
     return OfficeChecksums.read(answer);
   }
 }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.Backoff;
+import nearjoin.faults.Folders;
 import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.net.transport.MemoryNetwork;
@@ -92,6 +93,29 @@ class DamagedWorkFilesTest extends OneJoin {
           } else if (to.equals("b")
               && route.equals(JoinRoutes.STATEMENT)
               && !restarted.getAndSet(true)) {
+            rig.restart("b");
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    runExactly();
+    assertThat(restarted).isTrue();
+  }
+
+  /** An index that is built anew is sound, but the lost one's answers were not. */
+  @Test
+  void anIndexThatIsDamagedAndThenLostSpoilsNoRun() throws InterruptedException {
+    start(OFFICES, 3, Layout.FULL_HASH_BITS);
+    sets.randomDay(600, 600);
+    AtomicBoolean struck = new AtomicBoolean();
+    AtomicBoolean restarted = new AtomicBoolean();
+    rig.network.intercept(
+        (_, to, route) -> {
+          if (to.equals("b") && route.equals(JoinRoutes.LEADS) && !struck.getAndSet(true)) {
+            flipBits(rig.work("b"), "profiles", 20);
+          } else if (to.equals("b")
+              && route.equals(JoinRoutes.STATEMENT)
+              && !restarted.getAndSet(true)) {
+            Folders.wipe(rig.work("b"));
             rig.restart("b");
           }
           return MemoryNetwork.Verdict.DELIVER;

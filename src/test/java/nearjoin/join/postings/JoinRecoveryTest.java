@@ -195,7 +195,7 @@ class JoinRecoveryTest {
   private static byte[] miscounted(byte[] answer, AtomicInteger calls) {
     calls.incrementAndGet();
     ByteReader in = new ByteReader(answer);
-    ByteWriter out = new ByteWriter().fixed(in.fixed(Long.BYTES), Long.BYTES);
+    ByteWriter out = new ByteWriter().raw(in.raw(Long.BYTES + Integer.BYTES));
     OfficeChecksums statement = OfficeChecksums.read(in);
     statement.postings().getFirst().add(1);
     statement.write(out);

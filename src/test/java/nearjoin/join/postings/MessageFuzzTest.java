@@ -110,7 +110,9 @@ class MessageFuzzTest {
             ShardTask::read),
         Message.of(
             "report",
-            new ShardReport(1, true, 4, List.of(tally), tally, 2, candidates.groups()).encode(),
+            new ShardReport(
+                    1, true, 4, List.of(tally), List.of(7, -9), tally, 2, candidates.groups())
+                .encode(),
             ShardReport::read),
         Message.of(
             "judge",

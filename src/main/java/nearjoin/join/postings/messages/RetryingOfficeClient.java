@@ -64,6 +64,18 @@ public final class RetryingOfficeClient {
     }
   }
 
+  /**
+   * An office vouches only for the index that it has in the end. One that it has lost since may
+   * have been damaged when it answered, so the office must start afresh.
+   */
+  public void requireSameIndex(String office, int earlierBuild, int build) {
+    if (earlierBuild != build) {
+      lostState.add(office);
+      throw new NearjoinException(
+          ErrorCode.STATE_LOST, office + " has lost an index from which it had answered.");
+    }
+  }
+
   public String phase() {
     return phase;
   }

@@ -53,6 +53,10 @@ final class OfficeRun implements AutoCloseable {
     return generation;
   }
 
+  int build() {
+    return stored.build();
+  }
+
   TokenOrder order() {
     return index.order();
   }

@@ -66,6 +66,10 @@ public final class OfficeService implements AutoCloseable {
     OfficeRun run = prepare(envelope, caller);
     run.order().requireDigest(envelope.orderDigest());
     ByteWriter answer = new ByteWriter().fixed(run.order().digest(), Long.BYTES);
+    if (envelope.init() != null) {
+      // Only a new session can be on another index than the last answer was.
+      answer.fixed(run.build(), Integer.BYTES);
+    }
     return node.cores()
         .compute(
             () -> {

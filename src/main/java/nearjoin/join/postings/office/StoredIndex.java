@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
@@ -27,9 +28,10 @@ import nearjoin.records.store.Snapshot;
  * settle.
  *
  * <pre>
- * manifest: order digest  cutoff  first new pointer  died  dead  shed...  seal...
+ * manifest: build  order digest  cutoff  first new pointer  died  dead  shed...  seal...
  * </pre>
  *
+ * @param build random, so that an index that was lost and built again can be told from the first
  * @param firstNewPointer where the profiles of the versions written since the base run begin
  * @param died the versions that were live in the base run and are not now, ascending
  * @param dead the indexed versions that are no longer live, ascending
@@ -38,6 +40,7 @@ import nearjoin.records.store.Snapshot;
  * @param seals one for each layer
  */
 record StoredIndex(
+    int build,
     int firstNewPointer,
     long[] died,
     long[] dead,
@@ -45,7 +48,7 @@ record StoredIndex(
     List<IndexSegment> layers,
     List<IndexSegment.Seal> seals) {
   static final StoredIndex NOTHING =
-      new StoredIndex(0, new long[0], new long[0], List.of(), List.of(), List.of());
+      new StoredIndex(0, 0, new long[0], new long[0], List.of(), List.of(), List.of());
   private static final String MANIFEST = "manifest";
 
   /** With daily changes of 1.25%, the whole index is rewritten every 16 nights. */
@@ -70,6 +73,7 @@ record StoredIndex(
     }
     try (ChunkReader manifest = new ChunkReader(folder.resolve(MANIFEST))) {
       ByteReader in = manifest.item();
+      int build = (int) in.fixed(Integer.BYTES);
       if (in.fixed(Long.BYTES) != order.digest() || !wanted.test(Position.read(in))) {
         return Optional.empty();
       }
@@ -80,7 +84,13 @@ record StoredIndex(
       List<IndexSegment.Seal> seals = in.list(() -> IndexSegment.Seal.read(in));
       return Optional.of(
           new StoredIndex(
-              firstNewPointer, died, dead, shed, openLayers(folder, order, seals, mapped), seals));
+              build,
+              firstNewPointer,
+              died,
+              dead,
+              shed,
+              openLayers(folder, order, seals, mapped),
+              seals));
     }
   }
 
@@ -108,7 +118,13 @@ record StoredIndex(
         LongStream.concat(Arrays.stream(old.dead), Arrays.stream(diedSince)).sorted().toArray();
     StoredIndex next =
         new StoredIndex(
-            firstNew, diedSince, nextDead, sheds ? old.shed : List.of(), nextLayers, nextSeals);
+            ThreadLocalRandom.current().nextInt(),
+            firstNew,
+            diedSince,
+            nextDead,
+            sheds ? old.shed : List.of(),
+            nextLayers,
+            nextSeals);
     // What was copied has new checksums now, which would vouch for any damage to its source.
     requireIntact();
     if (sheds) {
@@ -132,7 +148,8 @@ record StoredIndex(
       throws IOException {
     List<byte[]> ranks = new IndexCompaction(layerFolder, order, this).copyLive();
     IndexSegment live = IndexSegment.map(layerFolder, 0, order, mapped);
-    return new StoredIndex(0, new long[0], new long[0], ranks, List.of(live), List.of(live.seal()));
+    return new StoredIndex(
+        0, 0, new long[0], new long[0], ranks, List.of(live), List.of(live.seal()));
   }
 
   private boolean isDueToSettle() {
@@ -142,7 +159,9 @@ record StoredIndex(
 
   private void writeManifest(Path folder, TokenOrder order, Position cutoff) throws IOException {
     try (ChunkWriter manifest = new ChunkWriter(folder.resolve(MANIFEST))) {
-      ByteWriter out = cutoff.write(manifest.item().fixed(order.digest(), Long.BYTES));
+      ByteWriter out =
+          cutoff.write(
+              manifest.item().fixed(build, Integer.BYTES).fixed(order.digest(), Long.BYTES));
       out.number(firstNewPointer)
           .ascending(died)
           .ascending(dead)

@@ -85,6 +85,7 @@ public final class ShardJoin {
               base.isMissing(),
               census.postingPairs(),
               census.postings(),
+              conversation.builds(),
               candidates.tally(),
               candidates.pairs().length,
               candidates.groups());

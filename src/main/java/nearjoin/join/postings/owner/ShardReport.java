@@ -13,6 +13,7 @@ import nearjoin.join.postings.messages.CountAndChecksum;
  * @param wasRebuilt it had no state from the base run
  * @param postingPairs how many pairs of its postings, old or new, have one key and two offices
  * @param postings the keys of all the postings that it accounted for, office by office
+ * @param builds the index that each office answered from
  * @param proposed its own tally of the candidates, pairs and groups alike
  */
 public record ShardReport(
@@ -20,6 +21,7 @@ public record ShardReport(
     boolean wasRebuilt,
     long postingPairs,
     List<CountAndChecksum> postings,
+    List<Integer> builds,
     CountAndChecksum proposed,
     int proposedPairs,
     List<long[]> groups) {
@@ -28,6 +30,7 @@ public record ShardReport(
     ByteWriter out =
         new ByteWriter().fixed(state, Long.BYTES).flag(wasRebuilt).number(postingPairs);
     out.list(postings, tally -> tally.write(out));
+    out.list(builds, build -> out.fixed(build, Integer.BYTES));
     proposed.write(out);
     return out.number(proposedPairs).list(groups, out::ascending).toBytes();
   }
@@ -38,6 +41,7 @@ public record ShardReport(
         in.flag(),
         in.number(),
         in.list(() -> CountAndChecksum.read(in)),
+        in.list(() -> (int) in.fixed(Integer.BYTES)),
         CountAndChecksum.read(in),
         in.smallNumber(),
         in.list(in::ascending));

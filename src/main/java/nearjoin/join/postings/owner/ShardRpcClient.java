@@ -2,9 +2,13 @@ package nearjoin.join.postings.owner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -48,6 +52,7 @@ final class ShardRpcClient {
   private final int attempt;
   private final boolean wholeShard;
   private final List<List<Selection>> history;
+  private final Map<Integer, Integer> builds = new ConcurrentHashMap<>();
 
   ShardRpcClient(
       RetryingOfficeClient offices,
@@ -77,6 +82,11 @@ final class ShardRpcClient {
 
   OfficePlan plan(int office) {
     return task.offices().get(office);
+  }
+
+  /** Which index each office has answered from. Call it after the census. */
+  List<Integer> builds() {
+    return IntStream.range(0, officeCount()).mapToObj(builds::get).toList();
   }
 
   /** One office, one request. The answer must echo the tally of what was asked. */
@@ -135,15 +145,20 @@ final class ShardRpcClient {
       int office, Route route, CountAndChecksum asked, IntFunction<Consumer<ByteWriter>> body)
       throws InterruptedException {
     String name = task.offices().get(office).name();
+    AtomicBoolean initialised = new AtomicBoolean();
     IntFunction<byte[]> request =
         failures -> {
-          ByteWriter out =
-              envelope(office, failures > 0 || route.equals(JoinRoutes.CENSUS)).write();
+          initialised.set(failures > 0 || route.equals(JoinRoutes.CENSUS));
+          ByteWriter out = envelope(office, initialised.get()).write();
           body.apply(failures).accept(out);
           return out.toBytes();
         };
     ByteReader answer = new ByteReader(offices.ask(name, route, request));
     order.requireDigest(answer.fixed(Long.BYTES));
+    if (initialised.get()) {
+      int build = (int) answer.fixed(Integer.BYTES);
+      offices.requireSameIndex(name, builds.computeIfAbsent(office, _ -> build), build);
+    }
     CountAndChecksum understood = CountAndChecksum.read(answer);
     if (!understood.agreesWith(asked)) {
       throw new NearjoinException(
