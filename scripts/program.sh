@@ -8,8 +8,9 @@ use_program() {
   [[ ${2:-} == node ]] || jars+=("$1/lab/nearjoin-lab.jar")
   options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     -Xlog:disable "-Xlog:all=warning,aot*=off:stderr" -cp "$(IFS=: && echo "${jars[*]}")")
-  # Given a cache of older jars, JDK 25.0.3 would run their code.
-  if [[ -f $1/classes.aot && -z $(find "${jars[@]}" -cnewer "$1/classes.aot") ]]; then
+  # Given a cache of older jars, JDK 25.0.3 would run their code. `find` complains if this user may not
+  # read the working directory, as under sudo.
+  if [[ -f $1/classes.aot && -z $(cd / && find "${jars[@]}" -cnewer "$1/classes.aot") ]]; then
     options+=("-XX:AOTCache=$1/classes.aot")
   fi
 }

@@ -195,6 +195,17 @@ class EnrolmentTest {
     assertThat(admin("office", "invite", "bern").err()).contains("--address");
   }
 
+  @Test
+  void enrollingAgainKeepsAnOfficesOwnHttpsCertificate() throws Exception {
+    enrol(invite("zug", 5), "zug").succeeded();
+    Path own = folder.resolve("zug");
+    Authority.create(folder.resolve("provider"))
+        .issue("zug", List.of("localhost"), Duration.ofDays(90), own);
+    String key = Files.readString(own.resolve("https.key"));
+    enrol(invite("zug", 5), "zug").succeeded();
+    assertThat(own.resolve("https.key")).hasContent(key);
+  }
+
   private static void assertRefused(Path token, String cause) {
     Cli.Outcome outcome = enrol(token, "refused");
     assertThat(outcome.err()).contains(cause);

@@ -12,6 +12,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.config.Timing;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.net.pki.Authority;
+import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.pki.KeyRequest;
 import nearjoin.net.transport.Address;
@@ -56,50 +57,70 @@ public record OfficeFolder(Path folder) {
   /** Writes keys and certificates. Of the configuration, it keeps what the folder has already. */
   public NodeConfig fill(String office, Keys keys, EnrolmentAnswer answer, Machine machine)
       throws IOException {
-    KeyFiles node = write(KeyFiles.NODE, keys.node(), answer.node());
-    KeyFiles https =
-        answer.https() == null ? null : write(KeyFiles.HTTPS, keys.https(), answer.https());
-    Path authority = KeyFiles.in(folder, Authority.NODES_ROOT).certificate();
-    PrivateFiles.write(authority, answer.nodesCa());
-    PrivateFiles.write(KeyFiles.in(folder, Authority.HTTPS_ROOT).certificate(), answer.httpsCa());
-    if (Files.notExists(configFile())) {
-      Path founding = folder.resolve(BootstrapConfig.FILE_NAME);
-      PrivateFiles.write(founding, answer.founding());
-      PrivateFiles.write(folder.resolve(CREDENTIALS), answer.credentials());
-      int port =
-          answer.api().getPort() >= 0
-              ? answer.api().getPort()
-              : https == null ? HTTP_PORT : HTTPS_PORT;
-      new NodeConfig(
-              office,
-              machine.data(),
-              machine.mirror(),
-              founding,
-              listening(Address.parse(answer.address())),
-              authority,
-              null,
-              node,
-              listening(new Address(answer.api().getHost(), port)),
-              https,
-              folder.resolve(CREDENTIALS),
-              machine.rateCap(),
-              null,
-              Timing.DEFAULT)
-          .write(configFile());
+
+    NodeConfig config =
+        Files.exists(configFile())
+            ? NodeConfig.read(configFile())
+            : configure(office, answer, machine);
+    if (!Certificates.isIssued(Certificates.parse(answer.node()), config.authority())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, configFile() + " belongs to another cluster. Use an empty folder.");
+    }
+    Path httpsRoot = KeyFiles.in(folder, Authority.HTTPS_ROOT).certificate();
+    PrivateFiles.write(httpsRoot, answer.httpsCa());
+    write(config.identity(), keys.node(), answer.node());
+    KeyFiles https = config.https();
+    if (https != null && answer.https() != null && !isFromElsewhere(https, httpsRoot)) {
+      write(https, keys.https(), answer.https());
     }
     Files.delete(folder.resolve(PENDING));
-    return NodeConfig.read(configFile());
+    return config;
   }
 
   public Path configFile() {
     return folder.resolve(NodeConfig.FILE_NAME);
   }
 
-  private KeyFiles write(String stem, KeyRequest key, String certificate) {
-    KeyFiles files = KeyFiles.in(folder, stem);
+  private NodeConfig configure(String office, EnrolmentAnswer answer, Machine machine) {
+    Path authority = KeyFiles.in(folder, Authority.NODES_ROOT).certificate();
+    Path founding = folder.resolve(BootstrapConfig.FILE_NAME);
+    Path credentials = folder.resolve(CREDENTIALS);
+    PrivateFiles.write(authority, answer.nodesCa());
+    PrivateFiles.write(founding, answer.founding());
+    PrivateFiles.write(credentials, answer.credentials());
+    KeyFiles https = answer.https() == null ? null : KeyFiles.in(folder, KeyFiles.HTTPS);
+    int port =
+        answer.api().getPort() >= 0
+            ? answer.api().getPort()
+            : https == null ? HTTP_PORT : HTTPS_PORT;
+    new NodeConfig(
+            office,
+            machine.data(),
+            machine.mirror(),
+            founding,
+            listening(Address.parse(answer.address())),
+            authority,
+            null,
+            KeyFiles.in(folder, KeyFiles.NODE),
+            listening(new Address(answer.api().getHost(), port)),
+            https,
+            credentials,
+            machine.rateCap(),
+            null,
+            Timing.DEFAULT)
+        .write(configFile());
+    return NodeConfig.read(configFile());
+  }
+
+  /** An office may have its API's certificate from a provider of its own. */
+  private static boolean isFromElsewhere(KeyFiles https, Path httpsRoot) {
+    return Files.exists(https.certificate())
+        && !Certificates.isIssued(Certificates.read(https.certificate()), httpsRoot);
+  }
+
+  private static void write(KeyFiles files, KeyRequest key, String certificate) {
     PrivateFiles.write(files.key(), key.key());
     PrivateFiles.write(files.certificate(), certificate);
-    return files;
   }
 
   /**

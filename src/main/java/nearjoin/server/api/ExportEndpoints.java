@@ -46,12 +46,17 @@ final class ExportEndpoints {
         request -> Response.json(Map.of("url", "/v1/exports/" + downloads.offer(file(request))));
     for (Route route :
         List.of(
-            router.get("/v1/exports", Access.READ_FINDINGS, this::file),
+            router.get(
+                "/v1/exports",
+                Access.READ_FINDINGS,
+                request -> Gzip.ifAccepted(request, file(request))),
             router.post("/v1/exports", Access.READ_FINDINGS, offer))) {
       route.takes(Reviews.SOURCE).takes(ResultQuery.LISTING).takes("content", "fields", "state");
     }
     router.get(
-        "/v1/exports/{ticket}", Access.TICKET, request -> downloads.take(request.path("ticket")));
+        "/v1/exports/{ticket}",
+        Access.TICKET,
+        request -> Gzip.ifAccepted(request, downloads.take(request.path("ticket"))));
   }
 
   private Response file(Request request) throws InterruptedException {

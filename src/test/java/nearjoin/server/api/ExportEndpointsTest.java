@@ -1,11 +1,16 @@
 package nearjoin.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.InputStream;
 import java.io.StringReader;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import nearjoin.server.node.SideBySide;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
@@ -26,6 +31,18 @@ class ExportEndpointsTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aClientThatAcceptsGzipGetsTheSameFileCompressed() throws Exception {
+    String link = cluster.call(cluster.secret, "POST exports", "").path("url").asText();
+    URLConnection download = URI.create(cluster.url + link).toURL().openConnection();
+    download.setRequestProperty("Accept-Encoding", "br, gzip;q=0.8");
+    try (InputStream in = new GZIPInputStream(download.getInputStream())) {
+      assertThat(new String(in.readAllBytes(), UTF_8))
+          .isEqualTo(cluster.export("content=pairs").body());
+    }
+    assertThat(download.getContentEncoding()).isEqualTo("gzip");
   }
 
   @Test

@@ -143,7 +143,7 @@ function heading(summary, assignee) {
       {},
       `Cluster ${count(summary.cluster)}`,
       ruleBadge(summary.rule),
-      ...badges(summary.fresh, null),
+      ...badges(summary.fresh, null, "new or changed"),
     ),
     span("muted", `${describeCluster(summary)} · ${counted(summary.pairs, "pair")}`),
     assignee,

@@ -108,7 +108,7 @@ async function clusters() {
         "title",
         span("id", row.first.id),
         ruleBadge(row.rule),
-        ...badges(row.fresh, row.verdict),
+        ...badges(row.fresh, row.verdict, "new or changed"),
       ),
       div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
     ),

@@ -1,7 +1,7 @@
 /** Every change to one subject's verdict, fetched when it is opened. */
 
-import { get } from "./api.js";
-import { div, el, eventually } from "./dom.js";
+import { call, get } from "./api.js";
+import { div, el, eventually, failure, fill } from "./dom.js";
 import { time } from "./format.js";
 
 /** @import { Change, Query } from "./types.js" */
@@ -26,7 +26,7 @@ export function historyOf(subject) {
 async function lines(subject) {
   /** @type {{history: Change[]}} */
   const { history } = await get("verdicts", subject);
-  return history
+  const changes = history
     .filter(({ kind }) => kind !== "carried")
     .map(({ kind, at, by, verdict }) => {
       const what = [
@@ -36,4 +36,20 @@ async function lines(subject) {
       ];
       return div("", [time(at), by, what.filter(Boolean).join(", ")].filter(Boolean).join(" · "));
     });
+  const erasable =
+    history.some(({ verdict }) => verdict?.note) && (await get("me")).role === "admin";
+  return [...changes, erasable && eraser(subject)];
+}
+
+/** @param {Query} subject */
+function eraser(subject) {
+  const box = div("");
+  const erase = () =>
+    confirm("Erase every note in this history? This cannot be undone.") &&
+    call("DELETE", "notes", subject).then(
+      () => location.reload(),
+      (error) => fill(box, failure(error)),
+    );
+  fill(box, el("button", { type: "button", className: "erase", onclick: erase }, "Erase notes"));
+  return box;
 }

@@ -17,10 +17,11 @@ const savers = new WeakMap();
 /**
  * @param {boolean} fresh
  * @param {Verdict | null} verdict
+ * @param {string} freshLabel
  */
-export function badges(fresh, verdict) {
+export function badges(fresh, verdict, freshLabel = "new") {
   return [
-    fresh && span("badge new", "new"),
+    fresh && span("badge new", freshLabel),
     verdict && span(`badge ${verdict.finding}`, verdict.finding),
   ];
 }
