@@ -1,0 +1,70 @@
+# The full stand-in, and what faults cost
+
+The current figures and commands are in [the benchmarks](../docs/benchmarks.md#the-stand-in). Bytes are the outside count unless said otherwise.
+
+## Where the first run's time goes
+
+The first run at full size, on `553f5cd`, took 327 s. Release 0.3.0 took 349 s on the same records, so the 213 s that its page gave for `storm` records does not carry over.
+
+| Seconds | Phase | CPU seconds | Limit |
+|---|---|---|---|
+| 0 to 15 | Cutoffs and plan | 400 | 1,000 full TLS handshakes, and the sample |
+| 15 to 94 | Signing | 2,400 at the offices | All 32 cores |
+| 94 to 275 | Two joins: of what had arrived, and of the rest | 650 and 3,200 at the owner | Its cores |
+| 275 to 306 | Crowds and verification | 550, mostly at the offices | Rounds, each of which reads records again |
+| 306 to 327 | Ids and publication | | 11.5 MB of copies on the leader's 10 Mbit/s |
+
+The goal of 130 s would need all of it in about 3,500 CPU seconds, and it took 7,900. Signing takes 48 microseconds a record here, because the 976 small offices have only the quick compiler.
+Its profile is flat: tokenising 36%, coding 21%, ranking 14% and decompressing 9%. With the optimising compiler, an office on one core takes 21 microseconds. So signing was left as it is.
+
+The run showed two faults. The class cache had been trained with the vector module, so all 976 offices refused it. With it, the cluster starts in 118 s instead of 152.
+And an owner between two joins said that it was verifying, so 175 s were booked under `verify`.
+
+## One node away for a minute
+
+These nights had 2 million records on 100 offices, where a calm one moves 0.89 MB. The moment matters most, and repeats do not hit the same one, so single figures do not isolate a change.
+
+| Cause | Seen | Change | Afterwards |
+|---|---|---|---|
+| A killed owner lost up to a second of batches | 1.52 times; 170 of 328 KB of signatures sent again | It saves them as soon as they are added | 1.40 times; 34 KB again |
+| A restarted or absent node made the leader count all offices' bytes twice | 57 KB instead of 28, by the own count | Absent nodes are left out, and those that were awaited are asked first | One round |
+| A node that was cut off called every office. TCP repeated each request about nine times, and every connection was dialled again | 3,078 packets resent with three nodes cut | `IsolationGuard`: while nothing is heard, eight peers are called | Under test, 8 of 24 peers are called |
+| TCP had backed off on connections that were written to during the cut | Done 20 s after the return, at 5 million | They are replaced when the first peer is heard | 4 s, three times |
+| The waiting client asked for progress each second, through the voters | About 1 KB a second | It waits up to 10 s while nothing changes | Not measured alone |
+
+What remains is a cut in the moment when all offices are answering. Each then repeats up to a full packet nine times, and nothing that the receiver does can stop it: 2.05 times at 2 million, and 1.53 at 5 million.
+Calling an eighth of the offices at a time would bound that. By arithmetic it adds about 2 s to every calm night of 6 s, to save 10 KB an office on a rare one, so it was not built.
+
+## A lasting error
+
+An owner with a full disk began again every 10 s, and each time fetched the whole night's batches. After a failure it now fetches from one office, and from twice as many whenever their batches are saved.
+The pause grows to 5 minutes. `status` names the owner and the disk's error throughout.
+
+## Sixty nights with absences
+
+A script drove 100 processes with 60,000 random token sets and 800 changes a night. It asked for every run by hand, so each was published, and checked complete and interim results against a join of its own.
+Three offices were killed or paused at any time. Links were not shaped.
+
+| | Calm night | With absences |
+|---|---|---|
+| Connections kept open, and the interim result polled three times a second through a non-voter: before, 37 nights | 326 KB | 1.5 times |
+| Connections reset each night, as `bench` does, and polled every 3 to 10 s: now, 60 nights | 538 KB | 1.11 times |
+
+The two rows differ in method, so they do not show a gain. Each late publication had cost two rounds of byte counts, and up to 20 s of waiting for a paused office.
+The script's polling is in the count, at about 45 KB of status and 35 KB of the voters' reads a night in the first row. Two runs of the second row could not be read back, and were not checked.
+
+Working files rose from 1.6 to 2.7 MB while the records grew by a fifth. The owner kept dead rows until they were a third of its table, and now compacts at a ninth. That changed little here.
+The rest is the table's growth, and 50 bytes of index for each office and night, which compaction does not merge. All files together stayed at 375 bytes a record.
+
+## Eight cells at 480 million
+
+The planner used 8 of 20 fit owners although links were the limit. On a sample of the same generator, this is the best plan for each number of owners, with the model's times:
+
+| Owners | Signatures sent | Largest cell | First run | A night |
+|---|---|---|---|---|
+| 4 | 103% | 25.9% | 2,526 s | 177 s |
+| 8 | 106% | 14.1% | 1,335 s | 87 s |
+| 12 | 106% | 13.8% | 1,304 s | 84 s |
+| 20 | 108% | 13.8% | 1,304 s | 84 s |
+
+One family has no cheap cut, so further owners gain 2% of the time and cost 1.2 MB a night each. The choice is right, and is the same at 2.4 billion. A faster link for that family's owner is what would help.
