@@ -27,10 +27,11 @@ final class Bundler {
   /** Well below the time after which a peer counts as silent. */
   private static final int LONGEST_WAIT_TICKS = 2;
 
-  /** Those on which every office is asked. */
+  /** Not a poll, which its owner holds until it has news. */
   private static final Set<Route> BUNDLED =
       Set.of(
           SignatureRoutes.PREPARE,
+          SignatureRoutes.ASSIGN,
           SignatureRoutes.BATCHES,
           SignatureRoutes.QUESTIONS,
           SignatureRoutes.CROWDS,

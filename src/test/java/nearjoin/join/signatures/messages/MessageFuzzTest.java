@@ -81,7 +81,7 @@ class MessageFuzzTest {
         Message.of(new Batch(7, RISING, new byte[] {1, 2}), Batch::encode, Batch::decode),
         Message.of(
             new Bundle(
-                List.of(new Bundle.Item(3, new byte[] {1}), new Bundle.Item(0, new byte[0]))),
+                List.of(new Bundle.Item(3, new byte[] {1}), new Bundle.Item(0, new byte[200]))),
             Bundle::encode,
             Bundle::decode),
         Message.of(new BatchRequest(2, 0, -9), BatchRequest::encode, BatchRequest::decode),
