@@ -13,6 +13,8 @@ record TrialText(JsonNode report, Terminal terminal) {
   /** Under this many, the sample says little about the number of pairs. */
   private static final int FEW_WITH_PARTNERS = 10;
 
+  private static final int SECONDS_WORTH_SHORTENING = 30;
+
   void print() {
     report.path("rules").forEach(this::printRule);
     JsonNode planned = report.path("planned");
@@ -29,10 +31,16 @@ record TrialText(JsonNode report, Terminal terminal) {
       JsonNode cost = report.path(run.getFirst());
       row(table, run.getLast() + " moves", cost.path("bytes"), Units::bytes);
       row(table, "  of the data", cost.path("bytes"), bytes -> Units.percent(bytes, data));
-      row(table, "  and takes", cost.path("seconds"), seconds -> Units.seconds((double) seconds));
+      row(
+          table,
+          "  and takes",
+          cost.path("seconds"),
+          seconds -> Units.seconds((double) seconds).replace(".0 ", " "));
     }
     table.print(terminal);
-    terminal.line(report.path("bottleneck").asText());
+    if (report.at("/first_run/seconds/expected").asLong() >= SECONDS_WORTH_SHORTENING) {
+      terminal.line(report.path("bottleneck").asText());
+    }
     report
         .path("absent")
         .forEachEntry(

@@ -27,6 +27,11 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
 
   private static final double BLOCK_BYTES_PER_TOKEN = 1;
 
+  /** With so many in each office, look-alikes are coded against each other for a fraction. */
+  private static final int LOOK_ALIKES_IN_AN_OFFICE = 25;
+
+  private static final double LOOK_ALIKE_PRICE = 0.3;
+
   static ByteForecast of(Observations seen) {
     double copies = seen.cellsPerRecord() * seen.shareThatTravels();
     Range signatures = Range.exactly(seen.bytesPerSignature(0) * (double) seen.records());
@@ -49,7 +54,8 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
                 step -> {
                   int limit = seen.plan().crowdLimit(step - 1);
                   double bytes = PLACE_BYTES + seen.bytesPerSignature(step);
-                  return seen.candidates(step - 1).total(count -> count >= limit ? bytes : 0);
+                  return seen.candidates(step - 1)
+                      .total(count -> count >= limit ? bytes * price(seen, count) : 0);
                 }));
   }
 
@@ -67,7 +73,16 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
             count ->
                 count == 0
                     ? 0
-                    : RECORD_BYTES + (isInBlock(seen, count) ? member : PAIR_BYTES * count / 2));
+                    : RECORD_BYTES
+                        + (isInBlock(seen, count)
+                            ? member * price(seen, count)
+                            : PAIR_BYTES * count / 2));
+  }
+
+  private static double price(Observations seen, double lookAlikes) {
+    return lookAlikes >= (double) LOOK_ALIKES_IN_AN_OFFICE * seen.covered().size()
+        ? LOOK_ALIKE_PRICE
+        : 1;
   }
 
   private static boolean isInBlock(Observations seen, double partners) {

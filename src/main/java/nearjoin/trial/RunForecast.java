@@ -38,18 +38,14 @@ record RunForecast(List<RuleTrial> rules, int offices) {
   }
 
   TrialReport.Cost night() {
+    Range signatures = Range.sum(rules.stream().map(it -> bytes(it).signatures()));
+    Range rest = Range.sum(rules.stream().map(it -> beyondSignatures(bytes(it))));
+    // New records may match nothing, or meet old ones that then cost as much as they do.
     Range bytes =
-        Range.sum(
-            rules.stream()
-                .map(RunForecast::bytes)
-                // Either record of a pair may be the new one.
-                .map(
-                    it ->
-                        it.signatures()
-                            .times(NIGHT_SIGNATURE_PRICE)
-                            .plus(beyondSignatures(it).times(2))));
-    return cost(
-        bytes.times(Estimate.NEW_IN_A_NIGHT), estimate().night(), 2 * Estimate.NEW_IN_A_NIGHT);
+        signatures
+            .times(NIGHT_SIGNATURE_PRICE)
+            .plus(new Range(0, rest.expected(), 2 * rest.high()));
+    return cost(bytes.times(Estimate.NEW_IN_A_NIGHT), estimate().night(), Estimate.NEW_IN_A_NIGHT);
   }
 
   /** The planner's own, which counts signatures alone. */

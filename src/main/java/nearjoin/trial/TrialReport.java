@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a trial expects. With a planned registry, every range is for that.
  *
- * @param loaded the offices that took part, and their records
+ * @param loaded the offices that answered, and their records
  * @param dataBytes of the planned registry, if there is one
  * @param absent the offices that did not answer, each with the reason. Their records are left out
  * @param bottleneck a sentence that says what limits the first run
