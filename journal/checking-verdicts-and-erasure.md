@@ -10,6 +10,7 @@
 | The office's writer deletes a record before the admin erases it | Let `erase` delete it | The checker foretells every sequence number, which needs one writer an office. The deletion still races with the cutoff. `erase` of a live record is left to `EraserTest` |
 | Each erased record has a word of its own, and the disks are searched for it | Trust the receipt | The receipt is the claim under test |
 | The new clients draw from their own seed, in variants of the scenarios | Add them to every seed | Old seeds keep their records and faults |
+| A system property forces several cells in the test of real processes | Load records until cuts pay | That takes millions, and the checker compares every record with every other. Without it that test had one owner for each rule |
 
 ## What it found
 

@@ -45,6 +45,7 @@ final class HttpService implements Service, AutoCloseable {
   private final Path folder;
   private final List<String> voters;
   private final AtomicInteger turn = new AtomicInteger();
+  private final AtomicInteger mostCells = new AtomicInteger();
 
   /** Counts the beginnings and ends of erasures, so it is odd during one. */
   private final AtomicInteger erasureEdges = new AtomicInteger();
@@ -92,6 +93,7 @@ final class HttpService implements Service, AutoCloseable {
   @Override
   public Optional<RunFacts> outcome(long run) throws InterruptedException {
     JsonNode view = nextVoter().get(Target.of("runs", run).with("wait", 1));
+    mostCells.accumulateAndGet(view.path("notes").path("cells").asInt(), Math::max);
     return switch (view.path("state").asText()) {
       case "complete" -> Optional.of(facts(view));
       case "failed" -> Optional.of(RunFacts.failed(run, view.path("failure").asText()));
@@ -173,6 +175,11 @@ final class HttpService implements Service, AutoCloseable {
       erasureEdges.incrementAndGet();
     }
     return receipt;
+  }
+
+  /** In any run so far. */
+  int mostCells() {
+    return mostCells.get();
   }
 
   /** As the next voter sees it. */

@@ -74,6 +74,10 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     return service;
   }
 
+  int mostCells() {
+    return service.mostCells();
+  }
+
   @Override
   public ReviewService review() {
     return new HttpReview(service);

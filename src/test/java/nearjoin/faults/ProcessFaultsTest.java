@@ -11,6 +11,7 @@ import nearjoin.config.Timing;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
 import nearjoin.lab.local.LocalPlan;
+import nearjoin.server.node.JoinFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ class ProcessFaultsTest {
       Protocol.valueOf(System.getProperty("protocol", "signatures").toUpperCase(Locale.ROOT));
   private static final boolean REVIEWED = Boolean.getBoolean("reviewed");
   private static final boolean RULES = Boolean.getBoolean("rules");
+  private static final int CELLS = Integer.getInteger("cells", 1);
   private static final int FAULTS_A_ROUND = Integer.getInteger("faults", 5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(Long.getLong("gap.ms", 1_000));
 
@@ -47,7 +49,9 @@ class ProcessFaultsTest {
             .timeouts(TIMEOUTS)
             .javaOptions(
                 List.of(
-                    "-XX:TieredStopAtLevel=1", PackagedClasses.javaOption(folder.resolve("jars"))));
+                    "-XX:TieredStopAtLevel=1",
+                    "-D" + JoinFactory.LEAST_CELLS + "=" + CELLS,
+                    PackagedClasses.javaOption(folder.resolve("jars"))));
     try (ProcessCluster cluster = new ProcessCluster(folder.resolve("cluster"), plan)) {
       cluster.startAll();
       Nemesis nemesis = new Nemesis(cluster, folder.resolve("old"), System.out::println);
@@ -60,6 +64,9 @@ class ProcessFaultsTest {
         History history = (REVIEWED ? scenario.reviewed(SEED) : scenario).play(striker);
         System.out.println(history);
         assertThat(nemesis.diary()).as("the faults").contains(" is back");
+        if (PROTOCOL == Protocol.SIGNATURES) {
+          assertThat(cluster.mostCells()).isGreaterThanOrEqualTo(CELLS);
+        }
       }
     }
   }

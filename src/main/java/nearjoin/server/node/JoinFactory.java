@@ -27,6 +27,13 @@ public interface JoinFactory {
 
   Joins create(NodeContext node, Transport transport, Snapshots snapshots);
 
+  /**
+   * A system property that gives a plan at least this many cells. That costs bytes, and is only for
+   * fault tests that need several owners on few records. See
+   * journal/checking-verdicts-and-erasure.md.
+   */
+  String LEAST_CELLS = "nearjoin.least.cells";
+
   /** The joins that the shipped program runs. */
   static JoinFactory of(NodeConfig config) {
     Rate link =
@@ -34,7 +41,7 @@ public interface JoinFactory {
             .filter(Objects::nonNull)
             .min(Comparator.comparingLong(Rate::kilobitsPerSecond))
             .orElse(USUAL_LINK);
-    return of(Tuning.DEFAULT, link, 1);
+    return of(Tuning.DEFAULT, link, Integer.getInteger(LEAST_CELLS, 1));
   }
 
   /**
