@@ -124,7 +124,7 @@ final class CellState implements AutoCloseable {
     for (int number = 0; number < steps.size(); number++) {
       Step step = steps.get(number);
       if (step.hasNew()) {
-        JoinOutput output = step.join(plan.crowdLimit(number), progress);
+        JoinOutput output = step.join(plan.crowdLimit(number, step.table.newCount()), progress);
         candidates += backlog.add(output.pairs(), this::firstRunOf);
         crowded += number == 0 ? output.newlyCrowded().length : 0;
         if (number == steps.size() - 1 && output.newlyCrowded().length > 0) {

@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.owner;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,15 +19,21 @@ import nearjoin.join.signatures.verify.Match;
  * has a mark that no other log has, so a leader that quotes one has exactly the pages up to it.
  */
 final class FindingsLog {
-  private static final int MATCHES_PER_PAGE = 100_000;
+  /** So many leave the heap and the manifest for a file. */
+  private static final int MATCHES_PER_PART = 100_000;
+
+  /** A cluster's pairs travel in the fewest bytes on one page. Coding a part takes 20 MB or so. */
+  private static final int PARTS_PER_PAGE =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 1, 8);
 
   /** Groups are of signature ids. */
   record Content(List<Match> matches, List<long[]> groups) {}
 
-  record Page(long mark, Blob content) {}
+  record Page(long mark, List<Blob> parts) {}
 
   private final ManifestFolder files;
   private final List<Page> pages = new ArrayList<>();
+  private final List<Blob> openParts = new ArrayList<>();
   private final List<Match> open = new ArrayList<>();
   private long start = Nonce.next();
 
@@ -44,27 +51,39 @@ final class FindingsLog {
 
   void add(Match match) {
     open.add(match);
-    if (open.size() == MATCHES_PER_PAGE) {
+    if (open.size() < MATCHES_PER_PART) {
+      return;
+    }
+    if (openParts.size() + 1 < PARTS_PER_PAGE && isClustered()) {
+      endPart(List.of());
+    } else {
       endPage(List.of());
     }
   }
 
+  /** Lone pairs gain little from a long page, which keeps the leader waiting for them. */
+  private boolean isClustered() {
+    LongHashSet ends = new LongHashSet();
+    open.forEach(match -> ends.addAll(match.idA(), match.idB()));
+    return 2 * ends.size() < 3 * open.size();
+  }
+
   /** Returns whether there was anything to put on a page. */
   boolean endPage(List<long[]> groups) {
-    if (open.isEmpty() && groups.isEmpty()) {
+    if (open.isEmpty() && openParts.isEmpty() && groups.isEmpty()) {
       return false;
     }
-    ByteWriter out = new ByteWriter();
-    out.list(open, match -> match.write(out));
-    out.list(groups, group -> out.ascending(Arrays.stream(group).sorted().toArray()));
-    pages.add(new Page(Nonce.next(), files.put(out.toBytes())));
-    open.clear();
+    endPart(groups);
+    pages.add(new Page(Nonce.next(), List.copyOf(openParts)));
+    openParts.clear();
     return true;
   }
 
+  /** Only a page's last part has groups. */
   Content read(Page page) {
-    ByteReader in = new ByteReader(files.get(page.content()));
-    return new Content(in.list(() -> Match.read(in)), in.list(in::ascending));
+    List<Content> parts = page.parts().stream().map(this::read).toList();
+    return new Content(
+        parts.stream().flatMap(it -> it.matches().stream()).toList(), parts.getLast().groups());
   }
 
   /** Empty if the mark is not of this log. */
@@ -73,30 +92,49 @@ final class FindingsLog {
     return end == 0 && mark != start
         ? Optional.empty()
         : Optional.of(
-            pages.subList(0, end).stream().flatMap(page -> read(page).groups().stream()).toList());
+            pages.subList(0, end).stream()
+                .flatMap(page -> read(page.parts().getLast()).groups().stream())
+                .toList());
   }
 
   /** Begins another log, with some of this one's matches and none of its groups. */
   void restart(Predicate<Match> kept) {
-    List<Page> old = List.copyOf(pages);
+    List<Blob> old = blobs().toList();
+    openParts.clear();
     pages.clear();
     start = Nonce.next();
     open.removeIf(kept.negate());
-    old.forEach(page -> read(page).matches().stream().filter(kept).forEach(this::add));
+    old.forEach(part -> read(part).matches().stream().filter(kept).forEach(this::add));
   }
 
   Stream<Blob> blobs() {
-    return pages.stream().map(Page::content);
+    return Stream.concat(pages.stream().flatMap(page -> page.parts().stream()), openParts.stream());
   }
 
   void write(ByteWriter out) {
-    out.number(start).list(pages, page -> page.content().write(out.number(page.mark())));
+    out.number(start)
+        .list(pages, page -> out.number(page.mark()).list(page.parts(), part -> part.write(out)));
+    out.list(openParts, part -> part.write(out));
     out.list(open, match -> match.write(out));
   }
 
   void read(ByteReader in) {
     start = in.number();
-    pages.addAll(in.list(() -> new Page(in.number(), Blob.read(in))));
+    pages.addAll(in.list(() -> new Page(in.number(), in.list(() -> Blob.read(in)))));
+    openParts.addAll(in.list(() -> Blob.read(in)));
     open.addAll(in.list(() -> Match.read(in)));
+  }
+
+  private void endPart(List<long[]> groups) {
+    ByteWriter out = new ByteWriter();
+    out.list(open, match -> match.write(out));
+    out.list(groups, group -> out.ascending(Arrays.stream(group).sorted().toArray()));
+    openParts.add(files.put(out.toBytes()));
+    open.clear();
+  }
+
+  private Content read(Blob part) {
+    ByteReader in = new ByteReader(files.get(part));
+    return new Content(in.list(() -> Match.read(in)), in.list(in::ascending));
   }
 }

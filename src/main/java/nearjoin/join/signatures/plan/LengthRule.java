@@ -91,6 +91,11 @@ public final class LengthRule {
     return (int) Math.min(typicalSize(), tokens(typicalSize(), 0));
   }
 
+  /** Whether step 2 lists three quarters of a typical record's tokens: at 0.8, of up to 50. */
+  boolean showsMostByStepTwo() {
+    return 4 * tokens(typicalSize(), 2) >= 3L * typicalSize();
+  }
+
   /** Never past a typical record's end: a long record's passages are mostly listed ones. */
   private int leastLastRank(int size, int step) {
     // Step 1 parts a crowd, and not all records, so it needs fewer than step 0 does.

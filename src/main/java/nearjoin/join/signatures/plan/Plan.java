@@ -23,8 +23,14 @@ public final class Plan {
    */
   private static final int[] CROWD_LIMITS = {1, 2, 3, 12};
 
+  /** A short record's next steps cost fewer bytes than the power sums that they spare. */
+  private static final int[] SHORT_RECORDS_CROWD_LIMITS = {1, 1, 2, 20};
+
+  /** For fewer, a further step is not worth its round of messages, nor the wait for an office. */
+  private static final int MANY_SIGNATURES = 5000;
+
   /** Change this with anything that moves a token's rank, a record's cells or a batch's bits. */
-  private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("signatures-1");
+  private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("signatures-2");
 
   private final MatchSettings settings;
   private final long records;
@@ -110,9 +116,14 @@ public final class Plan {
     return LengthRule.STEPS;
   }
 
-  /** The number of candidates that makes a signature of this step crowded. */
+  /** The number of candidates that makes a signature of this step crowded, in a large join. */
   public int crowdLimit(int step) {
-    return CROWD_LIMITS[step];
+    return (lengths.showsMostByStepTwo() ? SHORT_RECORDS_CROWD_LIMITS : CROWD_LIMITS)[step];
+  }
+
+  /** The same, in a join of so many new signatures. */
+  public int crowdLimit(int step, long signatures) {
+    return signatures < MANY_SIGNATURES ? CROWD_LIMITS[step] : crowdLimit(step);
   }
 
   public Signer signer() {

@@ -76,7 +76,7 @@ final class SignatureTrial implements AutoCloseable {
       SignatureTable table = tables.get(step);
       parts.forEach(part -> table.add(part.ids(), part.signatures()));
       long start = cpuNanos();
-      JoinOutput found = table.joinNew(plan.crowdLimit(step), _ -> {});
+      JoinOutput found = table.joinNew(plan.crowdLimit(step, table.newCount()), _ -> {});
       long nanos = cpuNanos() - start;
       long[] pairs = found.pairs();
       AtomicInteger matches = new AtomicInteger();
