@@ -34,9 +34,6 @@ final class OrderLearner {
   /** Fewer sampled records than this, outside the largest office, cannot show what is local. */
   private static final int LEAST_RECORDS_ABROAD = 64;
 
-  /** The order, and how many local tokens an average record has under it. */
-  record Learnt(RankOrder order, double localTokens) {}
-
   private record Entry(int key, int level, double rate) {}
 
   private final List<OfficeSample> offices;
@@ -55,28 +52,21 @@ final class OrderLearner {
     seesAbroad = sampled.getSum() - sampled.getMax() >= LEAST_RECORDS_ABROAD;
   }
 
-  Learnt learn(int officeCount) {
+  RankOrder learn(int officeCount) {
     StemLearner.Learnt stems = StemLearner.learn(seesAbroad ? offices : List.of(), resolution);
     List<Entry> entries = entries();
     double size =
         offices.stream().mapToDouble(it -> it.weight() * it.rate(it.counts().tokens())).sum();
     double unlisted = size - stems.rate() - entries.stream().mapToDouble(Entry::rate).sum();
     long hashedRanks = Math.round(Math.max(unlisted, Math.max(2, size / 16)) * resolution);
-    RankOrder order =
-        new RankOrder(
-            stems.stems(),
-            list(entries),
-            Math.min(
-                RankOrder.MOST_LOCAL_BITS,
-                Integer.SIZE - Integer.numberOfLeadingZeros(officeCount) + SPARE_LOCAL_BITS),
-            (int) Math.min(hashedRanks, RankOrder.MOST_HASHED_RANKS),
-            resolution);
-    double localWords =
-        entries.stream()
-            .filter(it -> it.level() == ListedTokens.LOCAL)
-            .mapToDouble(Entry::rate)
-            .sum();
-    return new Learnt(order, stems.rate() + localWords);
+    return new RankOrder(
+        stems.stems(),
+        list(entries),
+        Math.min(
+            RankOrder.MOST_LOCAL_BITS,
+            Integer.SIZE - Integer.numberOfLeadingZeros(officeCount) + SPARE_LOCAL_BITS),
+        (int) Math.min(hashedRanks, RankOrder.MOST_HASHED_RANKS),
+        resolution);
   }
 
   /** Every office gets every entry, so small offices can afford only the most common tokens. */

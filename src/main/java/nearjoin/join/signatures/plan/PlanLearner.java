@@ -17,8 +17,8 @@ public final class PlanLearner {
   public static final int LEAST_RECORDS = 200;
 
   /** For a plan that is learnt from nothing, and may have to serve more records than there are. */
-  private static final OrderLearner.Learnt BY_HASH =
-      new OrderLearner.Learnt(new RankOrder(Stems.NONE, ListedTokens.NONE, 0, 2048, 32), 0);
+  private static final RankOrder BY_HASH =
+      new RankOrder(Stems.NONE, ListedTokens.NONE, 0, 2048, 32);
 
   private PlanLearner() {}
 
@@ -56,9 +56,8 @@ public final class PlanLearner {
     Survey all = new Survey(sizes, source);
     Survey survey = settings.coverage() == null ? all : all.ofCovered();
     long records = survey.records();
-    OrderLearner.Learnt learnt = order(survey, offices.size());
-    RankOrder order = learnt.order();
-    int margin = Precision.margin(records, learnt.localTokens());
+    RankOrder order = order(survey, offices.size());
+    int margin = Precision.margin(records);
     LengthRule lengths = new LengthRule(settings.threshold(), order, margin);
     PlacementCost cost =
         new PlacementCost(CostModel.of(order, lengths, records), offices.size(), deadline);
@@ -78,7 +77,7 @@ public final class PlanLearner {
     return new Plan(settings, records, order, margin, cells);
   }
 
-  private static OrderLearner.Learnt order(Survey survey, int offices) throws InterruptedException {
+  private static RankOrder order(Survey survey, int offices) throws InterruptedException {
     if (survey.records() < LEAST_RECORDS) {
       return BY_HASH;
     }

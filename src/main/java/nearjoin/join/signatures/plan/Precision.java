@@ -6,11 +6,8 @@ package nearjoin.join.signatures.plan;
  */
 final class Precision {
   private static final long FEW = 100_000;
-  private static final long MANY = 20_000_000;
-  private static final long VERY_MANY = 150_000_000;
-
-  /** Strangers lack a record's local tokens, so this many do the work of a token of margin. */
-  private static final double LOCAL_TOKENS = 3;
+  private static final long MANY = 60_000_000;
+  private static final long VERY_MANY = 200_000_000;
 
   private Precision() {}
 
@@ -19,11 +16,8 @@ final class Precision {
     return records < FEW ? 16 : records < MANY ? 24 : records < VERY_MANY ? 32 : 48;
   }
 
-  /** The tokens beyond the prefix. The owner can group signatures one level deeper for each. */
-  static int margin(long records, double localTokens) {
-    if (records < MANY) {
-      return records < FEW ? 2 : 3;
-    }
-    return (records < VERY_MANY ? 4 : 5) - (localTokens >= LOCAL_TOKENS ? 1 : 0);
+  /** The tokens beyond the prefix. */
+  static int margin(long records) {
+    return records < FEW ? 2 : 3;
   }
 }

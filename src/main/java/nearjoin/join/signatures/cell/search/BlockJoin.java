@@ -25,8 +25,11 @@ public final class BlockJoin {
 
   private static final long MOST_BLOCK_CHARS = 15L << 27;
 
+  /** Beyond this, reading the whole file for each pair of blocks would cost more than it saves. */
+  private static final int MOST_BLOCKS_BY_SIZE = 24;
+
   /** Old rows come in blocks of so many times the new ones, which are grouped anew for each. */
-  private static final int OLD_PER_NEW = 8;
+  private static final int OLD_PER_NEW = 20;
 
   private static final long LEAST_OLD_BLOCK_CHARS = 1 << 24;
 
@@ -39,7 +42,7 @@ public final class BlockJoin {
   private final RowStore store;
   private final Workspace workspace;
   private final IntIntHashMap offices = new IntIntHashMap();
-  private final List<Block> newBlocks;
+  private final List<Block> newInFileOrder;
   private final List<Block> oldBlocks;
   private final long chars;
   private final double pairs;
@@ -63,7 +66,7 @@ public final class BlockJoin {
     long room = Math.max(2, tuning.memoryBytes() / 2 / Character.BYTES);
     long heldChars =
         Math.min(newChars == chars && chars <= room ? room : room / 2, MOST_BLOCK_CHARS);
-    newBlocks = Block.deal(newChunks, fresh, heldChars);
+    newInFileOrder = Block.deal(newChunks, fresh, heldChars);
     long streamed = Math.max(LEAST_OLD_BLOCK_CHARS, OLD_PER_NEW * newChars);
     streamed = Math.min(streamed, Math.min(room - Math.min(newChars, room / 2), MOST_BLOCK_CHARS));
     oldBlocks = Block.deal(oldChunks, old, streamed);
@@ -94,19 +97,27 @@ public final class BlockJoin {
   }
 
   private void joinBlocks() {
+    List<Block> newBlocks = dealtBySize();
     List<Block> streamed = new ArrayList<>(newBlocks.subList(1, newBlocks.size()));
     streamed.addAll(oldBlocks);
-    Block.Buffer heldBuffer = new Block.Buffer(newBlocks, workspace.tuning.localRanks());
-    Block.Buffer streamBuffer = new Block.Buffer(streamed, workspace.tuning.localRanks());
+    BlockBuffer heldBuffer = new BlockBuffer(newBlocks, store, offices, workspace);
+    BlockBuffer streamBuffer = new BlockBuffer(streamed, store, offices, workspace);
     for (int i = 0; i < newBlocks.size(); i++) {
-      Rows held = newBlocks.get(i).load(store, offices, heldBuffer, workspace.workers);
+      Rows held = heldBuffer.load(newBlocks.get(i));
       FrequencyOrder order = reorders ? new FrequencyOrder(held) : null;
       search(Group.within(inOrder(held, order)));
       for (Block block : streamed.subList(i, streamed.size())) {
-        Rows rows = block.load(store, offices, streamBuffer, workspace.workers);
+        Rows rows = streamBuffer.load(block);
         search(Group.between(held, inOrder(rows, order)));
       }
     }
+  }
+
+  private List<Block> dealtBySize() {
+    if (newInFileOrder.size() < 2 || newInFileOrder.size() > MOST_BLOCKS_BY_SIZE) {
+      return newInFileOrder;
+    }
+    return SizeOrder.redeal(newInFileOrder, store, workspace.workers);
   }
 
   private Rows inOrder(Rows rows, @Nullable FrequencyOrder order) {

@@ -17,15 +17,21 @@ final class GroupJoin {
   private final Workspace workspace;
   private final Workers workers;
   private final Tuning tuning;
+  private final KeyJoin keys;
 
   /** No row of this search is longer. */
   private final int longest;
 
-  GroupJoin(Workspace workspace, int longest) {
+  /** False for the look-alikes that a {@link KeyJoin} has left. */
+  private final boolean mayUseKeys;
+
+  GroupJoin(Workspace workspace, int longest, boolean mayUseKeys) {
+    this.mayUseKeys = mayUseKeys;
     this.workspace = workspace;
     this.longest = longest;
     workers = workspace.workers;
     tuning = workspace.tuning;
+    keys = new KeyJoin(workspace);
   }
 
   void visit(Group group) {
@@ -91,6 +97,8 @@ final class GroupJoin {
     int shared = sample.sharedRank();
     if (descends && group.common().equals(CommonRanks.NONE) && tuning.localRanks() > 0) {
       descendByLocals(group, sample.rows.stepEntries(1));
+    } else if (descends && shared == GroupSample.NONE && mayUseKeys && keys.suits(group)) {
+      joinByKeys(group);
     } else if (plan != null && (byParts || tuning.eager())) {
       plan.run(workspace, group, this::visit);
     } else if (shared != GroupSample.NONE
@@ -104,6 +112,12 @@ final class GroupJoin {
       return false;
     }
     return true;
+  }
+
+  private void joinByKeys(Group group) {
+    Group.Split taken = group.split(keys::takes, workers);
+    new GroupJoin(workspace, longest, false).visit(keys.run(taken.both()));
+    taken.rest().forEach(this::visit);
   }
 
   /**

@@ -13,6 +13,9 @@ final class Row {
   /** An entry cannot count further. */
   static final int MOST_PASSED = Character.MAX_VALUE;
 
+  /** A read at this position and one of the header bring most rows into the cache. */
+  static final int USUAL_LENGTH = 24;
+
   private Row() {}
 
   static void writeHeader(char[] data, int at, int size, int length, int number, int office) {

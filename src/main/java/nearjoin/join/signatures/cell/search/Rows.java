@@ -18,6 +18,9 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
   /** A multiple of 64, so that no two tasks write to one word of flags. */
   static final int TASK_ROWS = 1 << 15;
 
+  /** So many rows are fetched at once, and are still in the nearest cache when they are read. */
+  static final int BATCH = 64;
+
   int count() {
     return to - from;
   }
@@ -32,6 +35,24 @@ record Rows(char[] data, long[] entries, int from, int to, int leastSize) {
 
   Rows slice(int start, int end) {
     return new Rows(data, entries, from + start, from + end, leastSize);
+  }
+
+  /** One of so many equal slices. */
+  Rows part(int index, int parts) {
+    return slice((int) ((long) count() * index / parts), (int) (count() * (index + 1L) / parts));
+  }
+
+  /**
+   * Brings the rows into the cache. With no branch that depends on a row, the processor fetches
+   * many at once. The caller must keep the result, or the compiler drops the reads.
+   */
+  int fetch() {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      int at = Row.address(entries[i]);
+      sum += data[at - Row.HEADER] + data[at + Row.USUAL_LENGTH] + data[at + Row.USUAL_LENGTH + 4];
+    }
+    return sum;
   }
 
   Rows withEntries(long[] others, int start, int end) {

@@ -49,7 +49,7 @@ final class SizeBands {
     } else {
       Rows a = group.left().withLeastSize(left.leastSize);
       Rows b = group.right().withLeastSize(right.leastSize);
-      new GroupJoin(workspace, all.longest).visit(group.with(a, b));
+      new GroupJoin(workspace, all.longest, true).visit(group.with(a, b));
     }
   }
 

@@ -10,9 +10,6 @@ final class SortedRows {
   private static final int INDEX_BITS = 28;
   private static final int MOST_SORTED_SKIPS = (1 << (Integer.SIZE - INDEX_BITS)) - 1;
 
-  /** So many rows are fetched at once, and are still in the nearest cache when they are copied. */
-  private static final int BATCH = 64;
-
   char[] data = {};
   int count;
   int[] addresses = {};
@@ -41,8 +38,8 @@ final class SortedRows {
   void load(Rows rows, CommonRanks common) {
     count = rows.count();
     reserve();
-    for (int from = 0, end = 0; from < count; from += BATCH) {
-      int to = Math.min(count, from + BATCH);
+    for (int from = 0, end = 0; from < count; from += Rows.BATCH) {
+      int to = Math.min(count, from + Rows.BATCH);
       fetch(rows, from, to, end);
       end = copy(rows, common, from, to, end);
     }
@@ -79,7 +76,7 @@ final class SortedRows {
     for (int i = from; i < to; i++) {
       int at = rows.address(i);
       chars += Row.length(source, at);
-      sum += source[at - Row.HEADER] + source[at + Block.PADDING];
+      sum += source[at - Row.HEADER] + source[at + Row.USUAL_LENGTH];
     }
     touched = sum;
     if (data.length < chars) {

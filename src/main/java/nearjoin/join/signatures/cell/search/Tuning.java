@@ -17,14 +17,16 @@ public record Tuning(
     boolean eager,
     double vectorPairs,
     int localRanks) {
-  /** Leaves over half of the heap to the rest of the node. */
-  static final long USUAL_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
+  /** Leaves the rest of the node three fifths of a small heap, and 10 GB of a large one. */
+  static final long USUAL_MEMORY_BYTES =
+      Math.max(
+          Runtime.getRuntime().maxMemory() / 5 * 2, Runtime.getRuntime().maxMemory() - (10L << 30));
 
   Tuning withoutLocals() {
     return new Tuning(memoryBytes, scanPairs, tileRows, eager, vectorPairs, 0);
   }
 
   public static Tuning usual(int localRanks) {
-    return new Tuning(USUAL_MEMORY_BYTES, 1 << 16, 1 << 13, false, 2e13, localRanks);
+    return new Tuning(USUAL_MEMORY_BYTES, 1 << 16, 1 << 13, false, 2e11, localRanks);
   }
 }

@@ -44,12 +44,13 @@ final class VectorFilter implements CountFilter {
       for (int i = probes.firstRanks[probe], last = at + end; i < last; i += 2) {
         LongVector a = LongVector.fromArray(SPECIES, bits, (ranks[i] & mask) * WORDS);
         LongVector b = LongVector.fromArray(SPECIES, bits, (ranks[i + 1] & mask) * WORDS);
-        LongVector carry = a.and(b).or(ones.and(a.or(b)));
-        ones = ones.lanewise(VectorOperators.XOR, a).lanewise(VectorOperators.XOR, b);
-        sixes = sixes.or(fours.and(carry));
-        fours = fours.or(twos.and(carry));
-        twos = twos.or(carry);
+        LongVector carry = a.and(b).or(a.or(b).and(ones));
+        ones = a.lanewise(VectorOperators.XOR, b).lanewise(VectorOperators.XOR, ones);
+        sixes = carry.and(fours).or(sixes);
+        fours = carry.and(twos).or(fours);
+        twos = carry.or(twos);
       }
+      sixes = startSixes.or(sixes);
       if (sixes.compare(VectorOperators.NE, 0).anyTrue()) {
         sixes.intoArray(matrix.hits, 0);
         if (matrix.keepOtherOffices(Row.office(ranks, at))) {

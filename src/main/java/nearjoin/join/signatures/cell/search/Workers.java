@@ -5,6 +5,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -68,6 +69,12 @@ final class Workers {
 
   <T> void forEach(List<T> items, Consumer<T> step) {
     forEach(items.size(), i -> step.accept(items.get(i)));
+  }
+
+  /** Starts the items in their order, so that the longest can go first. */
+  <T> void forEachInOrder(List<T> items, Consumer<T> step) {
+    AtomicInteger next = new AtomicInteger();
+    forEach(items.size(), _ -> step.accept(items.get(next.getAndIncrement())));
   }
 
   private void fork(int from, int to, IntConsumer step) {

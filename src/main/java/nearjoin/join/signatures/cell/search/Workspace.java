@@ -10,7 +10,7 @@ import nearjoin.records.tokens.Threshold;
 /** What the steps of one join share. It lends buffers, since fresh memory is slow to touch. */
 final class Workspace {
   /** Room for an array's header, so that it fills the collector's regions and spills into none. */
-  private static final int SPARE_LONGS = 4;
+  static final int SPARE_LONGS = 4;
 
   private static final int SMALLEST_LENT = 1 << 10;
 
@@ -29,6 +29,7 @@ final class Workspace {
   private final ConcurrentHashMap<Integer, Queue<long[]>> buffers = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Scan> scans = new ConcurrentHashMap<>();
   private final ConcurrentHashMap<Thread, Buckets.Writer> writers = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<Thread, HeldRows> heldRows = new ConcurrentHashMap<>();
 
   Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices, double pairs) {
     countFilter = CountFilter.best(pairs >= tuning.vectorPairs());
@@ -44,6 +45,34 @@ final class Workspace {
     int sizeX = Row.size(x, atX);
     int sizeY = Row.size(y, atY);
     return filter.inDoubt(sizeX, x, atX, Row.length(x, atX), sizeY, y, atY, Row.length(y, atY));
+  }
+
+  /** Gives the sink two rows, if it wants them and they are in doubt. */
+  @SuppressWarnings("ReferenceEquality")
+  void offer(char[] x, int atX, char[] y, int atY) {
+    // A row that meets itself need not be fetched.
+    if ((atX == atY && x == y) || Row.office(x, atX) == Row.office(y, atY)) {
+      return;
+    }
+    int label = sink.label(Row.number(x, atX));
+    boolean isAlike = label != PairSink.NO_LABEL && label == sink.label(Row.number(y, atY));
+    if (!isAlike && inDoubt(x, atX, y, atY)) {
+      sink.accept(Row.number(x, atX), Row.number(y, atY));
+    }
+  }
+
+  boolean usesVectors() {
+    return !(countFilter instanceof ScalarFilter);
+  }
+
+  /** What each thread's own buffers may take. */
+  long threadBytes() {
+    return tuning.memoryBytes() / 8 / Workers.threads();
+  }
+
+  /** This thread's, on the terms of {@link #scan}. */
+  HeldRows heldRows() {
+    return heldRows.computeIfAbsent(Thread.currentThread(), _ -> new HeldRows(threadBytes() / 2));
   }
 
   /** This thread's. Its user must not wait for other steps, which the thread might then run. */
