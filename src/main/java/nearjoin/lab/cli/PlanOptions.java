@@ -69,7 +69,7 @@ final class PlanOptions {
   @Option(
       names = "--head-link",
       paramLabel = "RATE",
-      description = "Give one owner a faster link, all cores and 8 GB, as a central site has.")
+      description = "Give one owner a faster link, all cores and 16 GB, as a central site has.")
   @Nullable String headLink;
 
   @Option(

@@ -30,7 +30,7 @@ public final class LocalPlan {
   private static final int SMALL_CLUSTER = 32;
   private static final int CROWDED_CLUSTER = 250;
   private static final int OWNERS = 24;
-  private static final int HEAD_HEAP_MB = 8192;
+  private static final int HEAD_HEAP_MB = 16_384;
 
   private final List<String> offices;
   private List<String> hosts = List.of("127.0.0.1");
