@@ -48,7 +48,7 @@ Three offices were killed or paused at any time. Links were not shaped.
 | | Calm night | With absences |
 |---|---|---|
 | Connections kept open, and the interim result polled three times a second through a non-voter: before, 37 nights | 326 KB | 1.5 times |
-| Connections reset each night, as `bench` does, and polled every 3 to 10 s: now, 60 nights | 538 KB | 1.11 times |
+| Connections reset each night, as `bench` does, and polled every 3 to 10 s: now, 60 nights | 538 KB | 1.10 times |
 
 The two rows differ in method, so they do not show a gain. Each late publication had cost two rounds of byte counts, and up to 20 s of waiting for a paused office.
 The script's polling is in the count, at about 45 KB of status and 35 KB of the voters' reads a night in the first row. Two runs of the second row could not be read back, and were not checked.

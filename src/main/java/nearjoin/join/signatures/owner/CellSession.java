@@ -27,6 +27,9 @@ final class CellSession implements AutoCloseable {
   /** So many new signatures are joined while others are still on the link. */
   private static final long MANY_NEW = 2_000_000;
 
+  /** A join in two waves costs up to half as much again, which only a long transfer repays. */
+  private static final int LONG_TRANSFER_TICKS = 150;
+
   /** Saving answers may take one part in so many of the time. */
   private static final int TIME_PER_COMMIT = 5;
 
@@ -48,6 +51,7 @@ final class CellSession implements AutoCloseable {
   private boolean hasSavedBatches;
   private long committedNanos = System.nanoTime();
   private long commitNanos;
+  private long restedNanos = System.nanoTime();
 
   CellSession(
       SignatureContext node,
@@ -95,6 +99,7 @@ final class CellSession implements AutoCloseable {
     long before = state.findings.start();
     state.follow(next);
     dirty |= before != state.findings.start();
+    restedNanos = idle ? System.nanoTime() : restedNanos;
     idle = false;
   }
 
@@ -114,7 +119,7 @@ final class CellSession implements AutoCloseable {
             && withMoreQuestions.stream()
                 .allMatch(it -> calls.isAway(it.office) || !calls.isFree(it.office));
     if ((state.hasNew() && waveIsOver && !assignment.more())
-        || all.newCount() >= Math.max(MANY_NEW, all.count() / 2)) {
+        || (all.newCount() >= Math.max(MANY_NEW, all.count() / 2) && isTransferLong())) {
       join();
     }
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(node.rules().count());
@@ -304,6 +309,10 @@ final class CellSession implements AutoCloseable {
                 isBehind(office)
                     || state.sources.of(office).filter(state::hasQuestionsFor).isPresent());
     return new CellProgress(stage, percent, "", awaited, state.counts());
+  }
+
+  private boolean isTransferLong() {
+    return System.nanoTime() - restedNanos > node.ticks(LONG_TRANSFER_TICKS).toNanos();
   }
 
   private boolean isFetching() {
