@@ -1,6 +1,23 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.Arrays;
+import java.util.Optional;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** What of a verdict clusters can be listed by. */
-public record Mark(Verdict.@Nullable Finding finding, @Nullable String assignee) {}
+public record Mark(Verdict.@Nullable Finding finding, @Nullable String assignee) {
+  static Mark read(ByteReader in) {
+    return new Mark(
+        in.flag() ? Verdict.Finding.valueOf(in.text()) : null, in.flag() ? in.text() : null);
+  }
+
+  ByteWriter write(ByteWriter out) {
+    for (Object part : Arrays.asList(finding, assignee)) {
+      out.flag(part != null);
+      Optional.ofNullable(part).ifPresent(it -> out.text(it.toString()));
+    }
+    return out;
+  }
+}

@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 
 /** Which of a segment's clusters have which {@link Mark}. */
 final class MarkedClusters {
@@ -13,6 +15,31 @@ final class MarkedClusters {
   private final Map<Mark, BitSet> unassigned = new HashMap<>();
 
   private final Map<Mark, IntHashSet> assigned = new HashMap<>();
+
+  static MarkedClusters read(ByteReader in) {
+    MarkedClusters marks = new MarkedClusters();
+    for (int left = in.count(); left > 0; left--) {
+      marks.unassigned.put(Mark.read(in), BitSet.valueOf(in.bytes()));
+    }
+    for (int left = in.count(); left > 0; left--) {
+      marks.assigned.put(
+          Mark.read(in),
+          IntHashSet.from(Arrays.stream(in.ascending()).mapToInt(Math::toIntExact).toArray()));
+    }
+    return marks;
+  }
+
+  void write(ByteWriter out) {
+    out.list(
+        unassigned.entrySet(), it -> it.getKey().write(out).bytes(it.getValue().toByteArray()));
+    out.list(
+        assigned.entrySet(),
+        it ->
+            it.getKey()
+                .write(out)
+                .ascending(
+                    Arrays.stream(it.getValue().toArray()).asLongStream().sorted().toArray()));
+  }
 
   /** A copy in which these clusters have no mark. */
   MarkedClusters without(BitSet clusters) {

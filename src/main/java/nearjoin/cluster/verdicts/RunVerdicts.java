@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Segments;
@@ -22,6 +24,24 @@ public record RunVerdicts(
     List<SegmentVerdicts> bySegment)
     implements LatestState.State {
   static final RunVerdicts UNKNOWN = new RunVerdicts(0, Map.of(), List.of(), List.of());
+
+  static RunVerdicts read(long serial, ByteReader in) {
+    Map<String, Integer> incarnations = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      incarnations.put(in.text(), in.smallNumber());
+    }
+    return new RunVerdicts(
+        serial,
+        incarnations,
+        in.list(() -> in.list(in::text)),
+        in.list(() -> SegmentVerdicts.read(in)));
+  }
+
+  void write(ByteWriter out) {
+    out.list(incarnations.entrySet(), it -> out.text(it.getKey()).number(it.getValue()));
+    out.list(segments, identity -> out.list(identity, out::text));
+    out.list(bySegment, it -> it.write(out));
+  }
 
   public SegmentVerdicts of(LiveSegment segment) {
     return bySegment.get(segment.place());
@@ -67,7 +87,7 @@ public record RunVerdicts(
             .map(
                 it -> {
                   int earlier = now.equals(incarnations) ? segments.indexOf(it.identity()) : -1;
-                  return (earlier < 0 ? SegmentVerdicts.unknown(it) : bySegment.get(earlier))
+                  return (earlier < 0 ? SegmentVerdicts.UNKNOWN : bySegment.get(earlier))
                       .movedTo(reader, it, changedBySegment.getOrDefault(it.place(), List.of()));
                 })
             .toList());

@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.RecordTable;
 import nearjoin.results.query.OfficeCounts;
@@ -22,6 +24,9 @@ import nearjoin.results.segment.RankedBits;
  * out reads all the segment's ids, so each state is derived from an earlier one. It never changes.
  */
 public final class SegmentVerdicts {
+  /** The state before any cluster has been looked at. */
+  static final SegmentVerdicts UNKNOWN = uncounted(new BitSet(), new MarkedClusters(), new long[0]);
+
   private final RankedBits live;
   private final MarkedClusters marks;
 
@@ -50,16 +55,14 @@ public final class SegmentVerdicts {
     this.confirmed = confirmed;
   }
 
-  /** The state before any cluster has been looked at. */
-  static SegmentVerdicts unknown(LiveSegment segment) {
-    OfficeCounts none = OfficeCounts.none(segment);
-    return new SegmentVerdicts(
-        new RankedBits(new BitSet()),
-        new MarkedClusters(),
-        new long[0],
-        none,
-        none,
-        none.byOffice());
+  /** Its counts are made when it is first moved to a reader's run. */
+  static SegmentVerdicts read(ByteReader in) {
+    return uncounted(BitSet.valueOf(in.bytes()), MarkedClusters.read(in), in.ascending());
+  }
+
+  void write(ByteWriter out) {
+    marks.write(out.bytes(live.toBitSet().toByteArray()));
+    out.ascending(confirmedPairs);
   }
 
   /**
@@ -85,6 +88,7 @@ public final class SegmentVerdicts {
         }
       }
     }
+    // Only the same result has the very same set.
     if (stale.isEmpty() && stalePairs.isEmpty() && live.equals(segment.live())) {
       return this;
     }
@@ -139,6 +143,11 @@ public final class SegmentVerdicts {
 
   BitSet having(Predicate<Mark> wanted) {
     return marks.having(wanted);
+  }
+
+  private static SegmentVerdicts uncounted(BitSet live, MarkedClusters marks, long[] pairs) {
+    return new SegmentVerdicts(
+        new RankedBits(live), marks, pairs, OfficeCounts.NONE, OfficeCounts.NONE, new int[0]);
   }
 
   private SegmentVerdicts rebuilt(

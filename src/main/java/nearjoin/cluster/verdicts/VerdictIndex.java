@@ -2,6 +2,7 @@ package nearjoin.cluster.verdicts;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import nearjoin.common.concurrent.ComputePool;
@@ -21,11 +22,21 @@ final class VerdictIndex {
   private final SequencedMap<Key, Slot> slots = new LinkedHashMap<>(RESULTS, 1, true);
 
   /** Results share most segments, so a new one starts from this. */
-  private volatile RunVerdicts lastMade = RunVerdicts.UNKNOWN;
+  private volatile @Nullable RunVerdicts lastMade;
+
+  private final SavedIndex saved;
 
   private record Key(long run, String digest) {}
 
   private record Slot(LatestState<RunVerdicts> verdicts, LatestState<FixedRecords> fixed) {}
+
+  VerdictIndex(SavedIndex saved) {
+    this.saved = saved;
+  }
+
+  SavedIndex saved() {
+    return saved;
+  }
 
   Indexed<RunVerdicts> verdicts(VerdictReader reader) throws InterruptedException {
     return slotOf(reader.run()).verdicts().forReader(reader, this::move);
@@ -37,7 +48,10 @@ final class VerdictIndex {
 
   private RunVerdicts move(VerdictReader reader, @Nullable RunVerdicts known)
       throws InterruptedException {
-    RunVerdicts from = known == null ? lastMade : known;
+    RunVerdicts from =
+        known != null
+            ? known
+            : Objects.requireNonNullElseGet(lastMade, () -> saved.load(reader.view()));
     Optional<List<VerdictHistory>> changed =
         from.bySegment().isEmpty() || from.serial() > reader.view().serial()
             ? Optional.empty()

@@ -62,8 +62,9 @@ final class VerdictIndexer implements AutoCloseable {
     if (result.isPresent()) {
       VerdictReader reader =
           new VerdictReader(store, store.view(), new RunSubjects(run, result.get()));
-      var _ = reader.index();
+      Indexed<RunVerdicts> marked = reader.index();
       var _ = reader.fixed();
+      store.index().saved().saveIfDue(marked);
     }
   }
 

@@ -33,7 +33,7 @@ public final class VerdictStore {
 
   private final StoreContext context;
   private final VerdictFiles files;
-  private final VerdictIndex index = new VerdictIndex();
+  private final VerdictIndex index;
   private final Map<Long, MatchSettings> settingsByRun = new ConcurrentHashMap<>();
   private final Turns viewing = new Turns();
   private @Nullable VerdictView view;
@@ -43,6 +43,7 @@ public final class VerdictStore {
   public VerdictStore(StoreContext context, Disk disk, Path folder) {
     this.context = context;
     files = new VerdictFiles(context, disk, folder);
+    index = new VerdictIndex(new SavedIndex(disk, folder.resolveSibling("verdict-index")));
   }
 
   /** This voter's copy, which is as fresh as the latest result that was opened here. */

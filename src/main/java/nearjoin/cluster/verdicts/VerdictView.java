@@ -7,12 +7,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.VerdictLog;
+import nearjoin.common.codec.Hashes;
 import nearjoin.results.segment.LiveSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,15 @@ public final class VerdictView {
             recentRows()
                 .filter(row -> serials.test(row.serial()))
                 .mapToLong(VerdictFile.Row::anchor)));
+  }
+
+  /** Empty if there is no such event. It leaves out the note, which may be erased. */
+  OptionalLong hashOfEvent(long serial) {
+    return withEvents(other -> other == serial)
+        .flatMap(history -> history.events().stream())
+        .filter(it -> it.serial() == serial)
+        .mapToLong(it -> Hashes.digest(it.event().withoutNote().encode()))
+        .findAny();
   }
 
   VerdictLog.Head head() {

@@ -1,5 +1,6 @@
 package nearjoin.results.query;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.SegmentRecords;
@@ -13,9 +14,7 @@ public record OfficeCounts(BitSet clusters, int[] byOffice) {
   /** Jumping to one cluster's records takes as long as passing this many in their order. */
   private static final int RECORDS_FOR_A_JUMP = 16;
 
-  public static OfficeCounts none(LiveSegment segment) {
-    return new OfficeCounts(new BitSet(), new int[segment.records().offices().size()]);
-  }
+  public static final OfficeCounts NONE = new OfficeCounts(new BitSet(), new int[0]);
 
   /** The counts of other clusters, at the cost of the difference. */
   public OfficeCounts movedTo(LiveSegment segment, BitSet others) {
@@ -24,13 +23,13 @@ public record OfficeCounts(BitSet clusters, int[] byOffice) {
     if (changed.cardinality() > segment.records().size() / RECORDS_FOR_A_JUMP) {
       return countAll(segment, others);
     }
-    int[] counts = byOffice.clone();
+    int[] counts = Arrays.copyOf(byOffice, segment.records().offices().size());
     for (int at = changed.nextSetBit(0); at >= 0; at = changed.nextSetBit(at + 1)) {
       for (int record : segment.clusters().members(at)) {
         counts[segment.records().officeNumber(record)] += others.get(at) ? 1 : -1;
       }
     }
-    return changed.isEmpty() ? this : new OfficeCounts(others, counts);
+    return new OfficeCounts(changed.isEmpty() ? clusters : others, counts);
   }
 
   private static OfficeCounts countAll(LiveSegment segment, BitSet clusters) {

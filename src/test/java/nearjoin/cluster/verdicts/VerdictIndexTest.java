@@ -2,6 +2,7 @@ package nearjoin.cluster.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +29,10 @@ class VerdictIndexTest {
   private final Random random = new Random(3);
   private long sequence;
 
-  /** Readers of older runs and older views come between, as an export that takes long does. */
+  /**
+   * Readers of older runs and older views come between, as an export that takes long does. So does
+   * a restart, from an index that was saved some time ago.
+   */
   @Test
   void followsVerdictsAndNightsAsAPassOverAllVerdictsWould(@TempDir Path folder) throws Exception {
     LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, folder);
@@ -43,10 +47,35 @@ class VerdictIndexTest {
         readers.add(new VerdictReader(voter.verdicts, voter.verdicts.view(), run));
         check(readers.getLast());
         check(readers.get(random.nextInt(readers.size())));
+        check(VerdictFilesTest.reader(new LoneVoter(voter.log, Disk.REAL, folder)));
+      }
+      if (night % 2 == 0) {
+        voter.verdicts.index().saved().save(readers.getLast().index());
       }
       voter.log.append(
           new Entry.CarriedVerdicts(run.report().run() + 1, voter.verdicts.view().serial(), true));
     }
+  }
+
+  @Test
+  void aSavedIndexServesOnlyTheHistoryThatItWasMadeFrom(@TempDir Path folder) throws Exception {
+    List<VerdictReader> readers = new ArrayList<>();
+    for (String name : List.of("one", "other")) {
+      LoneVoter voter = new LoneVoter(LoneVoter.founded(OFFICES), Disk.REAL, folder.resolve(name));
+      voter.publish(night(Result.EMPTY));
+      for (int round = 0; round <= readers.size(); round++) {
+        judge(new VerdictWriter(voter.verdicts, voter.latest()));
+      }
+      readers.add(VerdictFilesTest.reader(voter));
+    }
+    Path file = folder.resolve("index");
+    SavedIndex saved = new SavedIndex(Disk.REAL, file);
+    saved.save(readers.getFirst().index());
+
+    assertThat(saved.load(readers.getFirst().view()).segments()).hasSize(1);
+    assertThat(saved.load(readers.getLast().view())).isSameAs(RunVerdicts.UNKNOWN);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 60));
+    assertThat(saved.load(readers.getFirst().view())).isSameAs(RunVerdicts.UNKNOWN);
   }
 
   private static void check(VerdictReader asking) throws InterruptedException {
