@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.NodeConfig;
+import nearjoin.config.Timing;
 import nearjoin.faults.Clones;
 import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ClonedOfficeTest {
   private static final String DEED = "{\"t\":\"one two three\"}";
+
+  /** A node that reaches no voter waits out its patience before it answers a write. */
+  private static final Timing SHORT_GRACE = new Timing(8_000, 1_000);
 
   @ParameterizedTest
   @ValueSource(strings = {SOUTH, NORTH})
@@ -48,7 +52,7 @@ class ClonedOfficeTest {
   @Test
   void aCloneThatCanAskNobodyTakesNoWritesWhereTheOriginalDoes(
       @TempDir Path folder, @TempDir Path copy) throws Exception {
-    try (InProcessCluster cluster = new InProcessCluster(folder)) {
+    try (InProcessCluster cluster = new InProcessCluster(folder, SHORT_GRACE)) {
       cluster.run("record", "put", SOUTH, "a", DEED).succeeded();
     }
     NodeConfig real = NodeConfig.read(LocalCluster.open(folder).configFile(SOUTH));

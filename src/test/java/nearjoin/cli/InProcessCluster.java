@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.config.NodeConfig;
+import nearjoin.config.Timing;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.Api;
@@ -23,8 +24,12 @@ final class InProcessCluster implements AutoCloseable {
   private final List<ApiServer> servers = new ArrayList<>();
 
   InProcessCluster(Path folder) throws Exception {
+    this(folder, Timing.DEFAULT);
+  }
+
+  InProcessCluster(Path folder, Timing timing) throws Exception {
     this.folder = folder;
-    LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(2));
+    LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(2).timeouts(timing));
     for (String office : cluster.offices()) {
       NodeConfig config = NodeConfig.read(cluster.configFile(office));
       nodes.add(Node.start(config));
