@@ -23,9 +23,6 @@ final class KeyPlan {
   /** How many of the ranks that a near partner shares the filter looks for. */
   final int[] counted = new int[SIZES];
 
-  /** The fewest ranks that any partner shares. */
-  final int[] fewestCommon = new int[SIZES];
-
   /** The most skips against a far partner, or -1. */
   final int[] farSkips = new int[SIZES];
 
@@ -86,6 +83,17 @@ final class KeyPlan {
     return size - overlaps[size + partnerSize];
   }
 
+  /** The fewest ranks that a probe shares with a partner in a range of sizes. */
+  int fewestCommon(int size, int least, int largest) {
+    int fewest = Integer.MAX_VALUE;
+    for (int partner = least; partner <= largest; partner++) {
+      if (mayMatch(size, partner)) {
+        fewest = Math.min(fewest, common(size, probes.leastLengths[size], partner));
+      }
+    }
+    return fewest;
+  }
+
   /** The fewest ranks that a partner has, of the first so many that a probe has not passed. */
   int fewestCommonIn(int ranks, int size, int partner) {
     int skips = skips(size, partner) - probes.leastPassed[size];
@@ -115,16 +123,11 @@ final class KeyPlan {
     int length = probes.leastLengths[size];
     int least = leastPartners[size];
     counted[size] = Math.min(common(size, length, least), ProbeFilter.MOST_COUNT);
-    fewestCommon[size] = Integer.MAX_VALUE;
-    for (int partner = least; partner <= largestPartners[size]; partner++) {
-      if (mayMatch(size, partner)) {
-        fewestCommon[size] = Math.min(fewestCommon[size], common(size, length, partner));
-      }
-      if (fewestCommon[size] >= counted[size]) {
-        largestNearPartners[size] = partner;
-      }
+    int near = least;
+    while (near < largestPartners[size] && fewestCommon(size, near + 1, near + 1) >= counted[size]) {
+      near++;
     }
-    int near = largestNearPartners[size];
+    largestNearPartners[size] = near;
     farSkips[size] = near < largestPartners[size] ? skips(size, near + 1) : -1;
     int skips = skips(size, least) - probes.leastPassed[size];
     widths[size] = Math.ceilDiv(skips + counted[size], ProbeFilter.PER_LONG) * ProbeFilter.PER_LONG;

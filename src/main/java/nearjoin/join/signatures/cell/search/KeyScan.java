@@ -11,6 +11,9 @@ final class KeyScan {
   /** A probe with so many hits is among look-alikes, which another search handles better. */
   private static final int DENSE_HITS = 12;
 
+  /** A filter that counts fewer ranks lets many strangers pass, and says little of look-alikes. */
+  private static final int SHARP_COUNT = 6;
+
   private final KeyPass pass;
   private final KeyPlan plan;
   private final Probes probes;
@@ -72,34 +75,47 @@ final class KeyScan {
   }
 
   private void probeFar(int first, int end) {
-    int from = probes.firstFrom(pass.workspace.bounds.smallestPartner(matrix.size(0)), first, end);
+    int leastSize = matrix.size(0);
     int largestSize = matrix.size(matrix.count - 1);
-    for (int to; from < end && probes.size(from) < largestSize; from = to) {
+    int from = probes.firstFrom(pass.workspace.bounds.smallestPartner(leastSize), first, end);
+    while (from < end && probes.size(from) < largestSize) {
       int size = probes.size(from);
-      to = probes.firstFrom(size + 1, from, end);
-      if (plan.largestNearPartners[size] < largestSize) {
-        int firstRow = matrix.rowsBelow(plan.largestNearPartners[size] + 1);
-        probeFar(from, to, firstRow, matrix.rowsBelow(plan.largestPartners[size] + 1));
+      int to = probes.firstFrom(size + 1, from, end);
+      int least = Math.max(leastSize, plan.largestNearPartners[size] + 1);
+      int largest = Math.min(largestSize, plan.largestPartners[size]);
+      if (least <= largest) {
+        probeFar(from, to, least, largest);
       }
+      from = to;
     }
   }
 
-  /** Far partners share few ranks only if they end early, and most don't. */
-  private void probeFar(int from, int to, int firstRow, int endRow) {
-    if (firstRow >= endRow) {
-      return;
-    }
+  /** For probes of one size, and a range of their partners' sizes. */
+  private void probeFar(int from, int to, int least, int largest) {
     int size = probes.size(from);
-    int skips = plan.skips(size, matrix.size(firstRow));
-    int firstEnd = matrix.firstEnd(firstRow, endRow);
-    matrix.range(firstRow, endRow, hits.wanted);
+    int skips = plan.skips(size, least);
+    int fewestCommon = -1;
+    int firstEnd = -1;
     for (int probe = from; probe < to; probe++) {
-      if (probes.skips(probe) <= skips) {
-        int at = probes.address(probe);
-        int common = Row.countUpTo(probes.data, at, firstEnd) - skips;
-        int needed = Math.min(Math.max(plan.fewestCommon[size], common), ProbeFilter.MOST_COUNT);
-        probe(probe, probe + 1, Math.max(1, skips - pass.passed(probes.data, at) + needed), needed);
+      if (probes.skips(probe) > skips) {
+        continue;
+      } else if (fewestCommon < 0) {
+        int firstRow = matrix.rowsBelow(least);
+        int endRow = matrix.rowsBelow(largest + 1);
+        if (firstRow == endRow) {
+          return;
+        }
+        matrix.range(firstRow, endRow, hits.wanted);
+        fewestCommon = plan.fewestCommon(size, least, matrix.size(endRow - 1));
+        firstEnd = fewestCommon < SHARP_COUNT ? matrix.firstEnd(firstRow, endRow) : -1;
       }
+      int common = fewestCommon;
+      if (firstEnd >= 0) {
+        // A partner shares so few ranks only if it ends early, and most don't.
+        common = Math.max(common, Row.countUpTo(probes.data, probes.address(probe), firstEnd) - skips);
+      }
+      int needed = Math.min(common, ProbeFilter.MOST_COUNT);
+      probe(probe, probe + 1, skips - plan.probes.leastPassed[size] + needed, needed);
     }
   }
 
@@ -108,7 +124,7 @@ final class KeyScan {
       int to = Math.min(end, from + Hits.MOST);
       int found = ProbeFilter.run(slot, probes, from, to, width, needed, hits);
       for (int hit = 0; hit < found; hit++) {
-        test(hit);
+        follow(hit, needed < SHARP_COUNT ? 4 * DENSE_HITS : DENSE_HITS);
       }
     }
   }
@@ -124,10 +140,10 @@ final class KeyScan {
     }
   }
 
-  private void test(int hit) {
+  private void follow(int hit, int mostHits) {
     int at = probes.address(hits.probes[hit]);
     int count = hits.count(hit);
-    if (count < DENSE_HITS) {
+    if (count < mostHits) {
       matrix.forEach(hits.rows, hit * deferred.length, row -> test(hits.probes[hit], row));
       return;
     }
