@@ -2,10 +2,8 @@ package nearjoin.join.signatures.cell;
 
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
-import nearjoin.join.signatures.cell.search.BlockJoin;
 import nearjoin.join.signatures.cell.search.Tuning;
 import nearjoin.join.signatures.cell.storage.Chunk;
 import nearjoin.join.signatures.cell.storage.Compaction;
@@ -121,19 +119,7 @@ public final class SignatureTable implements AutoCloseable {
    * @param progress is told the share that is done, on the calling thread
    */
   public JoinOutput joinNew(int crowdLimit, DoubleConsumer progress) throws InterruptedException {
-    BitSet fresh = (BitSet) store.live().clone();
-    fresh.clear(0, store.firstNewRow());
-    BitSet old = store.live().get(0, store.firstNewRow());
-    Candidates candidates = new Candidates(store.crowded(), store.endRow(), crowdLimit);
-    new BlockJoin(store, fresh, old, threshold, candidates, tuning).run(progress);
-    BitSet crowded = candidates.crowded();
-    crowded.andNot(store.crowded());
-    long[] pairs = RowPairs.toIds(candidates.pairs(), store);
-    long[] crowdedIds = crowded.stream().mapToLong(store::idOf).sorted().toArray();
-    progress.accept(1);
-    store.markCrowded(crowded.stream().asLongStream().toArray());
-    store.markJoined();
-    return new JoinOutput(pairs, crowdedIds);
+    return new TableJoin(store, threshold, tuning).joinNew(crowdLimit, progress);
   }
 
   /**
@@ -142,21 +128,7 @@ public final class SignatureTable implements AutoCloseable {
    * than crowded signatures. A known edge with a removed end connects nothing.
    */
   public long[] connectCrowded(long[] fresh, long[] knownEdges) throws InterruptedException {
-    SpanningEdges edges = new SpanningEdges(store.endRow());
-    for (int i = 0; i < knownEdges.length; i += 2) {
-      int a = store.rowOf(knownEdges[i]);
-      int b = store.rowOf(knownEdges[i + 1]);
-      if (a >= 0 && b >= 0) {
-        edges.connect(a, b);
-      }
-    }
-    BitSet members = new BitSet();
-    Arrays.stream(rowsOf(fresh)).forEach(row -> members.set((int) row));
-    members.and(store.crowded());
-    BitSet others = (BitSet) store.crowded().clone();
-    others.andNot(members);
-    new BlockJoin(store, members, others, threshold, edges, tuning).run(_ -> {});
-    return RowPairs.toIds(edges.edges(), store);
+    return new TableJoin(store, threshold, tuning).connectCrowded(rowsOf(fresh), knownEdges);
   }
 
   /**

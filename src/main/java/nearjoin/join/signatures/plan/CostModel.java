@@ -2,7 +2,8 @@ package nearjoin.join.signatures.plan;
 
 /**
  * What a cell takes of its owner's link, cores and disk. The constants are measured on land records
- * at a threshold of 0.8: see journal/signature-cuts.md. Expect errors of a factor of two.
+ * at a threshold of 0.8: see journal/signature-cuts.md and journal/owner-join.md. Expect errors of
+ * a factor of two.
  *
  * @param ranks in an average signature
  */
@@ -19,11 +20,24 @@ record CostModel(long records, double ranks, int resolution) {
   /** Candidates and their verification, for each record. */
   private static final double OTHER_BYTES = 2;
 
-  private static final double JOIN_SECONDS_AT_A_MILLION = 15e-6;
-  private static final double NIGHT_TO_FIRST_JOIN = 0.25;
+  /** For each signature: decoding, storing and grouping it, and its share of crowds and pairs. */
+  private static final double FIRST_SECONDS_EACH = 27e-6;
 
-  /** Ten times the signatures cost about 1.6 times as much each. */
-  private static final double JOIN_GROWTH = 0.2;
+  private static final double NIGHT_SECONDS_EACH = 5e-6;
+
+  /** For each pair of signatures, times the square of the resolution. */
+  private static final double FIRST_PAIR_SECONDS = 350e-12;
+
+  /** The old row of a pair probes even if it is the larger, and then has more keys. */
+  private static final double NIGHT_PAIR_SECONDS = 550e-12;
+
+  /** A first join that does not fit the heap groups each signature again for half of the blocks. */
+  private static final double REGROUPING_SECONDS_EACH = 8e-6;
+
+  /** The heap that a block of the join takes for each signature, and the most that one holds. */
+  private static final double HEAP_BYTES_EACH = 400;
+
+  private static final double MOST_IN_A_BLOCK = 68e6;
 
   static CostModel of(RankOrder order, LengthRule lengths, long records) {
     return new CostModel(records, lengths.typicalLength(), order.resolution());
@@ -41,8 +55,14 @@ record CostModel(long records, double ranks, int resolution) {
   }
 
   double joinSeconds(CellLoad load) {
-    double each = JOIN_SECONDS_AT_A_MILLION * Math.pow(signatures(load) / 1e6, JOIN_GROWTH);
-    return signatures(load) * each / Math.max(1, load.owner().cores());
+    double count = signatures(load);
+    double block = Math.clamp(load.owner().memoryBytes() / HEAP_BYTES_EACH, 1, MOST_IN_A_BLOCK);
+    double regroupings = Math.max(0, count / block - 2) / 2;
+    double each =
+        FIRST_SECONDS_EACH
+            + REGROUPING_SECONDS_EACH * regroupings
+            + FIRST_PAIR_SECONDS * count / 2 / (resolution * resolution);
+    return count * each / cores(load);
   }
 
   double firstRunSeconds(CellLoad load) {
@@ -50,7 +70,11 @@ record CostModel(long records, double ranks, int resolution) {
   }
 
   double nightSeconds(CellLoad load) {
-    return linkSeconds(load) * NEW_IN_A_NIGHT + joinSeconds(load) * NIGHT_TO_FIRST_JOIN;
+    double count = signatures(load);
+    double each =
+        NIGHT_SECONDS_EACH
+            + NIGHT_PAIR_SECONDS * count * NEW_IN_A_NIGHT / (resolution * resolution);
+    return linkSeconds(load) * NEW_IN_A_NIGHT + count * each / cores(load);
   }
 
   /** Two bytes a rank and an id, and as much again while the table is rewritten. */
@@ -61,6 +85,10 @@ record CostModel(long records, double ranks, int resolution) {
   /** Above 1, the cell does not fit. */
   double diskUse(CellLoad load) {
     return diskBytes(load) / Math.max(1, load.owner().diskBytes());
+  }
+
+  private static int cores(CellLoad load) {
+    return Math.max(1, load.owner().cores());
   }
 
   private double signatures(CellLoad load) {

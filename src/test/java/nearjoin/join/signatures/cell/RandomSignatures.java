@@ -10,14 +10,14 @@ import nearjoin.records.tokens.Threshold;
 final class RandomSignatures {
   private final SplittableRandom random;
   private final Threshold threshold;
-  private final int leastSize;
-  private final int mostSize;
-  private final int ranks;
-  private final int rankStep;
-  private final int extra;
+  private int leastSize;
+  private int mostSize;
+  private int ranks;
+  private int rankStep;
+  private int extra;
   private final boolean variesExtra;
-  private final int copiesPercent;
-  private final int passagePercent;
+  private int copiesPercent;
+  private int passagePercent;
   private final List<Integer> passage = new ArrayList<>();
   private final List<List<Integer>> records = new ArrayList<>();
 
@@ -35,6 +35,19 @@ final class RandomSignatures {
     for (int left = random.nextInt(leastSize); left > 0; left--) {
       passage.add(random.nextInt(ranks / 3));
     }
+  }
+
+  /** Shaped like land records, so that few pairs are in doubt. */
+  static RandomSignatures ofStrangers(SplittableRandom random, Threshold threshold) {
+    RandomSignatures source = new RandomSignatures(random, threshold);
+    source.leastSize = source.oneOf(25, 40, 70);
+    source.mostSize = source.leastSize + source.oneOf(4, 20, 50);
+    source.ranks = source.mostSize * source.oneOf(6, 12, 24);
+    source.rankStep = 1;
+    source.extra = source.oneOf(2, 3, 3, 6);
+    source.copiesPercent = source.oneOf(10, 40);
+    source.passagePercent = source.oneOf(0, 0, 2);
+    return source;
   }
 
   /** Any number is right, since it affects only the speed. */

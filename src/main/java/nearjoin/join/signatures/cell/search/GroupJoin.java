@@ -8,16 +8,13 @@ final class GroupJoin {
   /** Bounds the depth of the stack. */
   private static final int MOST_COMMON_RANKS = 100;
 
-  private static final int SEED_ROWS = 128;
   private static final double SPLIT_ROW_NANOS = 200;
-
-  /** How many ranks a tile's rows are expected to have. Longer ones make a smaller tile. */
-  private static final int USUAL_LENGTH = 32;
 
   private final Workspace workspace;
   private final Workers workers;
   private final Tuning tuning;
   private final KeyJoin keys;
+  private final TiledScan tiles;
 
   /** No row of this search is longer. */
   private final int longest;
@@ -32,6 +29,7 @@ final class GroupJoin {
     workers = workspace.workers;
     tuning = workspace.tuning;
     keys = new KeyJoin(workspace);
+    tiles = new TiledScan(workspace, this::visit);
   }
 
   void visit(Group group) {
@@ -42,45 +40,18 @@ final class GroupJoin {
     if (group.pairs() == 0) {
       return;
     } else if (group.pairs() <= tuning.scanPairs()) {
-      scan(group, longest);
+      tiles.run(group, longest);
       return;
     }
     GroupSample sample = new GroupSample(workspace, group);
-    if (dropsSharedMark(group, sample)) {
+    if (tiles.dropsSharedMark(group, sample)) {
       return;
     }
-    if (maySeed && sample.isDense() && seeds(group)) {
+    if (maySeed && sample.isDense() && tiles.seeds(group, longest)) {
       visit(group, false);
     } else if (!splits(group, sample)) {
-      scan(group, sample.rows.longest());
+      tiles.run(group, sample.rows.longest());
     }
-  }
-
-  /** Two rows of one office, or with one label, need not meet. */
-  private boolean dropsSharedMark(Group group, GroupSample sample) {
-    int office = sample.sharedOffice();
-    int label = sample.sharedLabel();
-    if (office == GroupSample.NONE && label == GroupSample.NONE) {
-      return false;
-    }
-    Rows.Test marked =
-        label != GroupSample.NONE
-            ? (data, at) -> workspace.sink.label(Row.number(data, at)) == label
-            : (data, at) -> Row.office(data, at) == office;
-    workers.forEach(group.split(marked, workers).rest(), this::visit);
-    return true;
-  }
-
-  /** Lets a few rows meet all others first, which gives most of a crowd its label. */
-  private boolean seeds(Group group) {
-    if (Math.min(group.left().count(), group.right().count()) < 4 * SEED_ROWS) {
-      return false;
-    }
-    scan(group.across(group.left().spread(SEED_ROWS), group.right()), longest);
-    if (!group.self()) {
-      scan(group.across(group.left(), group.right().spread(SEED_ROWS)), longest);
-    }
-    return true;
   }
 
   private boolean splits(Group group, GroupSample sample) {
@@ -160,25 +131,5 @@ final class GroupJoin {
       groups.addFirst(split.both().knowing(common.and(rank)));
     }
     groups.forEach(this::visit);
-  }
-
-  /** Tiles are sampled afresh, since earlier ones may have labelled their rows. */
-  private void scan(Group group, int length) {
-    int tileRows = Math.max(2, tuning.tileRows() / Math.ceilDiv(length, 2 * USUAL_LENGTH));
-    if (Math.max(group.left().count(), group.right().count()) <= tileRows) {
-      workspace.scan().run(group);
-    } else {
-      workers.forEach(group.halves(), half -> visitTile(half, length));
-    }
-  }
-
-  private void visitTile(Group tile, int length) {
-    if (tile.pairs() > tuning.scanPairs()
-        && dropsSharedMark(tile, new GroupSample(workspace, tile))) {
-      return;
-    }
-    if (tile.pairs() > 0) {
-      scan(tile, length);
-    }
   }
 }

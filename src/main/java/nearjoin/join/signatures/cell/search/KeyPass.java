@@ -49,9 +49,11 @@ final class KeyPass {
       return;
     }
     int ranks = Math.max(plan.probes.rankLimit, plan.held.rankLimit);
-    RankIndex keys = new RankIndex(probes, ranks, this::writeKeys, workspace);
+    RankIndex keys =
+        new RankIndex(
+            probes, ranks, (some, out) -> KeyEntries.ofProbes(some, plan, out), workspace);
     RankIndex rows =
-        new RankIndex(held, ranks, (some, out) -> writeHeld(some, keys, out), workspace);
+        new RankIndex(held, ranks, (some, out) -> KeyEntries.ofHeld(some, keys, out), workspace);
     double[] shares = shares(held, ranks);
     long total = keys.total() + rows.total();
     long room = Math.min(workspace.tuning.memoryBytes() / 5 / Long.BYTES, 1 << 29);
@@ -106,45 +108,6 @@ final class KeyPass {
           own.meet(task.held, this);
           workspace.pairsDone.add(pairs / tasks.size());
         });
-  }
-
-  private void writeKeys(Rows rows, RankIndex.Writer out) {
-    char[] data = rows.data();
-    for (int i = 0; i < rows.count(); i++) {
-      int at = rows.address(i);
-      int size = Row.size(data, at);
-      if (plan.leastPartners[size] > plan.largestPartners[size]) {
-        continue;
-      }
-      for (char key : plan.pattern(size, Row.length(data, at), Row.passed(rows.entry(i))).keys()) {
-        int rank = data[at + KeyPattern.first(key)];
-        if (rank >= out.toKey) {
-          break;
-        } else if (rank >= out.fromKey) {
-          int second = data[at + KeyPattern.second(key)];
-          int skips = KeyPattern.skips(key);
-          out.add(rank, Probes.entry(second, at, size, skips, skips <= plan.farSkips[size]));
-        }
-      }
-    }
-  }
-
-  private void writeHeld(Rows rows, RankIndex keys, RankIndex.Writer out) {
-    char[] data = rows.data();
-    for (int i = 0; i < rows.count(); i++) {
-      int at = rows.address(i);
-      int previous = -1;
-      int last = Row.length(data, at) - 1;
-      for (int next = Row.passed(rows.entry(i)); next < last; next++) {
-        int rank = data[at + next];
-        if (rank >= out.toKey) {
-          break;
-        } else if (rank >= out.fromKey && rank != previous && keys.count(rank) > 0) {
-          out.add(rank, Row.entry(at, next + 1, 0));
-        }
-        previous = rank;
-      }
-    }
   }
 
   private static double[] shares(Rows held, int ranks) {

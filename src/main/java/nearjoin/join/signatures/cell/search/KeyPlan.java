@@ -124,7 +124,8 @@ final class KeyPlan {
     int least = leastPartners[size];
     counted[size] = Math.min(common(size, length, least), ProbeFilter.MOST_COUNT);
     int near = least;
-    while (near < largestPartners[size] && fewestCommon(size, near + 1, near + 1) >= counted[size]) {
+    while (near < largestPartners[size]
+        && fewestCommon(size, near + 1, near + 1) >= counted[size]) {
       near++;
     }
     largestNearPartners[size] = near;

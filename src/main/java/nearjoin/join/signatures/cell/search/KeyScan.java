@@ -112,7 +112,8 @@ final class KeyScan {
       int common = fewestCommon;
       if (firstEnd >= 0) {
         // A partner shares so few ranks only if it ends early, and most don't.
-        common = Math.max(common, Row.countUpTo(probes.data, probes.address(probe), firstEnd) - skips);
+        common =
+            Math.max(common, Row.countUpTo(probes.data, probes.address(probe), firstEnd) - skips);
       }
       int needed = Math.min(common, ProbeFilter.MOST_COUNT);
       probe(probe, probe + 1, skips - plan.probes.leastPassed[size] + needed, needed);

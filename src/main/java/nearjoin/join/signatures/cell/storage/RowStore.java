@@ -1,18 +1,10 @@
 package nearjoin.join.signatures.cell.storage;
 
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.common.disk.DiskErrors;
-import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.Folders;
 import nearjoin.join.signatures.signature.SignatureList;
 
 /**
@@ -20,14 +12,9 @@ import nearjoin.join.signatures.signature.SignatureList;
  * only grow, so a checkpoint stays valid for as long as its files are kept.
  */
 public final class RowStore {
-  private static final FileFormat DATA = new FileFormat("cell signatures", 1);
-  private static final FileFormat INDEX = new FileFormat("cell index", 1);
   private static final int CHUNK = 0;
   private static final int REMOVED = 1;
   private static final int CROWDED = 2;
-
-  /** Long signatures make short chunks, so that reading one row stays cheap. */
-  private static final int CHUNK_RANKS = 1 << 13;
 
   /** A smaller table is sent again after a power cut, for less than syncing it would cost. */
   private static final int SYNCED_FROM_BYTES = 1 << 20;
@@ -46,8 +33,8 @@ public final class RowStore {
   RowStore(Path folder, long generation) {
     this.folder = folder;
     this.generation = generation;
-    data = new AppendFile(folder.resolve("signatures-" + generation), DATA);
-    log = new IndexLog(new AppendFile(folder.resolve("index-" + generation), INDEX));
+    data = TableFiles.data(folder, generation);
+    log = new IndexLog(TableFiles.index(folder, generation));
   }
 
   public static RowStore open(Path folder, byte[] checkpoint) {
@@ -66,29 +53,8 @@ public final class RowStore {
 
   /** Appends a row for each id. The ids ascend, and none of them has a live row. */
   public void add(long[] ids, SignatureList signatures) {
-    List<Chunk> chunks = new ArrayList<>();
     ByteWriter bytes = new ByteWriter();
-    ByteWriter rows = new ByteWriter();
-    for (int from = 0, to; from < ids.length; from = to) {
-      rows.clear();
-      to = from;
-      do {
-        ChunkReader.encode(signatures, to++, rows);
-      } while (to < ids.length && fitsChunk(ids, signatures, from, to));
-      byte[] content = rows.toBytes();
-      chunks.add(
-          new Chunk(
-              Math.addExact(endRow(), to) - (to - from),
-              to - from,
-              ids[from],
-              Chunk.offsetsOf(ids, from, to),
-              signatures.start(to) - signatures.start(from),
-              IntStream.range(from, to).allMatch(i -> signatures.length(i) == signatures.size(i)),
-              index.endPosition() + bytes.size(),
-              content.length,
-              AppendFile.checksum(content, 0, content.length)));
-      bytes.raw(content);
-    }
+    List<Chunk> chunks = ChunkWriter.write(ids, signatures, endRow(), index.endPosition(), bytes);
     log.flushIfLarge();
     data.write(index.endPosition(), bytes.toBytes());
     for (Chunk chunk : chunks) {
@@ -182,26 +148,11 @@ public final class RowStore {
 
   /** Deletes the files of all generations but this one and one other. */
   public void deleteOtherGenerations(long kept) {
-    Set<String> endings = Set.copyOf(Arrays.asList("-" + generation, "-" + kept));
-    try {
-      Folders.sweep(
-          folder,
-          name ->
-              name.matches("(signatures|index)-[0-9]+")
-                  && endings.stream().noneMatch(name::endsWith));
-    } catch (IOException e) {
-      throw DiskErrors.cannotWrite(folder, e);
-    }
+    TableFiles.deleteAllBut(folder, List.of(generation, kept));
   }
 
   Path folder() {
     return folder;
-  }
-
-  private static boolean fitsChunk(long[] ids, SignatureList signatures, int from, int next) {
-    return next - from < Chunk.MOST_ROWS
-        && Chunk.window(ids[next]) == Chunk.window(ids[from])
-        && signatures.start(next + 1) - signatures.start(from) <= CHUNK_RANKS;
   }
 
   private void record(int kind, long[] rows) {

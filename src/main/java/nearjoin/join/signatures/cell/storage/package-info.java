@@ -5,7 +5,7 @@
  *
  * <p>The files {@code signatures-N} and {@code index-N} only grow, and the owner's manifest holds a
  * checkpoint of them. They are synced at a checkpoint once they hold a megabyte; a smaller table
- * may be lost in a power cut, and is then sent again. Once a third of the rows are removed, the
+ * may be lost in a power cut, and is then sent again. Once a ninth of the rows are removed, the
  * next checkpoint copies the rest into the files N + 1, which needs room for both.
  */
 package nearjoin.join.signatures.cell.storage;
