@@ -7,7 +7,7 @@
  * every cross-office pair of its members that reaches the threshold. Readers expand it, so a
  * billion pairs take a megabyte.
  *
- * <p>{@code update} applies a delta to a result, {@code segment} and {@code format} store it, and
- * {@code query} reads it.
+ * <p>{@code update} applies a delta to a result, {@code segment} and {@code format} store it,
+ * {@code coding} packs it for the wire, and {@code query} reads it.
  */
 package nearjoin.results;

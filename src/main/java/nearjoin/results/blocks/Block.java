@@ -1,7 +1,6 @@
 package nearjoin.results.blocks;
 
 import java.util.Arrays;
-import java.util.List;
 import nearjoin.results.format.Columns;
 
 /**
@@ -19,13 +18,13 @@ public record Block(int[] records, TokenSets sets) {
     return Arrays.binarySearch(records, record);
   }
 
-  public void write(Columns.Sink out, List<String> knownPivot) {
+  public void write(Columns.Sink out) {
     out.recordSet(records);
-    sets.write(out, knownPivot);
+    sets.write(out);
   }
 
-  public static Block read(Columns.Source in, int recordLimit, List<String> knownPivot) {
+  public static Block read(Columns.Source in, int recordLimit) {
     int[] records = in.recordSet(recordLimit);
-    return new Block(records, TokenSets.read(in, records.length, knownPivot));
+    return new Block(records, TokenSets.read(in, records.length));
   }
 }

@@ -2,7 +2,6 @@ package nearjoin.results.blocks;
 
 import static nearjoin.common.codec.ByteReader.malformed;
 
-import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 
@@ -17,14 +16,13 @@ public record CountedBlock(Block block, BlockCounts counts) {
   /** All columns in one stream, uncompressed, so that every voter writes the same bytes. */
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter();
-    block.write(_ -> out, List.of());
+    block.write(_ -> out);
     counts.write(_ -> out);
     return out.toBytes();
   }
 
   public static CountedBlock fromBytes(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new CountedBlock(
-        Block.read(_ -> in, Integer.MAX_VALUE, List.of()), BlockCounts.read(_ -> in));
+    return new CountedBlock(Block.read(_ -> in, Integer.MAX_VALUE), BlockCounts.read(_ -> in));
   }
 }

@@ -128,15 +128,10 @@ public final class TokenSets {
     return new Score(overlap, size(x) + size(y) - overlap);
   }
 
-  /**
-   * An extra token is written as 0 if it is the next one not yet used, which most are.
-   *
-   * @param knownPivot a pivot that the reader has, and that is left out if it is this one
-   */
-  void write(Columns.Sink out, List<String> knownPivot) {
-    boolean known = pivot().equals(knownPivot);
-    ByteWriter text = out.column(Name.TOKENS).flag(known);
-    if (!known) {
+  /** An extra token is written as 0 if it is the next one not yet used, which most are. */
+  void write(Columns.Sink out) {
+    ByteWriter text = out.column(Name.TOKENS).flag(pivotSize == 0);
+    if (pivotSize > 0) {
       text.list(pivot(), text::text);
     }
     text.list(tokens.subList(pivotSize, tokens.size()), text::text);
@@ -156,9 +151,9 @@ public final class TokenSets {
     }
   }
 
-  static TokenSets read(Columns.Source in, int members, List<String> knownPivot) {
+  static TokenSets read(Columns.Source in, int members) {
     ByteReader text = in.column(Name.TOKENS);
-    Builder sets = new Builder(text.flag() ? knownPivot : text.list(text::text));
+    Builder sets = new Builder(text.flag() ? List.of() : text.list(text::text));
     int tokenCount = sets.declare(text.list(text::text), sets.pivotSize);
     int unused = sets.pivotSize;
     for (int member = 0; member < members; member++) {

@@ -1,2 +1,2 @@
-/** How the parts of a result become bytes, on the wire and on disk. */
+/** How the parts of a result become bytes on disk, and the columns that frame an update. */
 package nearjoin.results.format;

@@ -43,7 +43,7 @@ public final class WholeResultFile {
     List<Changes.Merge> blocks =
         structure.list(
             () -> {
-              Block block = Block.read(in, records.size(), List.of());
+              Block block = Block.read(in, records.size());
               var _ = BlockCounts.read(in);
               return new Changes.Merge(List.of(), block);
             });
