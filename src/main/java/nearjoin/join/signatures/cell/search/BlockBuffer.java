@@ -17,7 +17,10 @@ final class BlockBuffer {
   /** So many chars may be read past any row's first rank. */
   private static final int PADDING = 256;
 
-  private static final int TASK_CHUNKS = 64;
+  private static final int MOST_TASK_CHUNKS = 64;
+
+  /** A chunk takes less memory than this, unless it is one long row. */
+  private static final int CHUNK_BYTES = 1 << 15;
 
   private final RowStore store;
   private final IntIntHashMap offices;
@@ -43,13 +46,14 @@ final class BlockBuffer {
 
   Rows load(Block block) {
     List<Chunk> chunks = block.chunks();
+    int taskChunks = Math.clamp(workspace.threadBytes() / CHUNK_BYTES, 1, MOST_TASK_CHUNKS);
     endChar = 0;
     endEntry = 0;
     workspace.workers.forEach(
-        Math.ceilDiv(chunks.size(), TASK_CHUNKS),
+        Math.ceilDiv(chunks.size(), taskChunks),
         task -> {
-          int from = task * TASK_CHUNKS;
-          List<Chunk> some = chunks.subList(from, Math.min(chunks.size(), from + TASK_CHUNKS));
+          int from = task * taskChunks;
+          List<Chunk> some = chunks.subList(from, Math.min(chunks.size(), from + taskChunks));
           char[] unsorted = borrow(Math.toIntExact(some.stream().mapToLong(Block::charsOf).sum()));
           layOut(unsorted, read(some, block, unsorted));
           spare.add(unsorted);
@@ -62,7 +66,7 @@ final class BlockBuffer {
     return free != null && free.length >= chars ? free : new char[chars + chars / 8];
   }
 
-  /** Returns the rows and the chars of each size, in turn, one size late. */
+  /** Returns two zeros, and then the rows and the chars of each size in turn. */
   private int[] read(List<Chunk> chunks, Block block, char[] into) {
     int[] totals = new int[2 * (RowsBySize.SIZES + 1)];
     ChunkReader reader = store.reader();

@@ -20,6 +20,9 @@ final class KeyJoin {
   /** Rows of like size must share so many ranks, and a third of all they list. */
   private static final int USEFUL_COMMON = 5;
 
+  /** Its tables by rank take about this much of each thread, however few the rows. */
+  private static final int LEAST_THREAD_BYTES = 1 << 20;
+
   private final Workspace workspace;
   private final SizeBounds bounds;
 
@@ -40,6 +43,7 @@ final class KeyJoin {
   /** Whether most of the group's rows would have few keys and a sharp filter. */
   boolean suits(Group group) {
     return workspace.usesVectors()
+        && (workspace.threadBytes() >= LEAST_THREAD_BYTES || workspace.tuning.eager())
         && group.common().count() == 0
         && suits(group.left())
         && suits(group.right());

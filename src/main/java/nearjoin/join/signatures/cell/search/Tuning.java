@@ -17,7 +17,7 @@ public record Tuning(
     boolean eager,
     double vectorPairs,
     int localRanks) {
-  /** Leaves the rest of the node three fifths of a small heap, and 10 GB of a large one. */
+  /** Two fifths of a small heap, and all but 10 GB of a large one. A join may take a third more. */
   static final long USUAL_MEMORY_BYTES =
       Math.max(
           Runtime.getRuntime().maxMemory() / 5 * 2, Runtime.getRuntime().maxMemory() - (10L << 30));

@@ -20,6 +20,10 @@
  *       Such rows are searched apart.
  *   <li><b>Local ranks first.</b> A pair that shares one is in that rank's group. For any other
  *       pair they are skips.
+ *   <li><b>Keys of two ranks.</b> The usual step of a large join, in {@code KeyJoin}. One row's
+ *       first ranks are cut into fewer blocks than the pair shares ranks, so it shares two of one
+ *       block. The other row is held under every two of its ranks. Two rows with many hits may be
+ *       passed over, and all such rows are then searched together by the other steps.
  *   <li><b>Two or three ranks of one part.</b> Ranks are dealt into parts. A pair that shares more
  *       than k - 1 for each part shares k of one. Rows that are not sure to share so many are
  *       searched apart.
