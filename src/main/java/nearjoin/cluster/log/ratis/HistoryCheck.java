@@ -54,16 +54,19 @@ final class HistoryCheck {
 
   /**
    * Throws if two voters hold the logs of different clusters, for then no floor is sound. This
-   * voter's log yields to one that a majority holds.
+   * voter's log yields to one that a majority holds. Half the voters will do if another is empty,
+   * as a newcomer is during a replacement.
    */
   void requireOneHistory(Map<String, PeerLogStatus> voters, int voterCount) {
+    boolean someEmpty = voters.values().stream().anyMatch(PeerLogStatus::holdsNothing);
+    int needed = (voterCount - (someEmpty ? 1 : 0)) / 2 + 1;
     voters.forEach(
         (name, log) -> {
           long holders =
               voters.values().stream()
                   .filter(other -> !other.holdsNothing() && !other.sharesNothingWith(log))
                   .count();
-          if (isForeignTo(log, voters) && 2 * holders > voterCount) {
+          if (isForeignTo(log, voters) && holders >= needed) {
             throw diverge("Most voters hold another run log than this one, as " + name + " does.");
           }
         });
