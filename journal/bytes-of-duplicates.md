@@ -62,6 +62,18 @@ Mixing gained little on the questions, an estimated 0.3 MB: which 3 of a record'
 Sending a pivot as short hashes would cost as much as its text, 11 bits a token. Power sums cost 2 bytes for each difference allowed. Two tokens with one 16-bit element mislead the office without its knowing, so the answer has a digest for each block,
 and the leader asks again from the first that fails. Only three members are fetched whole, where it was up to 15.
 
+### Generated records
+
+First runs of 1 million records on 20 offices, and of the 140,000 of `clusters`, with seed 77 but for the clusters' 9125. The figures are all streams but signatures, from one run before and one after.
+
+| Profile | Before, KB | After, KB | Its night, before | After |
+|---|---|---|---|---|
+| `national` | 1,078 | 890 | 29 | 26 |
+| `mixed` | 2,948 | 2,495 | 69 | 68 |
+| `tabular` | 1,097 | 1,058, with a smaller office as owner, so more travelled | 29 | 29 |
+| `storm` | 3,590 | 2,405 | 87 | 58 |
+| `clusters` | 5,129 | 2,792 | 74 | 36 |
+
 ## What failed, or was left
 
 | Tried | Outcome |
