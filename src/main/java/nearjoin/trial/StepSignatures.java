@@ -35,28 +35,28 @@ record StepSignatures(List<SignatureList> steps) {
   }
 
   ByteWriter write(ByteWriter out) {
-    return out.number(count()).list(steps, list -> write(list, out));
+    return out.list(steps, list -> write(list, out));
   }
 
   static StepSignatures read(ByteReader in) {
-    int count = in.count();
-    List<SignatureList> steps = in.list(() -> read(count, in));
-    if (steps.isEmpty()) {
-      throw ByteReader.malformed("signatures of no step");
+    List<SignatureList> steps = in.list(() -> readStep(in));
+    if (steps.stream().map(SignatureList::count).distinct().count() != 1) {
+      throw ByteReader.malformed("steps that do not hold the same records");
     }
     return new StepSignatures(steps);
   }
 
   private static void write(SignatureList list, ByteWriter out) {
+    out.number(list.count());
     for (int index = 0; index < list.count(); index++) {
       IntStream places = IntStream.range(list.start(index), list.start(index + 1));
       out.number(list.size(index)).ascending(places.mapToLong(at -> list.ranks()[at]).toArray());
     }
   }
 
-  private static SignatureList read(int count, ByteReader in) {
+  private static SignatureList readStep(ByteReader in) {
     var list = new SignatureList();
-    for (int index = 0; index < count; index++) {
+    for (int left = in.count(); left > 0; left--) {
       int size = in.smallNumber();
       long[] numbers = in.ascending();
       if (numbers.length == 0) {

@@ -45,7 +45,8 @@ record Tally(long[] counts, long population, Growth growth) {
     double sum = Arrays.stream(terms).sum();
     double variance = Arrays.stream(terms).map(it -> Math.pow(it - sum / terms.length, 2)).sum();
     double largest = Math.max(worthOfOne, Arrays.stream(terms).max().orElseThrow());
-    double low = gammaQuantile(sum, variance, -NORMAL_QUANTILE);
+    // Each bound allows for one more probe: one with no count, or one with the largest.
+    double low = gammaQuantile(sum, variance + Math.pow(sum / terms.length, 2), -NORMAL_QUANTILE);
     double high = gammaQuantile(sum + largest, variance + largest * largest, NORMAL_QUANTILE);
     return Range.of(Math.max(0, sum - doubt() * (sum - low)), sum, sum + doubt() * (high - sum));
   }

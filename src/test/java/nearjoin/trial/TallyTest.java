@@ -44,6 +44,13 @@ class TallyTest {
   }
 
   @Test
+  void oneProbeProvesLittle() {
+    Range range = new Tally(new long[] {6}, 1000, Growth.NONE).total(count -> count);
+
+    assertThat(range.low()).isLessThan(range.expected() / 10);
+  }
+
+  @Test
   void tenTimesTheRecordsHaveTenToAHundredTimesThePairs() {
     long[] counts = LongStream.range(0, 2000).map(at -> at % 4).toArray();
 

@@ -24,6 +24,7 @@ import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.PlanLearner;
+import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Oracle;
 import nearjoin.lab.workload.Profile;
@@ -151,6 +152,14 @@ class TrialsTest {
 
     assertThat(report.absent()).containsOnlyKeys("away");
     assertThat(report.loaded()).isEqualTo(new Size(RECORDS, 4));
+  }
+
+  @Test
+  void anOfficeMayHaveProbesButNoSignedOne() {
+    var none = new StepSignatures(List.of(new SignatureList(), new SignatureList()));
+
+    assertThat(ProbeAnswer.decode(new ProbeAnswer(List.of(), none).encode()).signatures().count())
+        .isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package nearjoin.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -26,8 +27,13 @@ record TrialEndpoint(Node node) {
   private static final List<String> SETTINGS =
       List.of("threshold", "tokeniser", "fields", "values");
 
-  /** The body, less the settings and rules to try. */
+  /** The body. The settings in it are read as a change of the cluster's would be. */
   private record Wanted(
+      @Nullable JsonNode rules,
+      @Nullable JsonNode threshold,
+      @Nullable JsonNode tokeniser,
+      @Nullable JsonNode fields,
+      @Nullable JsonNode values,
       @Nullable Integer sample,
       @Nullable Long seed,
       @Nullable Long records,
@@ -51,8 +57,7 @@ record TrialEndpoint(Node node) {
 
   private TrialSpec spec(ObjectNode body) throws InterruptedException {
     node.requireVoter();
-    Wanted wanted =
-        JsonBinding.bind(body.deepCopy().remove(SETTINGS).without("rules"), Wanted.class);
+    Wanted wanted = JsonBinding.bind(body, Wanted.class);
     Settings now = node.control().settings();
     MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
     List<Rule> rules = body.has("rules") ? RulesJson.parse(body.get("rules")) : now.match().rules();
