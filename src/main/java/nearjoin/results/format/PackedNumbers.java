@@ -3,6 +3,7 @@ package nearjoin.results.format;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
@@ -39,6 +40,34 @@ public record PackedNumbers(PagedFile file, int size, int offset) {
 
   public int getInt(int index) {
     return (int) get(index);
+  }
+
+  /**
+   * Which small numbers of a range lie from one value to another. It reads each group's head once,
+   * and passes over a group that cannot have any.
+   *
+   * @return a bit for each index, counted from {@code from}
+   */
+  public BitSet between(long lowest, long highest, int from, int to) {
+    Objects.checkFromToIndex(from, to, size);
+    long[] words = new long[Math.ceilDiv(to - from, Long.SIZE)];
+    for (int index = from, end; index < to; index = end) {
+      end = Math.min(to, (index | (GROUP - 1)) + 1);
+      int head = offset + (index >>> GROUP_BITS) * HEAD_BYTES;
+      long least = file.longAt(head);
+      long shape = file.longAt(head + Long.BYTES);
+      int width = (int) shape & 0xff;
+      int start = offset + (int) (shape >>> Byte.SIZE);
+      long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+      for (int at = index; at < end && least <= highest; at++) {
+        int bit = (at & (GROUP - 1)) * width;
+        long number = least + (file.longAt(start + (bit >>> 3)) >>> (bit & 7) & mask);
+        // No branch, since the processor could not predict it.
+        long outside = ((number - lowest) | (highest - number)) >>> (Long.SIZE - 1);
+        words[(at - from) >>> 6] |= (outside ^ 1) << (at - from);
+      }
+    }
+    return BitSet.valueOf(words);
   }
 
   /** In an ascending range, the index of the first number that is at least this one. */

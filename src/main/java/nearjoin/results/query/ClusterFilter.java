@@ -3,6 +3,7 @@ package nearjoin.results.query;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.SegmentRecords;
@@ -40,8 +41,7 @@ public interface ClusterFilter {
                 remembered(
                     segment,
                     List.of("percent", leastPercent),
-                    IntStream.range(0, segment.clusters().count())
-                        .filter(it -> segment.clusters().highestPercent(it) >= leastPercent)));
+                    () -> segment.clusters().reaching(leastPercent)));
   }
 
   /** Those with a pair that scores under this. */
@@ -51,10 +51,7 @@ public interface ClusterFilter {
         : (_, segment, clusters) ->
             clusters.and(
                 remembered(
-                    segment,
-                    List.of("below", percent),
-                    IntStream.range(0, segment.clusters().count())
-                        .filter(it -> segment.clusters().lowestPercent(it) < percent)));
+                    segment, List.of("below", percent), () -> segment.clusters().under(percent)));
   }
 
   /** Those with a record that has both the office and the kind, as far as they are given. */
@@ -67,18 +64,22 @@ public interface ClusterFilter {
       int wanted = kind.map(records.kinds()::indexOf).orElse(0);
       int from = office.map(records::start).orElse(0);
       int to = wanted < 0 ? from : office.map(records::end).orElse(records.size());
-      IntStream passing =
-          IntStream.range(from, to)
-              .filter(record -> kind.isEmpty() || records.kindNumber(record) == wanted)
-              .map(segment.clusters()::of);
+      Supplier<BitSet> passing =
+          () ->
+              toSet(
+                  (kind.isEmpty()
+                          ? IntStream.range(0, to - from)
+                          : records.ofKind(wanted, from, to).stream())
+                      .map(record -> segment.clusters().of(from + record)));
+
       // A set takes a bit for each cluster, which few records are not worth.
       boolean many = to - from > records.size() / 64;
-      clusters.and(many ? remembered(segment, List.of(office, kind), passing) : toSet(passing));
+      clusters.and(many ? remembered(segment, List.of(office, kind), passing) : passing.get());
     };
   }
 
-  private static BitSet remembered(LiveSegment segment, Object key, IntStream clusters) {
-    return segment.segment().file().memo().get(key, BitSet.class, () -> toSet(clusters));
+  private static BitSet remembered(LiveSegment segment, Object key, Supplier<BitSet> clusters) {
+    return segment.segment().file().memo().get(key, BitSet.class, clusters);
   }
 
   private static BitSet toSet(IntStream numbers) {

@@ -2,6 +2,7 @@ package nearjoin.results.segment;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
@@ -123,6 +124,16 @@ public final class SegmentClusters {
 
   public int lowestPercent(int cluster) {
     return lowestPercents.getInt(cluster);
+  }
+
+  /** Those with a pair that scores at least this. */
+  public BitSet reaching(int percent) {
+    return highestPercents.between(percent, 100, 0, count());
+  }
+
+  /** Those with a pair that scores under this. */
+  public BitSet under(int percent) {
+    return lowestPercents.between(0, percent - 1L, 0, count());
   }
 
   public int highestPercent(int cluster) {

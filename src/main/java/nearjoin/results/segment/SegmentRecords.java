@@ -2,6 +2,7 @@ package nearjoin.results.segment;
 
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import nearjoin.common.codec.ByteReader;
@@ -102,6 +103,11 @@ public final class SegmentRecords implements RecordOffices {
 
   public ByteStrings storedIds() {
     return ids;
+  }
+
+  /** Those of a range of records that have the kind, counted from {@code from}. */
+  public BitSet ofKind(int kindNumber, int from, int to) {
+    return kindNumbers.between(kindNumber, kindNumber, from, to);
   }
 
   public int kindNumber(int record) {
