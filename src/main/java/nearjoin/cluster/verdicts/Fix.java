@@ -16,19 +16,36 @@ import nearjoin.results.query.Result;
  */
 public record Fix(
     Subject.Name record, Subject.Name other, int records, Verdict verdict, String rule) {
+  /** One for each record of a lapsed confirmation, fixed or not. It looks no record up. */
+  static List<Fix> possibleIn(VerdictHistory history, VerdictReader reader) {
+    List<Subject.Name> names = history.names();
+    return history
+        .lapsedBy(reader.run().report().run())
+        .filter(
+            it -> it.finding() == Verdict.Finding.DUPLICATE && isComparable(history, it, reader))
+        .map(
+            verdict ->
+                names.stream()
+                    .map(
+                        name ->
+                            new Fix(
+                                name,
+                                otherThan(name, names),
+                                history.size(),
+                                verdict,
+                                history.rule()))
+                    .toList())
+        .orElse(List.of());
+  }
+
   /** A record that was edited and still matches is open again, not fixed. */
   static List<Fix> allIn(VerdictHistory history, VerdictReader reader) {
     RunSubjects run = reader.run();
-    Verdict verdict =
-        history
-            .lapsedBy(run.report().run())
-            .filter(
-                it ->
-                    it.finding() == Verdict.Finding.DUPLICATE && isComparable(history, it, reader))
-            .orElse(null);
-    if (verdict == null) {
-      return List.of();
+    List<Fix> possible = possibleIn(history, reader);
+    if (possible.isEmpty()) {
+      return possible;
     }
+
     List<Subject.Name> names = history.names();
     int[] now =
         names.stream()
@@ -45,14 +62,7 @@ public record Fix(
     }
     return IntStream.range(0, now.length)
         .filter(at -> Arrays.stream(now).noneMatch(other -> match(run.result(), now[at], other)))
-        .mapToObj(
-            at ->
-                new Fix(
-                    names.get(at),
-                    otherThan(names.get(at), names),
-                    history.size(),
-                    verdict,
-                    history.rule()))
+        .mapToObj(possible::get)
         .toList();
   }
 

@@ -43,8 +43,11 @@ public final class FixedRecords implements LatestState.State {
   public Fix get(VerdictReader reader, String office, int index) {
     OfOffice own = byOffice.getOrDefault(office, NONE);
     int at = own.firsts()[index];
-    return reader.view().anchoredAt(own.anchors()[at]).stream()
-        .flatMap(history -> Fix.allIn(history, reader).stream())
+    List<VerdictHistory> histories = reader.view().anchoredAt(own.anchors()[at]);
+    // A lone history must be the one, which spares a search of all segments for its records.
+    return (histories.size() == 1
+            ? Fix.possibleIn(histories.getFirst(), reader).stream()
+            : histories.stream().flatMap(history -> Fix.allIn(history, reader).stream()))
         .filter(fix -> fix.hash() == own.records()[at])
         .findFirst()
         .orElseThrow();

@@ -66,6 +66,13 @@ final class FirstRunBenchmark {
       time("after a start, indexed the verdicts", reader::index);
       time("and the fixes", reader::fixed);
       FixedRecords fixed = reader.fixed().index();
+      time(
+          "read each fix",
+          () ->
+              OFFICES.forEach(
+                  office ->
+                      IntStream.range(0, fixed.count(office))
+                          .forEach(at -> fixed.get(reader, office, at))));
       System.out.printf("%,d records are fixed%n", OFFICES.stream().mapToInt(fixed::count).sum());
     }
   }
