@@ -1,5 +1,7 @@
 # The owner's join
 
+Large joins now take [another step](keys-for-the-probe.md). This page is about the search that came first, and that still has the rest.
+
 ## The problem
 
 One cell may hold most of a registry, and a night joins 1.25% new signatures with all of it. The design's model took 16 to 38 microseconds of CPU
