@@ -36,14 +36,16 @@ Outside count of `bench`, 20 offices, with one rule for each of the three kinds.
 | | 200,000, 613 | 1.21, 1.18, 1.14 |
 | Bundles are packed, and assignments bundled | 200,000, 613 | 1.18, 1.13, 1.14 |
 | | 1 million `mixed`, 614 | 1.07, 1.08, 1.10 |
+| Again, on a later build | 200,000, 613 | 1.09, 1.12, 1.13 |
+| | 1 million, 615, on 10 Mbit/s and 40 ms | 1.09, 1.06, 1.17 |
 
 Of the first night's extra 61 KB, about 55 were the headers of TLS and TCP/IP on 587 more packets. A call now waits up to 50 ms for the other rules' calls, and a question up to 2 s while another rule's join runs.
-A bundle's answer leaves out whatever failed or is too large, and its caller asks again alone. So errors need no encoding of their own. Bundling and the sampling were measured only together.
+A bundle's answer leaves out whatever failed or is too large, and its caller asks again alone. So errors need no encoding of their own. Bundling and the sampling were measured only together. How many calls meet in a bundle depends on timing, so one night varies by about 0.08 between tries, which is more than packing gains.
 
 What is left is about 0.7 KB of messages for each office: three statements, and the rules themselves, which go out with each cutoff. So offices of much under 10,000 records should miss the 1.2.
 A digest in place of the rules would save 110 bytes of that, and was not built. Offices also leave out the deaths of records that a rule never signed; that was in from the start, and not measured alone.
 
-First runs moved 0.95 to 1.01 times as much. Three samples and plans cost more, and each kind's own order gives shorter signatures. They took 1.1 to 1.6 times the CPU on a busy machine, since an office reads its store once for each rule.
+First runs moved 0.93 to 1.01 times as much. Three samples and plans cost more, and each kind's own order gives shorter signatures. They took 1.1 to 1.6 times the CPU on a busy machine, since an office reads its store once for each rule.
 
 ## Wrong guesses
 
