@@ -18,7 +18,7 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
   /** Half of a machine of 2 GB, less what its system keeps. */
   private static final double LEAST_HEAP_BYTES = 0.85 * GIGABYTE;
 
-  /** The leader published 30 million pairs that share no record, with UUIDs, in 8 GB. */
+  /** 30 million pairs that share no record, with UUIDs, fit in 6 GB. The rest is for other work. */
   private static final double HEAP_BYTES_FOR_A_PAIR = 8 * GIGABYTE / 30e6;
 
   /** The launcher gives this JVM the heap that it gives a node. */
