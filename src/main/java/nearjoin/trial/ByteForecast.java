@@ -1,5 +1,6 @@
 package nearjoin.trial;
 
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,10 +28,11 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
 
   private static final double BLOCK_BYTES_PER_TOKEN = 1;
 
-  /** With so many in each office, look-alikes are coded against each other for a fraction. */
-  private static final int LOOK_ALIKES_IN_AN_OFFICE = 25;
+  /** With so many in each office, look-alikes are coded against each other. */
+  private static final int LOOK_ALIKES_IN_AN_OFFICE = 5;
 
-  private static final double LOOK_ALIKE_PRICE = 0.3;
+  /** Then they cost this share of the price, or twice the share of their tokens that differs. */
+  private static final double LEAST_PRICE = 0.15;
 
   static ByteForecast of(Observations seen) {
     double copies = seen.cellsPerRecord() * seen.shareThatTravels();
@@ -48,6 +50,7 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
 
   /** A record with too many candidates at one step sends the next. */
   private static Range crowds(Observations seen) {
+    DoubleUnaryOperator price = price(seen);
     return Range.sum(
         IntStream.range(1, seen.plan().steps())
             .mapToObj(
@@ -55,7 +58,7 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
                   int limit = seen.plan().crowdLimit(step - 1);
                   double bytes = PLACE_BYTES + seen.bytesPerSignature(step);
                   return seen.candidates(step - 1)
-                      .total(count -> count >= limit ? bytes * price(seen, count) : 0);
+                      .total(count -> count >= limit ? bytes * price.applyAsDouble(count) : 0);
                 }));
   }
 
@@ -67,6 +70,7 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
   }
 
   private static Range results(Observations seen) {
+    DoubleUnaryOperator price = price(seen);
     double member = BLOCK_BYTES_PER_TOKEN * seen.meanTokens();
     return seen.partners()
         .total(
@@ -75,14 +79,15 @@ record ByteForecast(Range signatures, Range crowds, Range verification, Range re
                     ? 0
                     : RECORD_BYTES
                         + (isInBlock(seen, count)
-                            ? member * price(seen, count)
+                            ? member * price.applyAsDouble(count)
                             : PAIR_BYTES * count / 2));
   }
 
-  private static double price(Observations seen, double lookAlikes) {
-    return lookAlikes >= (double) LOOK_ALIKES_IN_AN_OFFICE * seen.covered().size()
-        ? LOOK_ALIKE_PRICE
-        : 1;
+  /** The share of the full price that a record with so many look-alikes costs. */
+  private static DoubleUnaryOperator price(Observations seen) {
+    long many = (long) LOOK_ALIKES_IN_AN_OFFICE * seen.covered().size();
+    double reduced = Math.clamp(2 * (1 - seen.meanScore(many)), LEAST_PRICE, 1);
+    return lookAlikes -> lookAlikes >= (double) many ? reduced : 1;
   }
 
   private static boolean isInBlock(Observations seen, double partners) {

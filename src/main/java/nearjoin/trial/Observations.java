@@ -1,18 +1,11 @@
 package nearjoin.trial;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
-import nearjoin.audit.Partners;
 import nearjoin.join.signatures.plan.Plan;
-import nearjoin.results.Score;
 
 /**
  * What the offices measured under one rule.
@@ -104,54 +97,20 @@ record Observations(
     return bits / Byte.SIZE / (double) Math.max(1, loadedRecords());
   }
 
+  /** Of the pairs of probes that have at least so many partners; 0 if there are none. */
+  double meanScore(long leastPartners) {
+    long[] counts = partners().counts();
+    return answers.values().stream()
+        .flatMap(answer -> answer.partners().partnersByProbe().entrySet().stream())
+        .filter(probe -> counts[probe.getKey()] >= leastPartners)
+        .flatMap(probe -> probe.getValue().named().stream())
+        .mapToDouble(partner -> (double) partner.overlap() / partner.union())
+        .average()
+        .orElse(0);
+  }
+
   double meanTokens() {
     return probes.all().stream().mapToInt(it -> it.record().tokens().length).average().orElse(0);
-  }
-
-  /**
-   * A pair of each probe that has a partner, thinned evenly from the lowest score to the highest.
-   */
-  List<TrialReport.Example> examples(int most) {
-    List<ProbeSet.Probe> all = probes.all();
-    long[] counts = partners().counts();
-    Map<Integer, TrialReport.Example> byProbe = new TreeMap<>();
-    answers.forEach(
-        (office, answer) ->
-            answer
-                .partners()
-                .partnersByProbe()
-                .forEach(
-                    (probe, some) ->
-                        byProbe.putIfAbsent(
-                            probe,
-                            example(
-                                all.get(probe), counts[probe], office, some.named().getFirst()))));
-    Set<Set<List<String>>> seen = new HashSet<>();
-    List<TrialReport.Example> sorted =
-        byProbe.values().stream()
-            .filter(
-                it ->
-                    seen.add(
-                        Set.of(List.of(it.officeA(), it.idA()), List.of(it.officeB(), it.idB()))))
-            .sorted(Comparator.comparing(TrialReport.Example::jaccard))
-            .toList();
-    int count = Math.min(most, sorted.size());
-    return IntStream.range(0, count)
-        .mapToObj(at -> sorted.get(at * (sorted.size() - 1) / Math.max(1, count - 1)))
-        .toList();
-  }
-
-  private static TrialReport.Example example(
-      ProbeSet.Probe probe, long partners, String office, Partners.Partner partner) {
-    return new TrialReport.Example(
-        probe.office(),
-        probe.record().id(),
-        office,
-        partner.id(),
-        partner.overlap(),
-        partner.union(),
-        new Score(partner.overlap(), partner.union()).jaccard(),
-        partners);
   }
 
   private Tally tally(long[] counts) {

@@ -100,7 +100,7 @@ record RuleTrial(
                 "crowds", bytes.crowds().expected(),
                 "verification", bytes.verification().expected(),
                 "results", bytes.results().expected())),
-        seen.examples(EXAMPLES));
+        Examples.of(seen, EXAMPLES));
   }
 
   /** A plan's precision and cells depend on the number of records that it must serve. */

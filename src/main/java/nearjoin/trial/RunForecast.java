@@ -10,8 +10,7 @@ import nearjoin.join.signatures.plan.OwnerCapacity;
  * fitted to real runs: see journal/trials.md.
  */
 record RunForecast(List<RuleTrial> rules, int offices) {
-  private static final double BYTES_TOO_HIGH = 1.5;
-  private static final double BYTES_TOO_LOW = 1.7;
+  private static final double BYTE_ERROR = 1.7;
   private static final double TIME_TOO_HIGH = 3;
   private static final double TIME_TOO_LOW = 5;
 
@@ -25,7 +24,7 @@ record RunForecast(List<RuleTrial> rules, int offices) {
   private static final double NIGHT_SIGNATURE_PRICE = 1.2;
 
   static Range withModelError(Range bytes) {
-    return bytes.widened(BYTES_TOO_HIGH, BYTES_TOO_LOW);
+    return bytes.widened(BYTE_ERROR, BYTE_ERROR);
   }
 
   TrialReport.Cost firstRun() {
