@@ -87,9 +87,11 @@ final class KeyJoin {
       try (RowsBySize seconds = new RowsBySize(second, common, workspace)) {
         int[] least = leastPartners(firsts, isLopsided);
         KeyPlan plan = new KeyPlan(firsts, seconds, size -> least[size], bounds);
-        new KeyPass(workspace, plan, common, ofFirst, ofSecond).run(group.pairs() / 2.0);
+        new KeyPass(workspace, plan, common, ofFirst, ofSecond).run((double) group.pairs());
+        // Blocks by size and a night leave little for the other direction, so it counts for
+        // nothing.
         KeyPlan rest = new KeyPlan(seconds, firsts, firstAbove(least), bounds);
-        new KeyPass(workspace, rest, common, ofSecond, ofFirst).run(group.pairs() / 2.0);
+        new KeyPass(workspace, rest, common, ofSecond, ofFirst).run(0);
       }
       return group.across(
           ofFirst.among(first, workspace.workers), ofSecond.among(second, workspace.workers));
