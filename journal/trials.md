@@ -65,7 +65,8 @@ Time is the weak part: it has no term for the owner's work under a loose rule.
 
 With 4 of 20 offices loaded and the rest planned, `clusters` and `storm` came out at 1.03 and 1.09 for pairs, and 0.94 and 1.12 for bytes. Their nights came out at 0.69 and 1.22.
 On an earlier build, 2 million `national` records came out at 0.98 for bytes, but 0.30 for pairs, with a range from 4 to 41,038: few probes have a partner among four offices.
-Nothing larger was compared, and no plan with several cells was checked on purpose.
+A workload of 100,000 records, which holds all its own duplicates, was planned to 120 million. The estimate was 43% of the data, and the range 1.2% to 192%, where such a registry has moved 2.4%. The loaded offices cannot show which assumption is true, so the report states both.
+No larger run was compared, and no run with several cells was checked on purpose.
 
 ## What a trial costs
 

@@ -19,5 +19,5 @@ That errs towards too few fixes. The reason is an export of its own, since scrip
 
 ## Listing clusters
 
-Listing members once took a call for each cluster. With `clusters --members 100 --limit 10000`, 2,207 clusters took 1.5 s in each of three tries, on 25 offices with 20 ms links and a busy machine. The client was on loopback.
+Listing the members of 1,812 clusters once took 173 s. With `clusters --members 100 --limit 10000`, 2,207 clusters took 1.5 s in each of three tries, on 25 offices with 20 ms links and a busy machine. The client was on loopback.
 A worklist of their 2,507 pairs with two fields from each home took 1.8 to 2.0 s.

@@ -38,6 +38,10 @@ record TrialText(JsonNode report, Terminal terminal) {
           seconds -> Units.seconds((double) seconds).replace(".0 ", " "));
     }
     table.print(terminal);
+    if (planned.isObject()) {
+      terminal.line(
+          "EXPECT takes duplicates to be filed in any office, so that pairs grow with the square of the records. If the loaded offices already hold most of their own duplicates, go by FROM.");
+    }
     if (report.at("/first_run/seconds/expected").asLong() >= SECONDS_WORTH_SHORTENING) {
       terminal.line(report.path("bottleneck").asText());
     }
