@@ -15,6 +15,17 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Cuts](signature-cuts.md) | Only the cuts that links and machines call for |
 | [Codes](signature-codes.md) | Sorted batches, with priors from the plan |
 | [The owner's join](owner-join.md) | Groups, and bit-parallel scans |
+| [Keys for the probe](keys-for-the-probe.md) | The owner's join again, without copying both rows of a pair into every group |
+| [The bytes of duplicates](bytes-of-duplicates.md) | What each stream of a duplicate costs, against its floor |
+
+## Rules
+
+| Entry | Decision |
+|---|---|
+| [Several rules in one run](rules.md) | The protocol runs once for each rule |
+| [Rules for deeds, parcels and people](choosing-rules.md) | What finds the known duplicates of real registers, where the defaults find almost none |
+| [Trials](trials.md) | Estimate a run from a sample, and publish nothing |
+| [Why a pair is gone](why-a-pair-is-gone.md) | Compare the two runs' rules, and ask the offices about the rest |
 
 ## The posting protocol
 
@@ -39,6 +50,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 |---|---|
 | [Format and streaming](result-format-and-streaming.md) | Compressed columns, and how pairs are streamed |
 | [Results in segments](results-in-segments.md) | A manifest of mapped segments, and verdicts as a history in files |
+| [Indexing verdicts](indexing-verdicts.md) | An index for findings and progress, and the heap that a first run takes |
 | [Counting blocks](counting-blocks.md) | Counts and a checksum by inclusion and exclusion, without expanding a block |
 | [Verdicts and the review page](verdicts-and-the-review-page.md) | No framework for the page |
 | [From a verdict to a correction](from-verdict-to-correction.md) | How findings reach an office, and close |
@@ -56,6 +68,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Outsiders](outsiders.md) | A certificate alone opens nothing, and a stranger gets ten seconds |
 | [The HTTP server](http-server.md) | Jetty, in place of the JDK's server and a relay |
 | [Credentials and the trail](credentials-and-the-trail.md) | Credentials live in the cluster; each node keeps an audit trail |
+| [Enrolment](enrolment.md) | Offices make their own keys, and one voter holds the authority |
 
 ## Records
 
@@ -65,7 +78,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Whose a file is](whose-files.md) | Stamps on folders and backups; calls go only to an office's own address |
 | [Lodging positions](lodging-positions.md) | An office tells the voters of its writes within a minute |
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
-| [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese |
+| [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
 | [Erasing a record](erasure.md) | It fails every unfinished run, and names the nodes that it missed |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
@@ -84,7 +97,9 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Outside count](outside-count.md) | The kernel counts the bytes |
 | [Fault checking](fault-checking.md) | The verdict comes from what clients saw |
 | [Checking overlapping runs](checking-overlapping-runs.md) | An interim result is held to its own label |
+| [Checking verdicts and erasure](checking-verdicts-and-erasure.md) | A pair's notes are a list that only grows, so the checker needs no search |
 | [Measuring signatures](measuring-signatures.md) | Bytes and time against 0.3.0 |
+| [The full stand-in](the-stand-in.md) | Where 50 million records spend their time, and what faults cost |
 | [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
 | [Fuzzing and the suite](fuzzing-and-the-suite.md) | Fuzz live nodes too; overlap only the tests that wait |
