@@ -9,6 +9,10 @@ Unless said otherwise, times are CPU time for each signature held, from `OwnerJo
 node's JVM options. Each is one run in a new JVM, and repeats differed by up to a fifth. *Busy* marks a shared machine with a load of 25 to 90.
 The current figures are in [the benchmarks](../docs/benchmarks.md#one-large-cell).
 
+    OwnerJoinBenchmark build q48 tabular 1000000      # with -DplanRecords=400000000
+    OwnerJoinBenchmark grow t400 q48 400000000
+    OwnerJoinBenchmark first t400                     # or night
+
 ## The design
 
 A row that may skip 8 ranks cuts its first 18 into 9 pairs, and a partner has one pair whole. So this row, the probe, needs only 9 keys. The partner cannot know which,
@@ -20,6 +24,7 @@ An old row that is larger than its partner may skip more, and needs 13 to 16 key
 | `tabular` | 8.1; 4.0 | 26.7; 14.0 |
 | `national` | 10.6; 5.0 | 23.2; 13.5 |
 | `zipf`, with many sizes and few local ranks | 14.5; 7.2 | 51.3; 15.2 |
+| `national`, but 50 million | 9.3; 4.8 | 58.4; 22.3 |
 
 A second night in the same JVM took 2.4, 3.3 and 6.5. Real signatures of 1 to 4 million, whose time is mostly the compiler's, gained nothing in a first join (busy).
 A join of fewer than 2e11 pairs keeps the earlier steps, and so do look-alikes, pairs that share a local rank, and signatures of over 64 ranks.
@@ -42,20 +47,20 @@ A *probe* here is one signature against one matrix of 512 rows.
 ## The roofline, and what is left
 
 The first roofline assumed 11 ns for a scattered cache line. On these machines a Java loop that fetches 64 scattered rows at once takes 15 to 20 ns a row on one core, and the profile
-of a night gives 65 ns when all cores do it. A probe of 16 columns takes 6 to 7 ns in the best microbenchmark, 10 to 14 in the loop that we kept, and 14 to 24 in a join, with its hits.
+of a night gives 65 ns when all cores do it. A probe of 16 columns takes 6 to 7 ns in the best microbenchmark, 10 to 14 in the loop that we kept, and 10 to 24 in a join, with its hits.
 
-| One `tabular` cell of 400 million, resolution 48, margin 3 | Counted for each signature | At the best microbenchmark's rate | In the join |
+| One `tabular` cell of 400 million, resolution 48, margin 3 | Counted for each signature | Microseconds at the best microbenchmark's rate | In the join |
 |---|---|---|---|
 | A night: probes | 84 | 0.6 | 1.8 |
 | A night: rows fetched and listed for their keys | 15.5 | 0.3 | 1.7 |
-| A first join: probes | About 2,000 | 13 | About 32 |
-| A first join: rows put in matrices, over 3.5 passes | About 360 | 4.3 | About 7 |
+| A first join: probes | 1,953 | 13 | 26.9 |
+| A first join: rows put in matrices, over 3.5 passes | 360 | 4.3 | 7.7 |
 
-The first join's rows are extrapolated from the counts of its first block. The goal of 20 minutes allows 24 microseconds, and that of 2 minutes a night 2.4. So both are above this design's
+That first join took 2,834 s, or 54.8 microseconds, so over a third of it was other work: fetching and listing rows, reading blocks, and local ranks. The goal of 20 minutes allows 24 microseconds, and that of 2 minutes a night 2.4. So both are above this design's
 roofline, but need loops at nearly the microbenchmarks' speed. Keys of three ranks would cut the probes by a factor of about 25, for five times the held rows. That pays only
 if a first join holds each row once, which needs passes by first rank from disk.
 
-For `national` records, pairs that share a local rank take a quarter of a first join, and new rows much smaller than their old partners a quarter of a night.
+For `national` records, pairs that share a local rank take a quarter to a third of a first join, and new rows much smaller than their old partners a quarter of a night.
 
 ## Precision
 
