@@ -23,6 +23,9 @@
 
 No seed had found the last one: it needs two faults on one office within one pass. The signature protocol checks each chunk as it reads it, and maps no file.
 
+**Not mended.** In 1 of 10,220 seeds (1024715, with verdicts), a voter kept a verdict file with an erased note after a complete receipt. The file was dated 0.4 s after that voter's last sweep.
+By reading, `VerdictFiles.hold`, `add` and `open` can each save a file for a list that the run log has already left, and nothing sweeps until the list changes again. Which of them did it is not known.
+
 ## Wrong guesses
 
 - The checker first read only the latest run. A copy of the program that never rewrote results then passed for ten nights, because the latest run is mostly cut after the deletion. Kept runs are now read again each morning.
