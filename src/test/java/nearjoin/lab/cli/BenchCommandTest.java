@@ -47,4 +47,24 @@ class BenchCommandTest {
     assertThat(first.at("/outside/bytes").asLong() - headers)
         .isCloseTo(first.at("/own/bytes").asLong(), withinPercentage(10));
   }
+
+  @Test
+  void checksThePairsOfEveryRule(@TempDir Path files) throws Exception {
+    Path rules = TwoRules.writeRules(files);
+
+    JsonNode report =
+        Cli.run(
+                "bench",
+                TwoRules.writeRecords(files, "Mill Lane"),
+                "--rules",
+                rules,
+                "--json",
+                "--in",
+                folder)
+            .succeeded()
+            .json();
+
+    assertThat(report.path("exact").asBoolean()).isTrue();
+    assertThat(report.at("/runs/0/check/found/pairs").asLong()).isEqualTo(3);
+  }
 }

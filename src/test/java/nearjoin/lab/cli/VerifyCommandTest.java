@@ -104,6 +104,27 @@ class VerifyCommandTest {
   }
 
   @Test
+  void tellsAPairUnderOneRuleFromTheSameRecordsUnderAnother(@TempDir Path files) throws Exception {
+    Path records = TwoRules.writeRecords(files, "Mill Lane");
+    Path ruled = files.resolve("cluster");
+    Cli.run("cluster", "up", ruled, "--offices-from", records).succeeded();
+    try {
+      Cli.run("load", "--cluster", ruled, records).succeeded();
+      Cli.run("rules", "--cluster", ruled, TwoRules.writeRules(files)).succeeded();
+      Cli.run("run", "--cluster", ruled).succeeded();
+
+      assertThat(Cli.run("verify", "--cluster", ruled, records).succeeded().out())
+          .startsWith("Exact: 3 ");
+      Outcome other =
+          Cli.run("verify", "--cluster", ruled, TwoRules.writeRecords(files, "Elm Row"));
+      assertThat(other.exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
+      assertThat(other.out()).contains("false:", "parcels").doesNotContain("missing:", "people");
+    } finally {
+      Cli.run("cluster", "down", ruled).succeeded();
+    }
+  }
+
+  @Test
   void refusesToGuessTheInput() {
     assertThat(Cli.run("verify", "--cluster", cluster).exitCode()).isEqualTo(ExitCode.BAD_INPUT);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,31 @@ class GonePairsTest {
 
     assertThat(answer.at("/gone/0/why").asText()).isEqualTo("deleted");
     assertThat(answer.path("why_not").asText()).isEqualTo("The run did not hold c d3.");
+  }
+
+  @Test
+  void aRetiredOfficesPairsAreNotCalledDeleted() throws Exception {
+    cluster.nodes.control("a").retire("d");
+    cluster.nodes.completeRun("a");
+
+    assertThat(reasons()).containsExactly("007 office_retired");
+  }
+
+  @Test
+  void aLostRecordIsToldFromOneThatWasDeletedElsewhere() throws Exception {
+    cluster.nodes.stop("b");
+    Path old = cluster.nodes.copy("b");
+    cluster.nodes.up();
+    cluster.putPairs(1);
+    cluster.nodes.completeRun("a");
+    cluster.nodes.stop("b");
+    cluster.nodes.putBack("b", old);
+    cluster.nodes.start("b");
+    TestCluster.persistently(() -> cluster.nodes.control("a").acceptLoss("b", "fire"));
+    cluster.delete("d", "007");
+    cluster.nodes.completeRun("a");
+
+    assertThat(reasons()).containsExactlyInAnyOrder("p0 records_lost", "007 deleted");
   }
 
   private List<String> reasons() throws Exception {
