@@ -23,6 +23,12 @@ Three small things made that enough.
 - **Results side by side.** A manifest with rules is a list of plain manifests. Updates, copies and erasure work on one plain result at a time, and readers see the segments of all.
   Without rules the manifest's bytes are unchanged, and so are a verdict's key and bytes.
 
+## Verdicts across names
+
+The rule is part of a verdict's key, so at first a new name, or a registry's first rules, hid every verdict. One verdict for all rules would have mended that, but two records can be
+one parcel and two owners. A reader that falls back to other keys would have touched every index. So the leader's pass after a publication gives the verdict again under each new rule (`Handover`),
+which changes no format. That copies the note, so erasing notes now covers all rules. One flaw remains: a verdict withdrawn under the new name returns if the old name does.
+
 ## Bytes
 
 Outside count of `bench`, 20 offices, with one rule for each of the three kinds. Each ratio is to the same night without rules, and every run was exact.

@@ -49,12 +49,20 @@ public record RunSubjects(RunReport report, Result result) {
 
   /** The pair or cluster that has just the history's rule, offices and ids. */
   public Optional<Subject> find(VerdictHistory history) {
-    return find(history, new RecordFinder(result.segments().all()));
+    return findUnder(history.rule(), history);
+  }
+
+  Optional<Subject> findUnder(String rule, VerdictHistory history) {
+    return findIn(new RecordFinder(result.segments().all()).ofRule(rule), history);
   }
 
   Optional<Subject> find(VerdictHistory history, RecordFinder finder) {
+    return findIn(finder.ofRule(history.rule()), history);
+  }
+
+  private Optional<Subject> findIn(RecordFinder finder, VerdictHistory history) {
     Subject.Name name = history.names().getFirst();
-    int first = finder.ofRule(history.rule()).withId(name.office(), StoredIds.of(name.id()));
+    int first = finder.withId(name.office(), StoredIds.of(name.id()));
     return first == RecordTable.ABSENT ? Optional.empty() : findFrom(first, history);
   }
 
@@ -86,7 +94,7 @@ public record RunSubjects(RunReport report, Result result) {
           Arrays.stream(home.clusters().members(cluster))
               .map(it -> home.firstRecord() + it)
               .toArray();
-      return Optional.of(of(members)).filter(subject -> subject.key().equals(history.key()));
+      return Optional.of(of(members)).filter(it -> history.isOfTheRecordsOf(it.key(), home.rule()));
     } else if (history.size() > 2) {
       return Optional.empty();
     }

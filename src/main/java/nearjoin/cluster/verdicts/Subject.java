@@ -23,7 +23,13 @@ public record Subject(Key key, int[] records, long versions) {
    * @param anchor the {@link #hash} of one of the records, by which verdicts are filed
    * @param all a hash of them all
    */
-  public record Key(long anchor, long all) {}
+  public record Key(long anchor, long all) {
+    /** Each {@code all} is the records' hash times an odd number for the rule. */
+    boolean isOfSameRecords(String rule, Key other, String otherRule) {
+      return anchor == other.anchor
+          && all * PairChecksum.ofRule(otherRule) == other.all * PairChecksum.ofRule(rule);
+    }
+  }
 
   /** A record, whatever its version. */
   public record Name(String office, String id) {}

@@ -93,7 +93,7 @@ final class SubjectDigests {
    * part of the tokens that were judged.
    */
   private MatchSettings ruleOf(VerdictCarrier.Sighting sighting) {
-    String rule = sighting.run().rule(sighting.subject());
+    String rule = sighting.rule();
     return settings
         .ofRule(rule)
         .or(() -> sighting.run().report().settings().ofRule(rule))

@@ -61,6 +61,10 @@ public record Verdict(
         : new Verdict(finding, note, by, at, run, earlier.assignee);
   }
 
+  Verdict inRun(long other) {
+    return new Verdict(finding, note, by, at, other, assignee);
+  }
+
   private static void requireAtMost(String what, String text, int characters) {
     if (text.length() > characters) {
       throw new NearjoinException(

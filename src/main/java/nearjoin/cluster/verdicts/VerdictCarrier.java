@@ -1,6 +1,9 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,8 +34,16 @@ final class VerdictCarrier {
   /** The anchors of the verdicts that are yet to be carried or to lapse. */
   private long[] pending;
 
-  /** A subject in a run. */
-  record Sighting(RunSubjects run, Subject subject) {}
+  /** A subject in a run, and the rule under which its tokens are read. */
+  record Sighting(RunSubjects run, Subject subject, String rule) {
+    Sighting(RunSubjects run, Subject subject) {
+      this(run, subject, run.rule(subject));
+    }
+
+    Sighting readUnder(String other) {
+      return new Sighting(run, subject, other);
+    }
+  }
 
   /**
    * A verdict that does not hold in the latest run, with where it held last and its subject now.
@@ -41,7 +52,18 @@ final class VerdictCarrier {
       VerdictHistory history,
       VerdictHistory.Standing standing,
       Optional<Sighting> then,
-      Optional<Sighting> now) {}
+      Optional<Sighting> now,
+      List<Handover> handovers) {
+    Stream<Sighting> sightings() {
+      return Stream.concat(
+          Stream.of(then, now).flatMap(Optional::stream),
+          handovers.stream().flatMap(Handover::sightings));
+    }
+
+    boolean waitsFor(SubjectDigests digests) {
+      return sightings().map(digests::of).anyMatch(OptionalLong::isEmpty);
+    }
+  }
 
   VerdictCarrier(VerdictStore store, List<RunSubjects> kept, VerdictView view)
       throws InterruptedException {
@@ -95,35 +117,56 @@ final class VerdictCarrier {
               .parallel()
               .boxed()
               .flatMap(anchor -> view.anchoredAt(anchor).stream())
-              .flatMap(it -> casesOf(it).stream())
+              .flatMap(it -> casesOf(it, view).stream())
               .toList();
 
       SubjectDigests digests = new SubjectDigests(store.context(), latest.report().settings());
-      cases.forEach(
-          it -> Stream.of(it.then(), it.now()).flatMap(Optional::stream).forEach(digests::want));
+      cases.stream().flatMap(Case::sightings).forEach(digests::want);
       digests.ask(absent);
-      List<VerdictEvent> events =
-          cases.stream().flatMap(it -> outcome(it, digests).stream()).toList();
+      List<VerdictEvent> events = events(cases, digests);
       if (store.append(view, latest.report().run(), events) == events.size()) {
         return cases.stream()
-            .filter(
-                it ->
-                    Stream.of(it.then(), it.now())
-                        .flatMap(Optional::stream)
-                        .map(digests::of)
-                        .anyMatch(OptionalLong::isEmpty))
+            .filter(it -> it.waitsFor(digests))
             .mapToLong(it -> it.history().key().anchor());
       }
     }
   }
 
-  private List<Case> casesOf(VerdictHistory history) {
+  /**
+   * A verdict is handed over before it lapses, so a pass that breaks off loses none. Of several for
+   * one new rule, the newest counts.
+   */
+  private List<VerdictEvent> events(List<Case> cases, SubjectDigests digests) {
+    List<VerdictEvent> events = new ArrayList<>();
+    Set<Subject.Key> handedOver = new HashSet<>();
+    cases.stream()
+        .filter(it -> !it.waitsFor(digests))
+        .sorted(Comparator.comparingLong(it -> -it.history().revision()))
+        .forEachOrdered(
+            one -> {
+              one.handovers().stream()
+                  .flatMap(it -> it.event(digests).stream())
+                  .filter(it -> handedOver.add(it.key()))
+                  .forEach(events::add);
+              outcome(one, digests).ifPresent(events::add);
+            });
+    return events;
+  }
+
+  private List<Case> casesOf(VerdictHistory history, VerdictView view) {
     Optional<Subject> found =
         history.standing().isEmpty() ? Optional.empty() : latest.find(history);
     Optional<Sighting> unjudged =
         found.filter(it -> history.on(it) == null).map(it -> new Sighting(latest, it));
     return history.uncarried(found).stream()
-        .map(it -> new Case(history, it, lastSeen(history, it), unjudged))
+        .map(
+            standing -> {
+              Optional<Sighting> then = lastSeen(history, standing);
+              List<Handover> handovers =
+                  then.map(it -> Handover.allOf(history, standing.verdict(), it, latest, view))
+                      .orElse(List.of());
+              return new Case(history, standing, then, unjudged, handovers);
+            })
         .toList();
   }
 
@@ -136,18 +179,12 @@ final class VerdictCarrier {
   }
 
   private Optional<VerdictEvent> outcome(Case one, SubjectDigests digests) {
-    OptionalLong then = one.then().map(digests::of).orElse(OptionalLong.of(TokenDigests.UNKNOWN));
-    OptionalLong now = one.now().map(digests::of).orElse(OptionalLong.of(TokenDigests.UNKNOWN));
-    if (then.isEmpty() || now.isEmpty()) {
-      return Optional.empty();
-    }
+    long then = one.then().map(it -> digests.of(it).orElseThrow()).orElse(TokenDigests.UNKNOWN);
+    long now = one.now().map(it -> digests.of(it).orElseThrow()).orElse(TokenDigests.UNKNOWN);
     VerdictEvent lapse = one.standing().lapse();
-    long judged =
-        then.getAsLong() == TokenDigests.UNKNOWN && lapse != null
-            ? lapse.detail()
-            : then.getAsLong();
+    long judged = then == TokenDigests.UNKNOWN && lapse != null ? lapse.detail() : then;
     long oldVersions = one.standing().versions().iterator().next();
-    if (judged != TokenDigests.UNKNOWN && judged == now.getAsLong()) {
+    if (judged != TokenDigests.UNKNOWN && judged == now) {
       long versions = one.now().orElseThrow().subject().versions();
       return Optional.of(
           one.history().next(VerdictEvent.Kind.CARRIED, versions, oldVersions, latest.report()));

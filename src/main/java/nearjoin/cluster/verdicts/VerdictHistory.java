@@ -101,6 +101,11 @@ public final class VerdictHistory {
     return key;
   }
 
+  /** Whether a key, which was made under some rule, is of this history's offices and ids. */
+  boolean isOfTheRecordsOf(Subject.Key other, String itsRule) {
+    return key.isOfSameRecords(rule(), other, itsRule);
+  }
+
   List<Standing> standing() {
     return standing;
   }

@@ -78,8 +78,21 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     return given;
   }
 
-  /** Blanks every note that the subject has had so far. Who found what, and when, stays. */
+  /**
+   * Blanks every note that the subject's records have had so far, under any rule, since a {@link
+   * Handover} copies a note. Who found what, and when, stays.
+   */
   public void eraseNotes(Subject.Key key, String by) throws InterruptedException {
+    VerdictView view = store.view();
+    VerdictHistory own = view.history(key);
+    for (VerdictHistory other : view.anchoredAt(key.anchor())) {
+      if (!own.events().isEmpty() && own.isOfTheRecordsOf(other.key(), other.rule())) {
+        eraseNotesOf(other.key(), by);
+      }
+    }
+  }
+
+  private void eraseNotesOf(Subject.Key key, String by) throws InterruptedException {
     while (true) {
       VerdictView view = store.view();
       VerdictHistory history = view.history(key);

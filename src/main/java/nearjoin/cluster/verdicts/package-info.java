@@ -12,8 +12,9 @@
  * office.
  *
  * <p>The carrier has both versions tokenised under the new run's settings, so a change of the
- * tokeniser lapses nothing. Verdicts of releases up to 0.3.0 were part of the run log's state: the
- * leader imports each for which some kept run has the subject, and tries the others against each
- * later run.
+ * tokeniser lapses nothing. Nor does a rule's new name: see {@link
+ * nearjoin.cluster.verdicts.Handover}. Verdicts of releases up to 0.3.0 were part of the run log's
+ * state: the leader imports each for which some kept run has the subject, and tries the others
+ * against each later run.
  */
 package nearjoin.cluster.verdicts;

@@ -9,7 +9,7 @@ import { time } from "./format.js";
 /** @type {Record<string, string>} */
 const WITHOUT_VERDICT = {
   withdrawn: "withdrawn",
-  lapsed: "lapsed, since the records changed",
+  lapsed: "lapsed, since the records or the rules changed",
   notes_erased: "notes erased",
 };
 

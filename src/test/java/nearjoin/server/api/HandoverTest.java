@@ -1,0 +1,107 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.SideBySide;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Before there are rules, Ada confirms the pair of d1 and d2, and doubts their cluster of three.
+ */
+@SideBySide
+class HandoverTest {
+  private static final String PAIR = "office_a=a&id_a=d1&office_b=b&id_b=d2";
+
+  private AuditedCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder);
+    cluster.call(
+        cluster.secret, "PUT verdicts?run=1&" + PAIR, "{'finding':'duplicate','note':'Same seal'}");
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", "{'finding':'unsure'}");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void verdictsOutlastTheFirstRulesAndARenamingAndCanStillBeFixed() throws Exception {
+    cluster.runUnder("[{'name':'all'}, {'name':'texts','fields':['text']}]");
+    assertThat(verdict(2, "all").path("note").asText()).isEqualTo("Same seal");
+    assertThat(verdict(2, "texts").path("by").asText()).isEqualTo("ada");
+    assertThat(cluster.get("clusters?verdict=unsure").path("total").asInt()).isEqualTo(2);
+
+    judge(2, "all", "distinct");
+    judge(2, "texts", "unsure");
+    judge(2, "texts", "duplicate");
+    cluster.runUnder("[{'name':'deeds'}]");
+    assertThat(finding(3, "deeds")).as("the newer of two").isEqualTo("duplicate");
+    assertThat(finding(2, "all")).isEqualTo("distinct");
+
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("findings?state=fixed").path("items")).hasSize(2);
+  }
+
+  @Test
+  void aVerdictPassesOnlyToARuleWhoseTokensAreUnchanged() throws Exception {
+    cluster.put("a", "d1", "transfer", AuditedCluster.DEED + "Meier");
+    cluster.runUnder("[{'name':'all','threshold':'0.6'}, {'name':'texts','fields':['text']}]");
+
+    assertThat(finding(2, "texts")).isEqualTo("duplicate");
+    assertThat(finding(2, "all")).isEmpty();
+  }
+
+  @Test
+  void aNameThatReturnsTakesTheNewerVerdictAndARuleAddedBesideItTakesNone() throws Exception {
+    cluster.runUnder("[{'name':'one'}]");
+    cluster.runUnder("[{'name':'two'}]");
+    judge(3, "two", "distinct");
+    cluster.runUnder("[{'name':'one'}]");
+    assertThat(finding(4, "one")).isEqualTo("distinct");
+
+    cluster.runUnder("[{'name':'one'}, {'name':'three'}]");
+    assertThat(finding(5, "three")).isEmpty();
+  }
+
+  @Test
+  void erasingANoteReachesTheOneThatItWasCopiedFrom() throws Exception {
+    cluster.runUnder("[{'name':'all'}]");
+    assertThat(verdict(2, "all").path("note").asText()).isEqualTo("Same seal");
+
+    cluster.call(
+        cluster.add(new Credential("root", Role.ADMIN, null)),
+        "DELETE notes?run=2&rule=all&" + PAIR,
+        "");
+
+    assertThat(cluster.get("verdicts?run=1&" + PAIR).toString())
+        .contains("duplicate")
+        .doesNotContain("seal");
+  }
+
+  private void judge(long run, String rule, String finding) throws Exception {
+    cluster.call(cluster.secret, "PUT " + pair(run, rule), "{'finding':'" + finding + "'}");
+  }
+
+  private String finding(long run, String rule) throws Exception {
+    return verdict(run, rule).path("finding").asText();
+  }
+
+  private JsonNode verdict(long run, String rule) throws Exception {
+    return cluster.get(pair(run, rule)).path("verdict");
+  }
+
+  private static String pair(long run, String rule) {
+    return "verdicts?run=" + run + "&rule=" + rule + "&" + PAIR;
+  }
+}
