@@ -23,8 +23,9 @@
 
 No seed had found the last one: it needs two faults on one office within one pass. The signature protocol checks each chunk as it reads it, and maps no file.
 
-**Not mended.** In 1 of 10,220 seeds (1024715, with verdicts), a voter kept a verdict file with an erased note after a complete receipt. The file was dated 0.4 s after that voter's last sweep.
-By reading, `VerdictFiles.hold`, `add` and `open` can each save a file for a list that the run log has already left, and nothing sweeps until the list changes again. Which of them did it is not known.
+**Late files.** In 1 of 10,220 seeds (1024715, with verdicts), a voter kept a verdict file with an erased note after a complete receipt. The file was dated 0.4 s after that voter's last sweep.
+A late flush, a late request to hold files and a late reader could each save a file for a list that the run log had left, and nothing swept until the list changed again. Which of them did it is not known.
+Result files had the last two paths as well. Each now looks at the log under the lock that the sweep takes, and refuses; four tests failed before. Sweeping after every such save was the other option, but the text would have been on disk for a moment after the receipt.
 
 ## Wrong guesses
 

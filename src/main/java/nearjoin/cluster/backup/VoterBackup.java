@@ -7,7 +7,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -34,8 +33,7 @@ public final class VoterBackup {
     SavedState saved = new SavedState(cluster, log.readConfirmed(ControlCodec::encode));
     LogState state = saved.state();
     for (String digest : state.verdictLog().head().files()) {
-      requireStillNamed(log, now -> now.verdictLog().head().files().contains(digest));
-      add(BackupEntry.Kind.VERDICTS, verdicts.file(digest));
+      add(BackupEntry.Kind.VERDICTS, verdicts.file(digest).orElseThrow(VoterBackup::logMovedOn));
     }
     for (String digest : state.runs().files()) {
       results
@@ -58,7 +56,9 @@ public final class VoterBackup {
                       .values()
                       .forEach(it -> add(BackupEntry.Kind.RESULT, it)));
     }
-    requireStillNamed(log, now -> now.runs().files().containsAll(state.runs().files()));
+    if (!log.read(now -> now.runs().files().containsAll(state.runs().files()))) {
+      throw logMovedOn();
+    }
     entries.put(BackupEntry.STATE, ByteBuffer.wrap(saved.encode()));
   }
 
@@ -78,10 +78,8 @@ public final class VoterBackup {
     entries.put(new BackupEntry(kind, file.digest()), file.content());
   }
 
-  private static void requireStillNamed(RunLog log, Function<LogState, Boolean> named) {
-    if (!log.read(named)) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY, "The voters' files changed while they were opened.");
-    }
+  private static NearjoinException logMovedOn() {
+    return new NearjoinException(
+        ErrorCode.NOT_READY, "The voters' files changed while they were opened.");
   }
 }

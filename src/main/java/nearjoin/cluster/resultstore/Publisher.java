@@ -53,7 +53,7 @@ public record Publisher(ResultStore store, Waits waits) {
     }
     ResultStore.Built built = build(base, changes, false);
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
-    replicate(built.result().digest(), baseDigest, built.updates());
+    replicate(built.result().digest(), run.run(), baseDigest, built.updates());
     return new Prepared(
         built.result(),
         rerun,
@@ -79,7 +79,7 @@ public record Publisher(ResultStore store, Waits waits) {
   /** Replicates a file of the join's, and returns its digest. */
   public String saveFile(byte[] content) throws InterruptedException {
     String digest = onOwnDisk(() -> store.addFile(content));
-    replicate(digest, null, List.of());
+    replicate(digest, 0, null, List.of());
     return digest;
   }
 
@@ -118,10 +118,12 @@ public record Publisher(ResultStore store, Waits waits) {
         () -> store.build(resultOf(open(base.map(Base::report)).or(() -> base)), changes, interim));
   }
 
-  private void replicate(String digest, @Nullable String base, List<ResultStore.Update> updates)
+  private void replicate(
+      String digest, long run, @Nullable String base, List<ResultStore.Update> updates)
       throws InterruptedException {
     new Replication(store.context(), waits)
-        .spread(ResultStore.HOLD, new ResultStore.Holding(log().applied(), digest, base, updates));
+        .spread(
+            ResultStore.HOLD, new ResultStore.Holding(log().applied(), digest, run, base, updates));
   }
 
   private Result nightBefore(boolean rerun) throws InterruptedException {

@@ -46,11 +46,13 @@ public final class ResultStore {
    * Asks a voter to sync a file that the caller holds.
    *
    * @param logIndex the voter first applies this much, so it knows of the run and sweeps nothing
+   * @param run for a result: the run that is to publish it
    * @param updates for a result: how it is made from the base, rule by rule
    */
   record Holding(
       @JsonProperty("logIndex") long logIndex,
       @JsonProperty("digest") String digest,
+      @JsonProperty("run") long run,
       @JsonProperty("base") @Nullable String base,
       @JsonProperty("updates") List<Update> updates) {}
 
@@ -81,13 +83,13 @@ public final class ResultStore {
   /** Empty if no voter has all of it. Throws {@code NOT_READY} if only an absent one may. */
   public Optional<Result> result(String digest) throws InterruptedException {
     Optional<Result> open = results.ifOpen(digest);
-    return open.isPresent() ? open : changing.take(() -> results.open(digest));
+    return open.isPresent() ? open : changing.take(() -> results.open(stillWanted(digest)));
   }
 
   /** Like {@link #result}, for a file of the join's or a manifest. */
   public Optional<byte[]> file(String digest) throws InterruptedException {
     Optional<byte[]> local = files.localBlob(digest);
-    return local.isPresent() ? local : changing.take(() -> files.blob(digest));
+    return local.isPresent() ? local : changing.take(() -> files.blob(stillWanted(digest)));
   }
 
   /** Like {@link #result}, but it also checks that the manifest is still on this disk. */
@@ -101,7 +103,7 @@ public final class ResultStore {
 
   /** Checks or fetches every file that the log names. One that no voter has is passed over. */
   public void secureAll() throws InterruptedException {
-    Holdings named = context.log().read(state -> Holdings.of(state.runs()));
+    Holdings named = holdings();
     for (String digest : named.files()) {
       secure(digest, named);
     }
@@ -152,7 +154,7 @@ public final class ResultStore {
         () -> {
           Result old =
               results
-                  .open(digest)
+                  .open(stillWanted(digest))
                   .orElseThrow(
                       () ->
                           new NearjoinException(
@@ -211,6 +213,9 @@ public final class ResultStore {
             }
             sweeper.spareFile(digest);
           } else {
+            if (!holdings().unfinished().contains(holding.run())) {
+              var _ = stillWanted(digest);
+            }
             if (files.localBlob(digest).isEmpty() || results.open(digest).isEmpty()) {
               Parallel.onPlatformThread(() -> apply(leader, holding));
             }
@@ -220,9 +225,29 @@ public final class ResultStore {
         });
   }
 
+  /**
+   * A late caller must not bring back a file that was swept, since it may hold an erased record.
+   * Call this in the turn that would save the file.
+   */
+  private String stillWanted(String digest) {
+    Holdings named = holdings();
+    if (named.files().contains(digest)
+        || named.interim().contains(digest)
+        || files.localBlob(digest).isPresent()) {
+      return digest;
+    }
+    throw new NearjoinException(ErrorCode.NOT_READY, "The result has just been replaced.");
+  }
+
+  private Holdings holdings() {
+    return context.log().read(state -> Holdings.of(state.runs()));
+  }
+
   private Result apply(String leader, Holding holding) throws InterruptedException {
     Result base =
-        holding.base() == null ? Result.EMPTY : results.open(holding.base()).orElse(Result.EMPTY);
+        holding.base() == null
+            ? Result.EMPTY
+            : results.open(stillWanted(holding.base())).orElse(Result.EMPTY);
     SequencedMap<String, Result> byRule = new LinkedHashMap<>();
     for (Update update : holding.updates()) {
       ResultUpdate.Receiver receiver =

@@ -29,7 +29,11 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
 import nearjoin.results.format.PagedFile;
 
-/** A voter's verdict files. It fetches those that the run log names, and deletes the others. */
+/**
+ * A voter's verdict files. It fetches those that the run log names, and deletes the others. It
+ * saves none for a list that the log has left: such a file may hold an erased note, and come after
+ * the erasure's sweep.
+ */
 final class VerdictFiles {
   private static final String PHASE = "review";
   private static final Call<Holding, Nothing> HOLD =
@@ -59,25 +63,23 @@ final class VerdictFiles {
     HOLD.serve(context.transport(), this::hold);
   }
 
-  /** Throws {@code DAMAGED} if no voter has it. */
-  PagedFile open(String digest) throws InterruptedException {
+  /**
+   * Empty if the log no longer names it and this voter lacks it. Throws {@code DAMAGED} if no voter
+   * has one that is named.
+   */
+  Optional<PagedFile> open(String digest) throws InterruptedException {
     pages.expireChecks();
     Optional<PagedFile> local = pages.get(digest);
-    return local.isPresent()
-        ? local.get()
-        : changing
-            .take(() -> pages.getOrFetch(digest, sweeper, fetcher))
-            .orElseThrow(
-                () ->
-                    new NearjoinException(
-                        ErrorCode.DAMAGED,
-                        "No voter has an intact copy of verdicts/%s. Unzip it from a backup into one's data folder."
-                            .formatted(PagedStore.fileName(digest))));
+    return local.isPresent() ? local : changing.take(() -> fetch(digest));
   }
 
   /** Saves a file for the list that follows this version, and returns its digest. */
   String add(byte[] content, long filesVersion) throws InterruptedException {
-    return changing.take(() -> spare(pages.add(content).digest(), filesVersion));
+    return changing.take(
+        () -> {
+          requireNotPast(filesVersion);
+          return spare(pages.add(content).digest(), filesVersion);
+        });
   }
 
   /** Returns once a majority of the voters has synced the files. */
@@ -90,7 +92,7 @@ final class VerdictFiles {
   boolean sweep() throws InterruptedException {
     return changing.take(
         () -> {
-          VerdictLog.Head head = context.log().read(state -> state.verdictLog().head());
+          VerdictLog.Head head = head();
           Sweeper.Mark now =
               new Sweeper.Mark(
                   context.log().read(LogState::lastEndedEpoch),
@@ -119,6 +121,7 @@ final class VerdictFiles {
   private Nothing hold(String caller, Holding holding) throws InterruptedException {
     return changing.take(
         () -> {
+          requireNotPast(holding.filesVersion());
           for (String digest : holding.digests()) {
             if (pages.get(spare(digest, holding.filesVersion())).isEmpty()) {
               pages.add(fetcher.checkedFrom(caller, digest));
@@ -126,6 +129,30 @@ final class VerdictFiles {
           }
           return NOTHING;
         });
+  }
+
+  private Optional<PagedFile> fetch(String digest) throws InterruptedException {
+    if (!head().files().contains(digest)) {
+      return Optional.empty();
+    }
+    Optional<PagedFile> file = pages.getOrFetch(digest, sweeper, fetcher);
+    if (file.isEmpty() && head().files().contains(digest)) {
+      throw new NearjoinException(
+          ErrorCode.DAMAGED,
+          "No voter has an intact copy of verdicts/%s. Unzip it from a backup into one's data folder."
+              .formatted(PagedStore.fileName(digest)));
+    }
+    return file;
+  }
+
+  private void requireNotPast(long filesVersion) {
+    if (head().filesVersion() > filesVersion) {
+      throw new NearjoinException(ErrorCode.SUPERSEDED, "The verdicts were filed meanwhile.");
+    }
+  }
+
+  VerdictLog.Head head() {
+    return context.log().read(state -> state.verdictLog().head());
   }
 
   private String spare(String digest, long filesVersion) {

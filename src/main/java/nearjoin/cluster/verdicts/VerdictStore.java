@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.JudgedResult;
@@ -50,11 +51,16 @@ public final class VerdictStore {
   public VerdictView view() throws InterruptedException {
     return viewing.take(
         () -> {
-          VerdictLog.Head head = context.log().read(state -> state.verdictLog().head());
+          VerdictLog.Head head;
           List<PagedFile> open = new ArrayList<>();
-          for (String digest : head.files()) {
-            open.add(files.open(digest));
-          }
+          // The log may move to other files meanwhile.
+          do {
+            head = files.head();
+            open.clear();
+            for (String digest : head.files()) {
+              files.open(digest).ifPresent(open::add);
+            }
+          } while (open.size() < head.files().size());
           VerdictView last = view;
           if (last == null
               || !last.head().equals(head)
@@ -86,15 +92,14 @@ public final class VerdictStore {
     return view();
   }
 
-  /** For a backup. */
-  public PagedFile file(String digest) throws InterruptedException {
+  /** For a backup. Empty if the log has moved to other files. */
+  public Optional<PagedFile> file(String digest) throws InterruptedException {
     return files.open(digest);
   }
 
   /** Keeps a checked file from a backup, until the log's list of files changes. */
   public void restore(byte[] content) throws InterruptedException {
-    var _ =
-        files.add(content, context.log().read(state -> state.verdictLog().head().filesVersion()));
+    var _ = files.add(content, files.head().filesVersion());
   }
 
   static boolean hasVerdicts(LogState state) {

@@ -58,14 +58,29 @@ public final class LoneVoter {
   public final ResultStore results;
   public final VerdictStore verdicts;
   public final Publisher publisher;
-  private final MemoryNetwork network = new MemoryNetwork(1);
+  private final MemoryNetwork network;
 
   public LoneVoter(MemoryLog log, Disk disk, Path folder) {
+    this(new MemoryNetwork(1), NAME, log, disk, folder);
+  }
+
+  private LoneVoter(MemoryNetwork network, String name, MemoryLog log, Disk disk, Path folder) {
+    this.network = network;
     this.log = log;
-    context = new StoreContext(network.join(NAME), log, TIMING);
+    context = new StoreContext(network.join(name), log, TIMING);
     results = new ResultStore(context, disk, folder.resolve("results"));
     verdicts = new VerdictStore(context, disk, folder.resolve("verdicts"));
     publisher = new Publisher(results, NO_WAITS);
+  }
+
+  /** Stores that exchange files with this voter, and follow the same log. */
+  public LoneVoter peer(Path folder) {
+    return new LoneVoter(network, "peer", log, Disk.REAL, folder);
+  }
+
+  /** The same, but their log stays as it is now. */
+  public LoneVoter stalledPeer(Path folder) {
+    return new LoneVoter(network, "stalled", log.copy(), Disk.REAL, folder);
   }
 
   /** A log of the voter and these offices that keeps two nights. */

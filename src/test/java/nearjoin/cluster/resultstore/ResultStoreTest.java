@@ -1,6 +1,7 @@
 package nearjoin.cluster.resultstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.File;
@@ -139,6 +140,33 @@ class ResultStoreTest {
   }
 
   @Test
+  void aLateReaderFetchesNoResultThatTheLogHasDropped() throws Exception {
+    LoneVoter voter = voter(LoneVoter.founded(List.of()), "voter");
+    String dropped = voter.publish(Deltas.adding(new Deltas(3).lonePairs(5), List.of())).digest();
+    for (int night = 0; night < 2; night++) {
+      voter.logPublication(voter.begin(), Result.EMPTY.digest());
+    }
+    LoneVoter peer = voter.peer(folder.resolve("peer"));
+
+    assertThatThrownBy(() -> peer.results.result(dropped)).hasMessageContaining("replaced");
+    assertThatThrownBy(() -> peer.results.file(dropped)).hasMessageContaining("replaced");
+    assertThat(folder.resolve("peer")).doesNotExist();
+  }
+
+  @Test
+  void aLateLeaderLeavesNoResultOfARunThatHasEnded() throws Exception {
+    LoneVoter voter = voter(LoneVoter.founded(List.of()), "voter");
+    var _ = voter.begin();
+    LoneVoter late = voter.stalledPeer(folder.resolve("late"));
+    voter.publish(Deltas.adding(List.of(), List.of()));
+    String before = textOfAllFiles("voter");
+
+    assertThatThrownBy(() -> late.publish(Deltas.adding(new Deltas(3).lonePairs(5), List.of())))
+        .hasMessageContaining("replaced");
+    assertThat(textOfAllFiles("voter")).isEqualTo(before);
+  }
+
+  @Test
   void aLogThatHasLostItsRunsDeletesNoResult() throws Exception {
     MemoryLog log = LoneVoter.founded(List.of());
     LoneVoter voter = voter(log, "voter");
@@ -185,7 +213,9 @@ class ResultStoreTest {
       voter.sweep();
     }
 
-    assertThat(voter.results.result(interim.getFirst().digest())).isEmpty();
+    assertThatThrownBy(() -> voter.results.result(interim.getFirst().digest()))
+        .hasMessageContaining("replaced");
+    assertThat(folder.resolve("voter/results").resolve(interim.getFirst().digest())).doesNotExist();
     assertThat(voter.results.result(interim.getLast().digest())).isPresent();
     assertThat(folder.resolve("voter/results").toFile().list((_, name) -> name.endsWith(".pages")))
         .hasSize(2);

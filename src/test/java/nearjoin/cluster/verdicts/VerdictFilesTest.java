@@ -1,6 +1,8 @@
 package nearjoin.cluster.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -8,13 +10,16 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.MemoryLog;
+import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.cluster.resultstore.PowerCuts;
+import nearjoin.cluster.resultstore.Sweeper;
 import nearjoin.common.disk.Disk;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPair;
@@ -64,6 +69,60 @@ public class VerdictFilesTest {
     new LoneVoter(LoneVoter.founded(List.of()), Disk.REAL, folder).verdicts.files().sweep();
 
     assertThat(reader(new LoneVoter(log, Disk.REAL, folder)).all()).hasSize(300);
+  }
+
+  @Test
+  void aLateFlushBringsBackNoErasedNote() throws Exception {
+    LoneVoter voter = withNotes();
+    VerdictView early = voter.verdicts.view();
+    LoneVoter stalled = voter.stalledPeer(folder.resolve("stalled"));
+    eraseANote(voter);
+    new NoteEraser(voter.verdicts).sweep();
+    Set<String> swept = verdictFilesOf("voter");
+
+    assertThatThrownBy(
+            () -> new VerdictFlusher(voter.context, voter.verdicts.files()).flushIfDue(early))
+        .hasMessageContaining("filed meanwhile");
+    Throwable refusal = catchThrowable(() -> flush(stalled));
+
+    assertThat(verdictFilesOf("voter")).hasSize(1).isEqualTo(swept);
+    assertThat(refusal).hasMessageContaining("filed meanwhile");
+  }
+
+  @Test
+  void aLateReaderFetchesNoErasedNote() throws Exception {
+    LoneVoter voter = withNotes();
+    flush(voter);
+    String noted = voter.verdicts.view().head().files().getFirst();
+    LoneVoter peer = voter.peer(folder.resolve("peer"));
+    eraseANote(voter);
+    new NoteEraser(peer.verdicts).sweep();
+
+    var _ = peer.verdicts.file(noted);
+
+    assertThat(verdictFilesOf("voter")).contains(PagedStore.fileName(noted));
+    assertThat(verdictFilesOf("peer")).isNotEmpty().doesNotContain(PagedStore.fileName(noted));
+  }
+
+  private LoneVoter withNotes() throws InterruptedException {
+    LoneVoter voter =
+        new LoneVoter(LoneVoter.founded(Deltas.offices()), Disk.REAL, folder.resolve("voter"));
+    voter.publish(Deltas.adding(new Deltas(1).lonePairs(400), List.of()));
+    voter.verdicts.files().sweep();
+    judge(voter, 300);
+    return voter;
+  }
+
+  /** It files the verdicts without the note, and does not sweep. */
+  private static void eraseANote(LoneVoter voter) throws InterruptedException {
+    RunSubjects run = voter.latest();
+    new VerdictWriter(voter.verdicts, run)
+        .eraseNotes(run.of(run.result().clusters().get(1).records()).key(), "ada");
+    new VerdictFlusher(voter.context, voter.verdicts.files()).flushIfDue(voter.verdicts.view());
+  }
+
+  private Set<String> verdictFilesOf(String voter) {
+    return new Sweeper(Disk.REAL, folder.resolve(voter).resolve("verdicts")).list();
   }
 
   @Test
