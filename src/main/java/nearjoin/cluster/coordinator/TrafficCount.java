@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import nearjoin.common.concurrent.Parallel;
 /** Adds up the nodes' {@link TrafficMeter}s at the end of a run. It waits for no absent node. */
 final class TrafficCount {
   private static final String PUBLICATION = "publication";
+
+  /** The result waits for the count. What a silent node sent is counted by its receivers. */
+  private static final Duration QUIET = Duration.ofSeconds(3);
 
   private final VoterContext context;
 
@@ -81,8 +85,9 @@ final class TrafficCount {
     String leader = unmarked.contains(context.self()) ? null : context.self();
     Question question = new Question(run.run(), run.base(), leader, Set.copyOf(unmarked));
     Map<String, Reading> readings =
-        Parallel.askEach(
+        Parallel.askEachUntilQuiet(
                 nodes,
+                QUIET,
                 node ->
                     OfficeCalls.TRAFFIC.ask(
                         context.transport(), node, question, context.timing().briefPatience()))
