@@ -23,6 +23,6 @@ Each node had a network namespace with a link of 10 Mbit/s, shaped and counted b
 - **A failed run kept its work.** Two machines were lost, with 16 offices' disks, 17 minutes into the larger run. After `office accept-loss` and loading those offices again,
   the next run moved 678 MB by its own count, where the first had moved over 8 GB. What those offices sent before the loss went uncounted; it is about 0.3 GB, or 0.1% of the data.
 - **Publishing is slow on a thin link.** The first result's copies to two voters were 129 MB, and publishing took 163 s.
-- **Not explained:** the larger nights' outside counts were 25% and 42% above the nodes' own. Packets resent when 600 offices fill an owner's queue are the suspect; they were not counted.
+- **Not explained:** the larger nights' outside counts were 25% and 42% above the nodes' own. Packets resent when 600 offices fill an owner's queue are the suspect; they were not counted. [A smaller trial](transport.md#many-small-answers) showed such drops, and the remedy.
 
 The full size was not run, for lack of time: by arithmetic, its busiest link alone would need an hour and a half.

@@ -101,6 +101,22 @@ satellites and busy processes spoil. Hill climbing on the number of senders need
 by a quarter only on a sag; on paper that drifts down wherever many senders are needed, so a rise now goes on while it pays.
 This kernel has no `netem`, so far senders were tried only against a model (`SenderLimitTest`): 96% or more of the link, with 1 to 500 needed.
 
+## Many small answers
+
+An answer of up to 16 KB comes unasked, so that limit does not reach it. At 480 million records, nights moved 25% and 42% more than the nodes had counted, and such answers were the suspect.
+Here 600 offices each answer with 16 KB, through the same queue at 10 Mbit/s. The hub's cap is that rate. Each row is one run.
+
+| Calls out at once | Packets dropped, of about 7,200 | Seconds |
+|---|---|---|
+| All | 4,332 | 10.8 |
+| As many as the queue has room for their likely answers (`CallWindow`) | 0, and 14 without the cap | 8.5 |
+
+The benchmark had this case all along, but loopback's counters leave out what the queue drops, so it showed only 9% over the payload. It now prints the drops.
+The large nights were not run again. Headers alone put the stand-in's nights 26% above the own count, so drops can explain only the rest of those figures.
+
+Granting every answer over one packet would also do, for 263 bytes a call on every link. A fixed number of calls is too few for small answers or too many for large ones.
+One window for all routes would queue a vote for 8 s behind the round. The benchmark's probe showed that while it shared the round's route; on a route of its own it takes 150 ms.
+
 ## Delay
 
 `--link` delays messages, not packets: a sleep before each flight that would cross the link. A delay line under TLS would need a

@@ -1,6 +1,7 @@
 package nearjoin.net.transport;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,10 @@ public record Rate(long kilobitsPerSecond) {
 
   long nanosFor(long bytes) {
     return bytes * Byte.SIZE * 1_000_000 / kilobitsPerSecond;
+  }
+
+  long bytesIn(Duration time) {
+    return kilobitsPerSecond * time.toMillis() / Byte.SIZE;
   }
 
   @Override

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What slows a node's traffic on purpose: an office's rate cap, an imitated link, or both. */
 public final class Shaper {
+  /** What a link is taken to carry if nothing says so. */
+  private static final Rate USUAL_RATE = new Rate(10_000);
+
+  private final Rate likelyRate;
   private final Pacer outbound;
   private final Pacer inbound;
   private final @Nullable Link link;
@@ -18,9 +22,14 @@ public final class Shaper {
             .filter(Objects::nonNull)
             .min(Comparator.comparingLong(Rate::kilobitsPerSecond))
             .orElse(null);
+    this.likelyRate = Objects.requireNonNullElse(rate, USUAL_RATE);
     this.outbound = new Pacer(rate);
     this.inbound = new Pacer(rate);
     this.link = link;
+  }
+
+  Rate likelyRate() {
+    return likelyRate;
   }
 
   Pacer outbound() {

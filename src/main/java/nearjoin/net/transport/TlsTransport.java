@@ -48,6 +48,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
   private final Map<String, Connection> dialled = new ConcurrentHashMap<>();
   private final Map<String, Connection> accepted = new ConcurrentHashMap<>();
   private final Map<String, Lock> dialling = new ConcurrentHashMap<>();
+  private final Map<Route, CallWindow> windows = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   /**
@@ -109,8 +110,16 @@ public final class TlsTransport implements Transport, AutoCloseable {
     if (peer.equals(self)) {
       return context.routes().answerOwn(self, route, request);
     }
-    context.isolation().await(peer, patience);
-    return connectionTo(peer, route, patience).call(route, request, patience);
+    CallWindow.Place place = windowOf(route).enter();
+    int unaskedBytes = 0;
+    try {
+      context.isolation().await(peer, patience);
+      byte[] answer = connectionTo(peer, route, patience).call(route, request, patience);
+      unaskedBytes = answer.length <= Frame.CHUNK_BYTES ? answer.length : 0;
+      return answer;
+    } finally {
+      place.leave(unaskedBytes);
+    }
   }
 
   @Override
@@ -124,6 +133,12 @@ public final class TlsTransport implements Transport, AutoCloseable {
     closed = true;
     acceptor.close();
     connections().forEach(this::closeIfUnwanted);
+  }
+
+  /** Each route has its own, so that a vote never waits behind a round of calls to all offices. */
+  private CallWindow windowOf(Route route) {
+    return windows.computeIfAbsent(
+        route, _ -> new CallWindow(context.shaper().likelyRate().bytesIn(CallWindow.QUEUE)));
   }
 
   private Connection connectionTo(String peer, Route route, Duration patience)

@@ -13,9 +13,10 @@
  * which replaces the first if it gets through. So a run goes on within seconds of a partition's
  * end, however far TCP has backed off.
  *
- * <p>A real link can still drop packets when a thousand peers send one node small messages in the
- * same instant, or when a node without a rate cap sends bulk to a thousand at once. Those calls may
- * fail, and their callers ask again.
+ * <p>A caller has only so many calls out as its link's queue has room for their answers. A real
+ * link can still drop packets when a thousand peers call one node in the same instant, or when a
+ * node without a rate cap sends bulk to a thousand at once. Those calls may fail, and their callers
+ * ask again.
  *
  * <p>A call goes to the office's address in the roster, never to a clone that has connected in its
  * name. Only answers that any copy may give use a connection that the peer dialled.

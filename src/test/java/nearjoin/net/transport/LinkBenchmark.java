@@ -23,6 +23,7 @@ import nearjoin.net.transport.TlsNodes.Node;
  */
 public final class LinkBenchmark {
   private static final Route ROUTE = new Route(1, "bench");
+  private static final Route PROBE = new Route(2, "probe");
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final int BULK_BYTES = Integer.getInteger("bulk", 20_000_000);
 
@@ -33,10 +34,10 @@ public final class LinkBenchmark {
     hub = nodes.start(nodes.identity("hub", Duration.ofDays(1)), "127.1.0.1", link, 96 << 20);
     offices = IntStream.range(0, count).mapToObj(i -> "office-" + i).toList();
     for (String office : offices) {
-      nodes
-          .start(office)
-          .transport()
-          .serve(ROUTE, (_, request) -> new byte[new ByteReader(request).smallNumber()]);
+      Transport transport = nodes.start(office).transport();
+      for (Route route : List.of(ROUTE, PROBE)) {
+        transport.serve(route, (_, request) -> new byte[new ByteReader(request).smallNumber()]);
+      }
     }
   }
 
@@ -77,12 +78,14 @@ public final class LinkBenchmark {
     long slowestProbeNanos = 0;
     List<Future<byte[]>> calls = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      peers.forEach(peer -> calls.add(threads.submit(() -> call(peer, out, back))));
+      peers.forEach(peer -> calls.add(threads.submit(() -> call(peer, ROUTE, out, back))));
       while (!calls.stream().allMatch(Future::isDone)) {
         Thread.sleep(probing ? 250 : 10);
         if (probing) {
           slowestProbeNanos =
-              Math.max(slowestProbeNanos, nanosOf(threads, () -> call(offices.getFirst(), 10, 10)));
+              Math.max(
+                  slowestProbeNanos,
+                  nanosOf(threads, () -> call(offices.getFirst(), PROBE, 10, 10)));
         }
       }
     }
@@ -105,9 +108,9 @@ public final class LinkBenchmark {
         .forEach(call -> System.out.println("  " + call.exceptionNow().getMessage()));
   }
 
-  private byte[] call(String peer, int out, int back) throws InterruptedException {
+  private byte[] call(String peer, Route route, int out, int back) throws InterruptedException {
     byte[] request = Arrays.copyOf(new ByteWriter().number(back).toBytes(), out);
-    return hub.transport().call(peer, ROUTE, request, PATIENCE);
+    return hub.transport().call(peer, route, request, PATIENCE);
   }
 
   private static long nanosOf(ExecutorService threads, Callable<byte[]> call)
