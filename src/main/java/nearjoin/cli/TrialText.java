@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import nearjoin.config.MachineSize;
 
 /** A trial's report for people. */
 record TrialText(JsonNode report, Terminal terminal) {
@@ -45,6 +46,7 @@ record TrialText(JsonNode report, Terminal terminal) {
     if (report.at("/first_run/seconds/expected").asLong() >= SECONDS_WORTH_SHORTENING) {
       terminal.line(report.path("bottleneck").asText());
     }
+    MachineSize.heapAdvice(report.at("/pairs/expected").asLong()).ifPresent(terminal::line);
     report
         .path("absent")
         .forEachEntry(

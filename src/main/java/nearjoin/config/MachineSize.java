@@ -28,6 +28,16 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
         jvm.maxMemory(), jvm.availableProcessors(), Files.getFileStore(data).getUsableSpace());
   }
 
+  /** For a first run that finds so many pairs, if a voter needs more for it than any office has. */
+  public static Optional<String> heapAdvice(long pairs) {
+    long needed = (long) (pairs * HEAP_BYTES_FOR_A_PAIR);
+    return needed <= GIGABYTE
+        ? Optional.empty()
+        : Optional.of(
+            "Give each voter %s of heap for the first run, or it may run out and exit. Pairs in large clusters need far less. `nearjoin config check` shows a node's heap."
+                .formatted(gigabytes(needed)));
+  }
+
   Optional<String> warning() {
     return heapBytes >= LEAST_HEAP_BYTES
         ? Optional.empty()
