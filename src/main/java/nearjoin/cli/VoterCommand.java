@@ -2,6 +2,7 @@ package nearjoin.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
+import java.util.stream.Collectors;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import picocli.CommandLine.Command;
@@ -33,8 +34,15 @@ final class VoterCommand {
     void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
       Map<String, String> change = Map.of("leaving", leaving, "joining", joining);
       JsonNode members = client.voters().send("POST", Target.of("voters", "replace"), change);
-      json.print(
-          terminal, members, () -> terminal.line(joining + " votes in place of " + leaving + "."));
+      // A repeat succeeds, and so do swapped names, so this claims no change.
+      String voters =
+          members
+              .path("members")
+              .valueStream()
+              .filter(it -> it.path("voter").asBoolean())
+              .map(it -> it.path("office").asText())
+              .collect(Collectors.joining(", "));
+      json.print(terminal, members, () -> terminal.line("The voters are " + voters + "."));
     }
   }
 

@@ -64,6 +64,8 @@ class BackupCommandTest {
     Cli.Outcome replaced =
         Cli.run("restore", "north", file, "--adopt", "--replace", "--cluster", cluster);
     assertThat(replaced.succeeded().err()).contains("set-aside", "mirror/north");
+    assertThat(cluster.resolve("mirror/north"))
+        .isDirectoryContaining("glob:**/set-aside-20??-??-??T*Z-*");
   }
 
   private Cli.Outcome call(Object... arguments) {

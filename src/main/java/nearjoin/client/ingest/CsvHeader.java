@@ -133,7 +133,7 @@ record CsvHeader(char delimiter, long line, List<String> names) {
         ErrorCode.BAD_INPUT,
         """
         No header names a column %s. Name the id column with --id-column%s. Line %d has %s%s. \
-        A file without a header needs --columns, and one without ids --row-numbers."""
+        A file without a header needs --columns, a key of several columns --key, and no key --row-numbers."""
             .formatted(
                 options.rows().id().wanted(),
                 widest.names.size() == 1 ? ", or the delimiter with --delimiter" : "",

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import nearjoin.common.disk.Disk;
@@ -18,6 +21,9 @@ import nearjoin.common.identity.Stamp;
  * the store, it keeps in a folder {@code set-aside-*} there.
  */
 public final class Restore {
+  private static final DateTimeFormatter MOMENT =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HHmmss.SSS'Z-'").withZone(ZoneOffset.UTC);
+
   /** How to treat what the store and its mirror still hold. */
   public enum Mode {
     /** The backup is one more copy: it fills gaps, and later writes stay. Refuses any loss. */
@@ -104,20 +110,22 @@ public final class Restore {
     }
   }
 
-  /** Copies the logs and marks durably, and returns the originals. */
+  /** Copies the logs and marks durably, and returns the originals. The names sort by time. */
   private List<Path> setAside() {
     List<Path> files = new ArrayList<>(folders.marks());
     folders.generations().forEach(generation -> files.addAll(folders.logs(generation)));
     files.removeIf(file -> !Files.exists(file));
+    String name = "set-aside-" + MOMENT.format(Instant.now());
     StoreFolders.change(
         folders.paths(),
-        folder -> copyAside(folder, files.stream().filter(file -> isIn(folder, file)).toList()));
+        folder ->
+            copyAside(folder, name, files.stream().filter(file -> isIn(folder, file)).toList()));
     return files;
   }
 
-  private void copyAside(Path folder, List<Path> files) throws IOException {
+  private void copyAside(Path folder, String name, List<Path> files) throws IOException {
     if (!files.isEmpty()) {
-      Path aside = Files.createTempDirectory(folder, "set-aside-");
+      Path aside = Files.createTempDirectory(folder, name);
       for (Path file : files) {
         Path copy = Files.copy(file, aside.resolve(file.getFileName()));
         folders.edit(List.of(copy), channel -> channel.force(false));
