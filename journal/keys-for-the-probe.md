@@ -27,7 +27,18 @@ An old row that is larger than its partner may skip more, and needs 13 to 16 key
 | `national`, but 50 million | 9.3; 4.8 | 58.4; 22.3 |
 
 A second night in the same JVM took 2.4, 3.3 and 6.5. Real signatures of 1 to 4 million, whose time is mostly the compiler's, gained nothing in a first join (busy).
-A join of fewer than 2e11 pairs keeps the earlier steps, and so do look-alikes, pairs that share a local rank, and signatures of over 64 ranks.
+Look-alikes, pairs that share a local rank, and signatures of over 64 ranks keep the earlier steps.
+
+So does a small join, since vectors cost about 17 CPU seconds until they are compiled. At first the limit was 2e11 pairs for each join, which left out every night of a cell under 4 million,
+although its first run had paid that price. The limit now counts all of a process's joins, and from then on any join of 1e9 pairs uses keys. These are a real owner's CPU seconds, two nights each (busy):
+
+| Cell | Before | After |
+|---|---|---|
+| `tabular`, 1 million | 7.8, 8.3 | 1.6, 1.5 |
+| `national`, 2 million | 13.8, 13.0, under the profiler | 4.9, 5.2 |
+| `mixed`, 1 million | 4.1, 4.1 | 4.0, 3.7 |
+
+Using vectors from the start took a first run of 500,000 from 29 to 49.
 
 ## What each change gained
 

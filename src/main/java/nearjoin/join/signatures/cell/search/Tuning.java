@@ -7,7 +7,8 @@ package nearjoin.join.signatures.cell.search;
  * @param scanPairs a group with no more pairs than this is scanned without further thought
  * @param tileRows the most rows of each side in one scan, so that they stay in a core's cache
  * @param eager splits every larger group whatever it costs, so that small tests reach deep groups
- * @param vectorPairs a join of fewer pairs uses no vectors, which are slow until they are compiled
+ * @param vectorPairs vectors are slow until they are compiled, so a process uses none until it has
+ *     had so many pairs to join
  * @param localRanks two offices seldom share a rank below this one
  */
 public record Tuning(

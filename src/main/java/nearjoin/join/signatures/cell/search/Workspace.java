@@ -14,6 +14,11 @@ final class Workspace {
 
   private static final int SMALLEST_LENT = 1 << 10;
 
+  /** Once they are compiled, vectors pay in a join that is so many times smaller. */
+  private static final int SMALLER_WHEN_COMPILED = 200;
+
+  private static final DoubleAdder PAIRS_IN_PROCESS = new DoubleAdder();
+
   final SizeBounds bounds;
 
   final CountFilter countFilter;
@@ -32,12 +37,18 @@ final class Workspace {
   private final ConcurrentHashMap<Thread, HeldRows> heldRows = new ConcurrentHashMap<>();
 
   Workspace(Threshold threshold, PairSink sink, Tuning tuning, int offices, double pairs) {
-    countFilter = CountFilter.best(pairs >= tuning.vectorPairs());
+    countFilter = CountFilter.best(repaysVectors(pairs, tuning));
     bounds = new SizeBounds(threshold);
     filter = new PairFilter(threshold);
     this.sink = sink;
     this.tuning = tuning;
     this.offices = offices;
+  }
+
+  private static boolean repaysVectors(double pairs, Tuning tuning) {
+    PAIRS_IN_PROCESS.add(pairs);
+    return PAIRS_IN_PROCESS.sum() >= tuning.vectorPairs()
+        && pairs * SMALLER_WHEN_COMPILED >= tuning.vectorPairs();
   }
 
   /** The exact test of two rows. */
