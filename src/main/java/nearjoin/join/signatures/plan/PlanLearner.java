@@ -63,7 +63,9 @@ public final class PlanLearner {
         new PlacementCost(CostModel.of(order, lengths, records), offices.size(), deadline);
 
     List<OwnerCapacity> candidates =
-        candidatesBestFirst.stream().limit(CutTree.MOST_LEAVES).toList();
+        OwnerOrder.of(candidatesBestFirst, sizes, cost.model()).stream()
+            .limit(CutTree.MOST_LEAVES)
+            .toList();
     Cells cells = Cells.one(candidates.getFirst().office());
     if (records >= LEAST_RECORDS && cost.mayGainFromCuts(candidates)) {
       List<SampledRecord> sample = survey.askForRecords(order.listed());

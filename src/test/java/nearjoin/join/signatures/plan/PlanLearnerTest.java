@@ -65,6 +65,29 @@ class PlanLearnerTest {
   }
 
   @Test
+  void aMuchLargerOfficeOwnsTheCellUnlessItIsSlowerOrLacksRoom() throws InterruptedException {
+    OwnerCapacity equal = new OwnerCapacity("south", 10_000_000, 8, 1L << 35, 1L << 40);
+    assertThat(ownerBesideNorth(equal, 1500)).isEqualTo("south");
+    assertThat(ownerBesideNorth(equal, 1050)).isEqualTo("north");
+    assertThat(ownerBesideNorth(new OwnerCapacity("south", 5_000_000, 8, 1L << 35, 1L << 40), 1500))
+        .isEqualTo("north");
+    assertThat(ownerBesideNorth(new OwnerCapacity("south", 10_000_000, 8, 1L << 35, 1000), 1500))
+        .isEqualTo("north");
+  }
+
+  /** North comes first, and has 1,000 records. */
+  private static String ownerBesideNorth(OwnerCapacity south, long records)
+      throws InterruptedException {
+    TreeMap<String, Position> offices = new TreeMap<>();
+    offices.put("north", new Position(0, 1000, 0, 1000, 0));
+    offices.put("south", new Position(0, records, 0, records, 0));
+    OwnerCapacity north = new OwnerCapacity("north", 10_000_000, 8, 1L << 35, 1L << 40);
+    return PlanLearner.learn(
+            SETTINGS, offices, List.of(north, south), Duration.ofHours(6), _ -> Map.of())
+        .owner(0);
+  }
+
+  @Test
   void theEstimateNamesTheLimit() throws InterruptedException {
     Plan plan = REGISTRY.learn(REGISTRY.candidates(10_000_000));
     assertThat(limit(plan, new OwnerCapacity("north", 1_000_000, 64, 1L << 35, 1L << 40)))
