@@ -6,6 +6,7 @@ package nearjoin.join.signatures.plan;
  */
 final class Precision {
   private static final long FEW = 100_000;
+  private static final long SOME = 1_000_000;
   private static final long MANY = 60_000_000;
   private static final long VERY_MANY = 200_000_000;
 
@@ -13,7 +14,10 @@ final class Precision {
 
   /** The ranks for each token of an average record. Doubling it costs a bit a token. */
   static int resolution(long records) {
-    return records < FEW ? 16 : records < MANY ? 24 : records < VERY_MANY ? 32 : 48;
+    if (records < SOME) {
+      return records < FEW ? 10 : 16;
+    }
+    return records < MANY ? 24 : records < VERY_MANY ? 32 : 48;
   }
 
   /** The tokens beyond the prefix. */
