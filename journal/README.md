@@ -99,6 +99,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Checking overlapping runs](checking-overlapping-runs.md) | An interim result is held to its own label |
 | [Checking verdicts and erasure](checking-verdicts-and-erasure.md) | A pair's notes are a list that only grows, so the checker needs no search |
 | [Measuring signatures](measuring-signatures.md) | Bytes and time against 0.3.0 |
+| [Outside records](outside-records.md) | The largest office owns the cell, and small joins get coarser ranks |
 | [The full stand-in](the-stand-in.md) | Where 50 million records spend their time, and what faults cost |
 | [120 and 480 million records](a-fifth-of-the-registry.md) | 600 offices on about 100 machines, checked by audit |
 | [Separate machines](real-machines.md) | Power cuts, thirty offices in three sites, the systemd unit, and a deadlock in the JDK |
