@@ -82,7 +82,7 @@ class TrialCommandTest {
     assertThat(
             Cli.run("trial", "--url", cluster.url, "--credential-file", folder.resolve("auditor"))
                 .err())
-        .contains("may not");
+        .contains("(auditor) may not POST /v1/trials");
   }
 
   private Cli.Outcome trial(String... words) {

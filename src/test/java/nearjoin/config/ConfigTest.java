@@ -85,11 +85,10 @@ class ConfigTest {
   void aSoundConfigurationHasNoProblems() throws IOException {
     ConfigCheck check = ConfigCheck.of(read(NODE));
     assertThat(check.problems()).isEmpty();
-    assertThat(check.warnings())
-        .filteredOn(it -> !it.contains("heap"))
-        .singleElement()
-        .asString()
-        .contains("one disk");
+    // The tests' own heap may be one that the check warns of.
+    List<String> ofTheMachine = MachineSize.here(folder).warning().stream().toList();
+    assertThat(check.warnings()).containsAll(ofTheMachine).hasSize(1 + ofTheMachine.size());
+    assertThat(check.warnings().getLast()).contains("one disk");
   }
 
   @Test
