@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import nearjoin.common.codec.Fuzz;
+import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.config.enrolment.EnrolmentToken;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +54,17 @@ class ConfigFuzzTest {
         bytes -> {
           Files.write(folder.resolve(ClusterAccess.FILE_NAME), bytes);
           assertThat(ClusterAccess.read(folder).offices().values()).doesNotContainNull();
+        });
+  }
+
+  @Test
+  void enrolmentToken() {
+    var token = new EnrolmentToken("north", URI.create("https://a.example:1"), "ab", "secret");
+    Fuzz.DEFAULT.checkJson(
+        Json.bytes(token),
+        bytes -> {
+          var read = EnrolmentToken.parse("nje1_" + Base64.getUrlEncoder().encodeToString(bytes));
+          assertThat(EnrolmentToken.parse(read.text())).isEqualTo(read);
         });
   }
 
