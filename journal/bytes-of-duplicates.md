@@ -81,7 +81,7 @@ First runs of 1 million records on 20 offices, and of the 140,000 of `clusters`,
 | Crowd limits 1, 2, 3, 32 | 28.2 MB for 28.5, with 40% more candidates |
 | 1, 2, 2, 6 and 1, 1, 1, 20 | 30.0 and 27.8 MB, where 1, 1, 2, 20 took 27.2 |
 | 1, 1, 2, 20 for all records | `national`, of 68 tokens, 0.19 bytes a record worse; `tabular`, of 83, 0.04. So it is for records of which step 2 shows three quarters. That bound rests on these three kinds |
-| The same for joins of any size | A fault test failed: two offices that are never up together need one more turn for each further step. Small joins keep the old limits, as a round costs them more than it saves |
+| The same for joins of any size | A fault test failed: two offices that are never up together need one more turn for each further step. Small joins keep the old limits, as a round costs them more than it saves. With 6,000 such pairs, a run took five turns and every interim result was whole (`ManyCandidatesTest`) |
 | 5 fine bits in the last step, not 7 | 0.24 bytes a record less in crowds, 0.09 more in verification. Left |
 | Long pages of findings for all pairs | They keep the leader waiting, about 7 s on Taiwan. They gave 0.97 MB. Lone pairs gain little, so they keep short pages |
 | Passing one office's sums on to the other | On paper 42 bytes a `national` pair for 45. Not built |

@@ -7,20 +7,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import nearjoin.faults.Folders;
-import nearjoin.join.OpenRuns;
 import nearjoin.net.transport.MemoryNetwork;
-import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
@@ -102,7 +97,7 @@ class OverlappingRunsTest {
       List.copyOf(rig.away).forEach(rig::start);
       rig.awaitComplete(rig.begin(false));
       rig.runs.published.forEach(rig::requireExact);
-      rig.runs.offered.forEach(offered -> requireSound(offered, rig));
+      rig.runs.offered.forEach(rig::requireSound);
       return rig.runs.offered.size();
     } finally {
       Folders.wipe(folder);
@@ -157,31 +152,5 @@ class OverlappingRunsTest {
   private static void pause(Random random) {
     LockSupport.parkNanos(
         Duration.ofMillis(random.nextInt(random.nextBoolean() ? 40 : 400)).toNanos());
-  }
-
-  private static void requireSound(MemoryRuns.Offered offered, SignatureRig rig) {
-    OpenRuns.Interim interim = offered.interim();
-    MatchSettings settings = offered.settings();
-    List<String> found = Registry.pairsOf(offered.result());
-    Map<String, Position> latest = new TreeMap<>();
-    for (String office : rig.stores.keySet()) {
-      Map<String, Position> cutoffs =
-          offered
-              .cutoffs()
-              .getOrDefault(interim.behind().getOrDefault(office, interim.run()), Map.of());
-      Optional.ofNullable(cutoffs.get(office)).ifPresent(cutoff -> latest.put(office, cutoff));
-    }
-    Set<String> everTrue = rig.registry.pairs(latest, settings);
-    interim.behind().values().stream()
-        .distinct()
-        .filter(run -> run > 0)
-        .forEach(run -> everTrue.addAll(rig.registry.pairs(offered.cutoffs().get(run), settings)));
-    assertThat(SignatureRig.difference(found, everTrue)).as("false pairs in %s", interim).isEmpty();
-    if (interim.lackingCells().isEmpty()) {
-      latest.keySet().removeAll(interim.lackingOffices());
-      assertThat(SignatureRig.difference(rig.registry.pairs(latest, settings), found))
-          .as("pairs missing from %s", interim)
-          .isEmpty();
-    }
   }
 }

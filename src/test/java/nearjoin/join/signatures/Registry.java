@@ -3,6 +3,7 @@ package nearjoin.join.signatures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -169,12 +170,17 @@ final class Registry {
                           sets.add(tokensUnder(rule, words));
                         }));
     Set<String> pairs = new TreeSet<>();
-    for (int a = 0; a < sets.size(); a++) {
-      for (int b = a + 1; b < sets.size(); b++) {
-        int overlap = 0;
-        for (String word : homes.get(a).equals(homes.get(b)) ? Set.<String>of() : sets.get(a)) {
-          overlap += sets.get(b).contains(word) ? 1 : 0;
-        }
+    Map<String, List<Integer>> holders = new HashMap<>();
+    for (int b = 0; b < sets.size(); b++) {
+      // Every earlier record that shares a word, and how many it shares.
+      Map<Integer, Integer> overlaps = new HashMap<>();
+      for (String word : sets.get(b)) {
+        List<Integer> earlier = holders.computeIfAbsent(word, _ -> new ArrayList<>());
+        earlier.forEach(a -> overlaps.merge(a, 1, Integer::sum));
+        earlier.add(b);
+      }
+      for (int a : overlaps.keySet()) {
+        int overlap = homes.get(a).equals(homes.get(b)) ? 0 : overlaps.get(a);
         int union = sets.get(a).size() + sets.get(b).size() - overlap;
         if (overlap > 0 && threshold.q() * overlap >= threshold.p() * union) {
           pairs.add(

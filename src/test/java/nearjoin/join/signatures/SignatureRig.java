@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,10 +21,12 @@ import java.util.function.Predicate;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
+import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Traffic;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
 
@@ -178,6 +181,32 @@ final class SignatureRig implements AutoCloseable {
         .as("false pairs in run %d", published.run().number())
         .isEmpty();
     assertThat(found).hasSameSizeAs(right);
+  }
+
+  void requireSound(MemoryRuns.Offered offered) {
+    OpenRuns.Interim interim = offered.interim();
+    MatchSettings settings = offered.settings();
+    List<String> found = Registry.pairsOf(offered.result());
+    Map<String, Position> latest = new TreeMap<>();
+    for (String office : stores.keySet()) {
+      Map<String, Position> cutoffs =
+          offered
+              .cutoffs()
+              .getOrDefault(interim.behind().getOrDefault(office, interim.run()), Map.of());
+      Optional.ofNullable(cutoffs.get(office)).ifPresent(cutoff -> latest.put(office, cutoff));
+    }
+    Set<String> everTrue = registry.pairs(latest, settings);
+    interim.behind().values().stream()
+        .distinct()
+        .filter(run -> run > 0)
+        .forEach(run -> everTrue.addAll(registry.pairs(offered.cutoffs().get(run), settings)));
+    assertThat(difference(found, everTrue)).as("false pairs in %s", interim).isEmpty();
+    if (interim.lackingCells().isEmpty()) {
+      latest.keySet().removeAll(interim.lackingOffices());
+      assertThat(difference(registry.pairs(latest, settings), found))
+          .as("pairs missing from %s", interim)
+          .isEmpty();
+    }
   }
 
   static List<String> difference(Collection<String> these, Collection<String> others) {

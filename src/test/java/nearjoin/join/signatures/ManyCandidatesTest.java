@@ -1,0 +1,98 @@
+package nearjoin.join.signatures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import nearjoin.simulation.InMemoryIfRoomy;
+import nearjoin.simulation.QuietLogs;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Absences while thousands of records are in doubt. Only then do short records take further steps,
+ * and offices confirm each other's digests. Office a owns the one cell, and f leads.
+ */
+class ManyCandidatesTest {
+  private static final List<String> OFFICES = List.of("a", "b", "c", "d", "e", "f");
+
+  /** More than makes a join large, at each office. */
+  private static final int FAMILIES = 6000;
+
+  /** One for the batches, one for each step, and then ids and tokens. */
+  private static final int MOST_TURNS = 7;
+
+  @RegisterExtension final QuietLogs logs = new QuietLogs(true);
+
+  private final Random random = new Random(1);
+  private int serial;
+
+  @ParameterizedTest
+  @ValueSource(ints = {18, 70})
+  void twoOfficesNeedNeverBeUpTogetherAndDelayNoOtherPair(
+      int size, @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    try (SignatureRig rig = new SignatureRig(folder, OFFICES, 1, 1)) {
+      // So many that the plan is not outgrown, since a new one would wait for a sample.
+      for (int i = 0; i < FAMILIES / 2; i++) {
+        OFFICES.forEach(office -> put(rig, office, words(size)));
+      }
+      rig.runExactly();
+      for (int family = 0; family < FAMILIES; family++) {
+        addFamily(rig, size, family);
+      }
+
+      rig.stop("d");
+      long run = rig.begin(true);
+      rig.requireSound(rig.awaitInterim(run, "d"));
+      int turns = 1;
+      for (; rig.runs.isOpen(); turns++) {
+        assertThat(turns).isLessThan(MOST_TURNS);
+        takeTurn(rig, turns % 2 == 1 ? "d" : "c", turns % 2 == 1 ? "c" : "d");
+      }
+      rig.awaitComplete(run);
+    }
+  }
+
+  private static void takeTurn(SignatureRig rig, String comes, String goes) {
+    rig.stop(goes);
+    rig.start(comes);
+    rig.await(
+        "all that " + comes + " can give",
+        () ->
+            !rig.runs.isOpen()
+                || rig.runs.offered.getLast().interim().lackingOffices().equals(List.of(goes)));
+    rig.requireSound(rig.runs.offered.getLast());
+  }
+
+  /** Most are pairs of c and d. Some have members at b and e too, and a few are clusters. */
+  private void addFamily(SignatureRig rig, int size, int family) {
+    List<String> original = words(size);
+    List<String> homes = family % 8 == 0 ? List.of("c", "d", "b", "e") : List.of("c", "d");
+    for (int copies = family % 1000 == 0 ? 15 : 1; copies > 0; copies--) {
+      for (String office : homes) {
+        List<String> copy = new ArrayList<>(original);
+        for (int edits = random.nextInt(2 + size / 16); edits > 0; edits--) {
+          copy.set(random.nextInt(size), word());
+        }
+        put(rig, office, copy);
+      }
+    }
+  }
+
+  private void put(SignatureRig rig, String office, List<String> words) {
+    rig.registry.put(office, String.valueOf(serial++), words);
+  }
+
+  private List<String> words(int count) {
+    return Stream.generate(this::word).limit(count).toList();
+  }
+
+  private String word() {
+    return Registry.word("w", random.nextInt(5_000_000));
+  }
+}
