@@ -40,6 +40,9 @@ although its first run had paid that price. The limit now counts all of a proces
 
 Using vectors from the start took a first run of 500,000 from 29 to 49.
 
+A first join of a million rows takes 4.8 to 5.5 s on 10 cores in a new JVM, and 1.1 s the second time (busy). More compiler threads changed nothing. Without tiered compilation it takes 2.9 to 3.2 s,
+probably because the threads no longer share profiling counters. That option would also leave all of a node's other code interpreted for longer, to save two seconds once, so it was not taken.
+
 ## What each change gained
 
 A *probe* here is one signature against one matrix of 512 rows.

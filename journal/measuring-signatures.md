@@ -51,6 +51,25 @@ The median first run takes 65% of the time, and moves a third of the bytes. The 
 The first of the three signature runs sent 235 MB of signatures, and the others 267 MB. Its owner took 44% to 77% more CPU. That fits a plan on either side of
 the step from resolution 24 to 32, which lies at exactly this size, but the plans were not kept. If so, the step costs 12% in bytes and saves a fifth of the time.
 
+## With no fast link
+
+`4b7591a` and `ebbf1d3` ran alternately on an idle machine of 32 cores, both driven by the newer `bench`:
+
+    ./nearjoin bench --launcher BUILD/nearjoin --profile tabular --records 5000000 --offices 20 --seed 9301 --link 10mbit/40ms --days 2 --no-baselines --check own-checksum
+
+| | 0.3.0, with 20 shards | Signatures, with 1 cell |
+|---|---|---|
+| First run | 11.07% | 2.35% |
+| Seconds | 67.2, 64.9, 64.3 | 75.5, 77.5, 74.9 |
+| CPU seconds, all nodes | 1,001, 950, 886 | 505, 493, 477 |
+| A cold night | 0.225% | 0.037% |
+| Seconds, six nights | 7.5 to 8.5 | 5.7 to 6.4 |
+| CPU seconds, all nodes | 132 to 154 | 23 to 27 |
+| Disk for a record, after a night | 807 bytes | 413 bytes |
+| Seconds to `load` a million `regional` records into one office | 16.7, 15.4, 16.2 | 19.7, 19.9, 21.2 |
+
+The first run is a sixth slower, since the one owner's link needs about 50 s for its signatures. A single table has no cheap cut, so the plan keeps the bytes and pays the time.
+
 ## What got worse
 
 - **A night's time, probably, where links are fast.** On an idle machine, 0.3.0 took 2.8 to 4.4 s for a night of 10 million `regional` records on 20 offices, and moved 0.071% with its connections still open.
