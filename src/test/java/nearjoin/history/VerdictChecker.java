@@ -62,7 +62,7 @@ final class VerdictChecker {
         || (!mayBeErased && legible.size() < notes.size())) {
       report(LOST_VERDICT, read, "after " + read.knownBefore() + " were known");
     } else if (Set.copyOf(legible).size() < legible.size()
-        || !legible.stream().allMatch(it -> wasSent(it, read.pair()))) {
+        || !legible.stream().allMatch(it -> belongsTo(it, read.pair()))) {
       report(WRONG_VERDICT, read, "which is not what was sent");
     } else if (!legible.isEmpty() && read.pair().hasAnyOf(read.erased().surely())) {
       report(NOT_ERASED, read, "after the erasure");
@@ -72,7 +72,7 @@ final class VerdictChecker {
   private void checkShown(Read read) {
     Optional<String> shown = read.standing().shown().filter(it -> !it.isEmpty());
     if (shown.isPresent()
-        && !(wasSent(shown.get(), read.pair()) && hasSameTokens(shown.get(), read))) {
+        && !(belongsTo(shown.get(), read.pair()) && hasSameTokens(shown.get(), read))) {
       report(WRONG_VERDICT, read, "but that verdict is not on these tokens");
     } else if (lastHidden(read).filter(note -> judgedIn(note).equals(records(read))).isPresent()) {
       report(LOST_VERDICT, read, "though the last verdict is on these very records");
@@ -98,6 +98,28 @@ final class VerdictChecker {
 
   private boolean wasSent(String note, Pair pair) {
     return verdicts.writes.containsKey(note) && verdicts.writes.get(note).pair().equals(pair);
+  }
+
+  private boolean belongsTo(String note, Pair pair) {
+    VerdictRecord.Write write = verdicts.writes.get(note);
+    return wasSent(note, pair) || (write != null && wasHandedOver(write, pair));
+  }
+
+  /** As docs/rules.md has it: a later run lacks the verdict's rule, and brought in the pair's. */
+  private boolean wasHandedOver(VerdictRecord.Write write, Pair pair) {
+    return write.pair().under(pair.rule()).equals(pair)
+        && !hasRule(write.run(), pair.rule())
+        && history.completeRuns().stream()
+            .map(RunFacts::run)
+            .anyMatch(
+                run ->
+                    run > write.run()
+                        && hasRule(run, pair.rule())
+                        && !hasRule(run, write.pair().rule()));
+  }
+
+  private boolean hasRule(long run, String name) {
+    return history.requests.get(run).rules().stream().anyMatch(it -> it.name().equals(name));
   }
 
   private boolean hasSameTokens(String note, Read read) {
