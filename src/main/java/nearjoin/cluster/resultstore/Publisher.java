@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Protocol;
@@ -121,9 +122,16 @@ public record Publisher(ResultStore store, Waits waits) {
   private void replicate(
       String digest, long run, @Nullable String base, List<ResultStore.Update> updates)
       throws InterruptedException {
-    new Replication(store.context(), waits)
-        .spread(
-            ResultStore.HOLD, new ResultStore.Holding(log().applied(), digest, run, base, updates));
+    ResultStore.Holding holding =
+        new ResultStore.Holding(log().applied(), digest, run, base, updates);
+    try {
+      new Replication(store.context(), waits).spread(ResultStore.HOLD, holding);
+    } catch (NearjoinException e) {
+      // As the log would answer: this attempt ends, and the next takes up the runs still open.
+      throw e.code() == ErrorCode.SUPERSEDED
+          ? new NearjoinException(ErrorCode.NOT_LEADER, String.valueOf(e.getMessage()), e)
+          : e;
+    }
   }
 
   private Result nightBefore(boolean rerun) throws InterruptedException {

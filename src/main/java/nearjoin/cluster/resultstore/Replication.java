@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** Has a file that this voter holds synced on a majority of voters. */
 public record Replication(StoreContext context, Waits waits) {
@@ -45,7 +47,10 @@ public record Replication(StoreContext context, Waits waits) {
     voters.forEach(waits::arrived);
   }
 
-  /** Throws once so many voters have failed for good that no majority is left. */
+  /**
+   * Throws once so many voters have failed for good that no majority is left, or one knows that the
+   * log will never name the file.
+   */
   private static void awaitMajority(CompletionService<Nothing> copies, int voters)
       throws InterruptedException {
     int needed = voters / 2 + 1;
@@ -54,10 +59,14 @@ public record Replication(StoreContext context, Waits waits) {
       Future<Nothing> copy = copies.take();
       if (copy.state() == Future.State.SUCCESS) {
         needed--;
-      } else if (--spare < 0) {
+      } else if (--spare < 0 || isSuperseded(copy)) {
         Parallel.throwIfFailed(copy);
       }
     }
+  }
+
+  private static boolean isSuperseded(Future<Nothing> copy) {
+    return copy.exceptionNow() instanceof NearjoinException e && e.code() == ErrorCode.SUPERSEDED;
   }
 
   private <Q> Nothing ask(

@@ -213,8 +213,9 @@ public final class ResultStore {
             }
             sweeper.spareFile(digest);
           } else {
-            if (!holdings().unfinished().contains(holding.run())) {
-              var _ = stillWanted(digest);
+            if (!holdings().unfinished().contains(holding.run()) && !isWanted(digest)) {
+              throw new NearjoinException(
+                  ErrorCode.SUPERSEDED, "Run " + holding.run() + " has ended meanwhile.");
             }
             if (files.localBlob(digest).isEmpty() || results.open(digest).isEmpty()) {
               Parallel.onPlatformThread(() -> apply(leader, holding));
@@ -230,13 +231,17 @@ public final class ResultStore {
    * Call this in the turn that would save the file.
    */
   private String stillWanted(String digest) {
-    Holdings named = holdings();
-    if (named.files().contains(digest)
-        || named.interim().contains(digest)
-        || files.localBlob(digest).isPresent()) {
-      return digest;
+    if (!isWanted(digest)) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "The result has just been replaced.");
     }
-    throw new NearjoinException(ErrorCode.NOT_READY, "The result has just been replaced.");
+    return digest;
+  }
+
+  private boolean isWanted(String digest) {
+    Holdings named = holdings();
+    return named.files().contains(digest)
+        || named.interim().contains(digest)
+        || files.localBlob(digest).isPresent();
   }
 
   private Holdings holdings() {

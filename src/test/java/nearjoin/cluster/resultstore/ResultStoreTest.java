@@ -162,7 +162,7 @@ class ResultStoreTest {
     String before = textOfAllFiles("voter");
 
     assertThatThrownBy(() -> late.publish(Deltas.adding(new Deltas(3).lonePairs(5), List.of())))
-        .hasMessageContaining("replaced");
+        .hasMessageContaining("Run 1 has ended");
     assertThat(textOfAllFiles("voter")).isEqualTo(before);
   }
 
