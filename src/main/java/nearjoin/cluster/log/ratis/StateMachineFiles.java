@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The state machine's snapshots on disk, and the syncs that Ratis leaves out. */
 final class StateMachineFiles {
   private final Disk disk;
-  private volatile SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private volatile SimpleStateMachineStorage snapshots = new SnapshotStorage();
   private volatile @Nullable RaftStorage storage;
 
   /** A state, and the last entry that it includes. */
@@ -77,7 +77,7 @@ final class StateMachineFiles {
 
   /** Ratis would otherwise keep the old digest for a new snapshot of the same index. */
   void forgetDigests() throws IOException {
-    SimpleStateMachineStorage renewed = new SimpleStateMachineStorage();
+    SimpleStateMachineStorage renewed = new SnapshotStorage();
     renewed.init(Objects.requireNonNull(storage));
     snapshots = renewed;
   }

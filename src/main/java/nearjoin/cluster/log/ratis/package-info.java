@@ -54,6 +54,8 @@
  *       SnapshotInstallerTest}.
  *   <li>It installs a snapshot wrongly over a longer log, or during another's loading. Workaround:
  *       {@code SnapshotInstaller} cuts the log, and waits. Test: {@code SnapshotInstallerTest}.
+ *   <li>An append throws if the first snapshot is written meanwhile. Workaround: {@code
+ *       SnapshotStorage}. Test: {@code SnapshotStorageTest}.
  *   <li>A power cut can fall between the steps of an installation. Workaround: {@code LogStart}
  *       finishes or undoes it. Test: {@code SnapshotInstallerTest}.
  *   <li>A leader resends a snapshot without a pause, even its own damaged one. Workaround: {@code
