@@ -92,8 +92,11 @@ class ReleasedFilesTest {
     // Otherwise one good copy would hide that the other does not open.
     lose(NodeContext.storeFolder(config(WITHOUT_STORE).data()));
     lose(config(WITHOUT_MIRROR).mirror());
-    // Archives hold no keys.
-    Authority.create(config(FROM_BACKUP).authority().getParent());
+    // Releases before 0.4.0 did not name their cluster by its authority, so their archives have
+    // none.
+    if (Files.notExists(config(FROM_BACKUP).authority())) {
+      Authority.create(config(FROM_BACKUP).authority().getParent());
+    }
     lose(NodeContext.storeFolder(config(FROM_BACKUP).data()));
     lose(config(FROM_BACKUP).mirror());
     Cli.run("restore", FROM_BACKUP, folder.resolve(FROM_BACKUP + ".backup"), "--cluster", folder)
