@@ -20,6 +20,16 @@ Its profile is flat: tokenising 36%, coding 21%, ranking 14% and decompressing 9
 The run showed two faults. The class cache had been trained with the vector module, so all 976 offices refused it. With it, the cluster starts in 118 s instead of 152.
 And an owner between two joins said that it was verifying, so 175 s were booked under `verify`.
 
+With the join by keys, three runs took 272, 301 and 274 s. Signing and the owner's link take 83 to 124 s of that, the join 71 to 113 s, verification 26 to 38 s and publication about 20 s.
+Nights took 24.6 s before calls were [limited by their answers](transport.md#many-small-answers), and 27.0 and 29.0 s after. So that limit may cost 2 to 4 s here, where the imitated links drop nothing; it was not timed alone.
+
+## Offices that drop out
+
+With 1% of the offices cut off at any moment, a night was decided after 125 s and published after 166. The leader asks all offices for their byte counts in up to two rounds, and each round waits 20 s for one that is silent.
+It now waits 3 s, and the receivers count for the silent ones. That night was not run again.
+
+A run with five offices away completed, but its checker ran the machine out of memory before it had printed the interim result's time. That fault was then measured at 20 million records.
+
 ## One node away for a minute
 
 These nights had 2 million records on 100 offices, where a calm one moves 0.89 MB. The moment matters most, and repeats do not hit the same one, so single figures do not isolate a change.
