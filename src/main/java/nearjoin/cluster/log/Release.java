@@ -14,9 +14,12 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
   /** That of release 0.4.0, the first whose nodes work with a later release's. */
   public static final int FIRST_VERSION = 1;
 
+  /** That of release 0.5.0. */
+  public static final int SECOND_VERSION = 2;
+
   public static final Release THIS =
       new Release(
           Objects.requireNonNullElse(
               Release.class.getPackage().getImplementationVersion(), "(not packaged)"),
-          FIRST_VERSION);
+          SECOND_VERSION);
 }
