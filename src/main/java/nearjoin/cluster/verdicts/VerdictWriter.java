@@ -62,9 +62,14 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    * Gives one verdict to each subject that has none, or that only has an assignee and now gets a
    * finding. If it breaks off, some have it, and the same call does the rest.
    *
+   * @param seen the {@link VerdictView#serial} at which the auditor saw the subjects, or {@link
+   *     #ANY}
    * @return how many got it
+   * @throws NearjoinException {@code SUPERSEDED} on reaching one that would get it but has changed
+   *     since, for the auditor may not have seen it, or not without a verdict
    */
-  public long putAll(Stream<int[]> subjects, Verdict verdict) throws InterruptedException {
+  public long putAll(Stream<int[]> subjects, Verdict verdict, long seen)
+      throws InterruptedException {
     var _ = store.viewFor(run.report().run());
     long given = 0;
     for (Iterator<int[]> all = subjects.iterator(); all.hasNext(); ) {
@@ -73,7 +78,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
         Subject subject = run.of(all.next());
         batch.put(subject.key(), subject);
       }
-      given += putBatch(batch.values(), verdict);
+      given += putBatch(batch.values(), verdict, seen);
     }
     return given;
   }
@@ -117,14 +122,21 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
     }
   }
 
-  private int putBatch(Collection<Subject> subjects, Verdict verdict) throws InterruptedException {
+  private int putBatch(Collection<Subject> subjects, Verdict verdict, long seen)
+      throws InterruptedException {
     int given = 0;
     while (true) {
       VerdictView view = store.view();
       List<VerdictEvent> events = new ArrayList<>();
       for (Subject subject : subjects) {
-        Verdict standing = view.history(subject.key()).on(subject);
+        VerdictHistory history = view.history(subject.key());
+        Verdict standing = history.on(subject);
         if (isOpen(standing, verdict)) {
+          if (seen != ANY && history.mayHoldOtherwiseAfter(seen)) {
+            throw new NearjoinException(
+                ErrorCode.SUPERSEDED,
+                "The list has changed since you read it: a cluster in it was assigned, or lost its verdict. Read it again.");
+          }
           events.add(given(subject, verdict.keepingAssigneeOf(standing)));
         }
       }

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import nearjoin.common.json.Json;
 import nearjoin.results.query.PairFormat;
 import nearjoin.server.review.ClusterDetail;
+import nearjoin.server.review.ClusterList;
 import nearjoin.server.review.ClusterRow;
 import nearjoin.server.review.Comparison;
 import nearjoin.server.review.PairListing;
@@ -103,12 +104,14 @@ final class ResultEndpoints {
 
   private static Object clusters(Review review, ResultQuery query) {
     Request request = query.request();
-    return ClusterRow.page(
+    return ClusterList.of(
         review,
-        query.selection(review),
-        request.number("from").orElse(0L),
-        query.window(MAX_ROWS),
-        request.number("members", MAX_MEMBERS).orElse(0L).intValue());
+        ClusterRow.page(
+            review,
+            query.selection(review),
+            request.number("from").orElse(0L),
+            query.window(MAX_ROWS),
+            request.number("members", MAX_MEMBERS).orElse(0L).intValue()));
   }
 
   private static Object cluster(Review review, ResultQuery query) {

@@ -17,7 +17,7 @@ import nearjoin.server.review.Review;
  * Opens the result that a request names, as its caller may see it. The default is never interim.
  */
 final class Reviews {
-  static final List<String> SOURCE = List.of("run", "interim");
+  static final List<String> SOURCE = List.of("run", "interim", "digest");
 
   private static final String NEWEST = "true";
   private static final int INTERIM_STATES_KEPT = 4;
@@ -32,6 +32,17 @@ final class Reviews {
   }
 
   Review open(Request request) throws InterruptedException {
+    Review review = openAsItIsNow(request);
+    if (!request.query("digest").stream().allMatch(review.result().digest()::equals)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND,
+          "The result of run %d does not have that digest. An erasure replaces a result, and renumbers its clusters."
+              .formatted(review.run()));
+    }
+    return review;
+  }
+
+  private Review openAsItIsNow(Request request) throws InterruptedException {
     Optional<String> interim = request.query("interim");
     if (interim.isPresent()) {
       request.refuse(List.of("run"), "'interim'");

@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import nearjoin.config.access.Credentials;
 import nearjoin.config.access.Role;
 import nearjoin.server.review.BulkVerdict;
 import nearjoin.server.review.PairName;
+import nearjoin.server.review.Renumbering;
 import nearjoin.server.review.Review;
 import nearjoin.server.review.VerdictSubject;
 import nearjoin.server.review.Verdicts;
@@ -47,7 +49,7 @@ final class VerdictEndpoints {
         .post(VERDICTS, Access.READ_RESULTS, this::giveToAll)
         .takes(Reviews.SOURCE)
         .takes(ResultQuery.FILTERS)
-        .takes("from", "limit");
+        .takes("from", "limit", "revision");
     router.get(
         "/v1/auditors", Access.READ_RESULTS, _ -> Response.json(Map.of("auditors", auditors())));
   }
@@ -69,8 +71,15 @@ final class VerdictEndpoints {
 
   private Response judge(Request request, Verdict.@Nullable Finding finding, String note)
       throws InterruptedException {
+    VerdictSubject subject = subject(request);
+    Renumbering renumbering = new Renumbering(subject.review());
+    Optional<Long> seen = request.number("revision");
+    Optional<Long> ofTheseRecords = seen.flatMap(it -> renumbering.unmasked(subject.records(), it));
+    if (ofTheseRecords.isEmpty()) {
+      requireSameNumbers(request, subject.review(), "cluster");
+    }
     return Response.json(
-        subject(request).judge(finding, note, request.number("revision").orElse(Verdicts.ANY)));
+        subject.judge(finding, note, ofTheseRecords.or(() -> seen).orElse(Verdicts.ANY)));
   }
 
   /** Two records need no longer be a pair, nor exist. */
@@ -78,6 +87,7 @@ final class VerdictEndpoints {
     String by = request.caller().name();
     if (request.query("cluster").isPresent()) {
       VerdictSubject cluster = subject(request);
+      requireSameNumbers(request, cluster.review(), "cluster");
       cluster.review().verdicts().eraseNotes(cluster.records(), by);
     } else {
       Verdicts verdicts = reviews.open(request).verdicts();
@@ -92,7 +102,9 @@ final class VerdictEndpoints {
 
   private Response assign(Request request) throws IOException, InterruptedException {
     String assignee = known(request.json(Assignment.class).assignee);
-    return Response.json(subject(request).assign(assignee));
+    VerdictSubject subject = subject(request);
+    requireSameNumbers(request, subject.review(), "cluster");
+    return Response.json(subject.assign(assignee));
   }
 
   private Response giveToAll(Request request) throws IOException, InterruptedException {
@@ -101,11 +113,13 @@ final class VerdictEndpoints {
       throw Request.badInput("The body needs the field 'finding' or 'assignee'.");
     }
     Review review = reviews.openNamed(request);
+    requireSameNumbers(request, review, "from", "revision");
     return Response.json(
         BulkVerdict.give(
             review,
             new ResultQuery(request).selection(review),
             given,
+            request.number("revision").orElse(Verdicts.ANY),
             request.number("from").orElse(0L),
             request.number("limit").orElse((long) Integer.MAX_VALUE)));
   }
@@ -118,6 +132,14 @@ final class VerdictEndpoints {
     }
     request.refuse(ResultQuery.PAIR, "'cluster'");
     return VerdictSubject.ofCluster(review, cluster.get());
+  }
+
+  /** Each of these parameters, if it is given, rests on a list that the caller read before. */
+  private static void requireSameNumbers(Request request, Review review, String... parameters) {
+    if (request.query("digest").isEmpty()
+        && Arrays.stream(parameters).anyMatch(name -> request.query(name).isPresent())) {
+      new Renumbering(review).requireNone();
+    }
   }
 
   private @Nullable String known(@Nullable String assignee) throws IOException {

@@ -114,6 +114,9 @@ final class Voter implements AutoCloseable {
 
   PinnedResult openResult(OptionalLong run) throws InterruptedException {
     RunReport report = log().readConfirmed(state -> readable(state, run));
+    boolean renumbered =
+        log().read(state -> state.runs().formerDigests(report.run())).stream()
+            .anyMatch(former -> !former.equals(report.facts().digest()));
     return new PinnedResult(
         report,
         results
@@ -123,7 +126,8 @@ final class Voter implements AutoCloseable {
                     new NearjoinException(
                         ErrorCode.DAMAGED,
                         "No voter has an intact copy of run %d. The next run starts from nothing."
-                            .formatted(report.run()))));
+                            .formatted(report.run()))),
+        renumbered);
   }
 
   PinnedInterim openInterim() throws InterruptedException {

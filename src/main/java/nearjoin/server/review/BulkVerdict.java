@@ -22,9 +22,11 @@ public record BulkVerdict(long saved, @Nullable Integer nextFrom) {
   /**
    * Of the selected clusters from a number on, fills in those without a verdict that the user may
    * judge.
+   *
+   * @param seen the revision of the list that the user saw, or {@link Verdicts#ANY}
    */
   public static BulkVerdict give(
-      Review review, Selection selection, Given given, long from, long limit)
+      Review review, Selection selection, Given given, long seen, long from, long limit)
       throws InterruptedException {
     ClusterSet chosen = selection.clusters(review);
     int start = NumberColumn.firstAtLeast(from, chosen.count(), chosen::number);
@@ -40,7 +42,7 @@ public record BulkVerdict(long saved, @Nullable Integer nextFrom) {
         VerdictSubject.signed(
             review, given.finding, Objects.requireNonNullElse(given.note, ""), given.assignee);
     return new BulkVerdict(
-        review.verdicts().putAll(subjects, verdict),
+        review.verdicts().putAll(subjects, verdict, seen),
         end < chosen.count() ? chosen.number(end) : null);
   }
 }

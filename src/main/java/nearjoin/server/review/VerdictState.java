@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 public record VerdictState(@Nullable Verdict verdict, long revision, @Nullable String assignee) {
 
   static VerdictState of(Review review, int[] subject) {
-    return of(review.verdicts().on(subject), review.verdicts().revision(subject));
+    return of(
+        review.verdicts().on(subject),
+        new Renumbering(review).masked(subject, review.verdicts().revision(subject)));
   }
 
   static VerdictState of(@Nullable Verdict stored, long revision) {

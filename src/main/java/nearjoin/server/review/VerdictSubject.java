@@ -47,7 +47,8 @@ public record VerdictSubject(Review review, int[] records) {
   /**
    * Gives a verdict, or withdraws it if the finding is null. The assignee stays.
    *
-   * @param revision the one that the user saw, or {@link Verdicts#ANY}
+   * @param revision the one that the user saw, without a mask of {@link Renumbering}; or {@link
+   *     Verdicts#ANY}
    */
   public VerdictState judge(Verdict.@Nullable Finding finding, String note, long revision)
       throws InterruptedException {
@@ -62,7 +63,7 @@ public record VerdictSubject(Review review, int[] records) {
         old == null
             ? signed(review, null, "", assignee)
             : new Verdict(old.finding(), old.note(), old.by(), old.at(), old.run(), assignee),
-        now.revision());
+        review.verdicts().revision(records));
   }
 
   private VerdictState put(Verdict verdict, long revision) throws InterruptedException {
@@ -70,8 +71,8 @@ public record VerdictSubject(Review review, int[] records) {
       throw review.beyondScope();
     }
     Verdict stored = verdict.finding() == null && verdict.assignee() == null ? null : verdict;
-    return VerdictState.of(
-        stored, review.verdicts().put(records, stored, revision, review.user().name()));
+    long saved = review.verdicts().put(records, stored, revision, review.user().name());
+    return VerdictState.of(stored, new Renumbering(review).masked(records, saved));
   }
 
   /** A pair joins two offices, so with one foreign office each pair has a record of the user's. */

@@ -69,6 +69,11 @@ public final class Verdicts {
         : reader().view().history(run.of(subject).key()).revision();
   }
 
+  /** The serial number of the last event, on any subject, that this request's reads reflect. */
+  long serial() {
+    return reader().view().serial();
+  }
+
   /** Oldest first. */
   public List<Change> history(int... subject) {
     return changes(run.of(subject).key());
@@ -113,8 +118,9 @@ public final class Verdicts {
   }
 
   /** See {@link VerdictWriter#putAll}. */
-  public long putAll(Stream<int[]> subjects, Verdict verdict) throws InterruptedException {
-    return writer().putAll(subjects, verdict);
+  public long putAll(Stream<int[]> subjects, Verdict verdict, long seenSerial)
+      throws InterruptedException {
+    return writer().putAll(subjects, verdict, seenSerial);
   }
 
   public void eraseNotes(int[] subject, String by) throws InterruptedException {

@@ -789,6 +789,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/withRule"
@@ -828,6 +829,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
       responses:
         "200":
           description: The run, with clusters, checksum, pairs_by_percent, pairs_by_office, pairs_by_rule, kinds and kept_runs.
@@ -842,6 +844,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/withRule"
@@ -871,6 +874,7 @@ paths:
         - {name: cluster, in: path, required: true, schema: {type: integer}}
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/withOffice"
@@ -897,6 +901,7 @@ paths:
         - {name: id, in: query, required: true, description: "Its id.", schema: {type: string}}
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -914,6 +919,7 @@ paths:
         - {name: id, in: query, required: true, description: "The id. If none has it, it is tried without spaces around it.", schema: {type: string}}
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -930,6 +936,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
         - $ref: "#/components/parameters/officeB"
@@ -949,6 +956,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
@@ -968,6 +976,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
@@ -992,6 +1001,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
@@ -1012,6 +1022,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/withRule"
@@ -1024,6 +1035,7 @@ paths:
         - $ref: "#/components/parameters/maxSize"
         - {name: from, in: query, description: "Start at this cluster.", schema: {type: integer}}
         - {name: limit, in: query, description: "Stop after so many selected clusters, and give next_from. Default: all.", schema: {type: integer}}
+        - {name: revision, in: query, description: "That of the list of clusters that was seen. The call stops with 409 before a cluster that has changed since. Without it, the filters select afresh.", schema: {type: integer, minimum: 0}}
       requestBody:
         content:
           application/json:
@@ -1042,6 +1054,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
@@ -1066,6 +1079,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/officeA"
         - $ref: "#/components/parameters/idA"
@@ -1097,6 +1111,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/withOffice"
@@ -1115,6 +1130,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
       responses:
         "200":
           description: The counts.
@@ -1129,6 +1145,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/withRule"
@@ -1158,6 +1175,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
         - $ref: "#/components/parameters/interim"
+        - $ref: "#/components/parameters/digest"
         - $ref: "#/components/parameters/withOffice"
         - $ref: "#/components/parameters/withKind"
         - $ref: "#/components/parameters/withRule"
@@ -1239,6 +1257,7 @@ components:
     run: {name: run, in: path, required: true, schema: {type: integer}}
     pinnedRun: {name: run, in: query, description: "A complete run. Default: the latest. Name it to keep pages on one run. Verdicts need it.", schema: {type: integer, minimum: 0}}
     interim: {name: interim, in: query, description: "Instead of run: true for the newest interim result, which is incomplete, or its id to stay on it. Answers then have the field interim, and the header Nearjoin-Incomplete in place of Nearjoin-Run.", schema: {type: string}}
+    digest: {name: digest, in: query, description: "The result's, from its summary or a list of its clusters. An erasure replaces a result and renumbers its clusters, and a call with the old digest then gets 404. In such a run, a write that names a cluster's number gets 409 unless it has the new digest, or that cluster's new revision.", schema: {type: string}}
     offset: {name: offset, in: query, description: "Items to skip.", schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, description: "Items to return. Default: 50.", schema: {type: integer, minimum: 0}}
     withOffice: {name: office, in: query, description: "Only with a record of this office.", schema: {type: string}}
@@ -1462,6 +1481,8 @@ components:
         items: {type: array, items: {type: object}}
         next_from: {type: integer, description: "In a list of clusters, the next page's from."}
         previous_from: {type: integer}
+        digest: {type: string, description: "In a list of clusters, the result's."}
+        revision: {type: integer, description: "In a list of clusters, what a verdict on them all names."}
         notice: {type: string}
     VerdictState:
       type: object

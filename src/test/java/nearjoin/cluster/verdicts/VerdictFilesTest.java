@@ -168,7 +168,8 @@ public class VerdictFilesTest {
     Stream<int[]> subjects =
         IntStream.rangeClosed(1, clusters)
             .mapToObj(it -> run.result().clusters().get(it).records());
-    new VerdictWriter(voter.verdicts, run).putAll(subjects, Review.duplicate("n".repeat(1000)));
+    new VerdictWriter(voter.verdicts, run)
+        .putAll(subjects, Review.duplicate("n".repeat(1000)), VerdictWriter.ANY);
   }
 
   /** Confirms so many clusters, spread over the result. */
@@ -188,7 +189,7 @@ public class VerdictFilesTest {
       Stream<int[]> some =
           IntStream.range(done, Math.min(verdicts, done + 10_000))
               .mapToObj(it -> clusters.get(1 + (long) it * step).records());
-      new VerdictWriter(voter.verdicts, run).putAll(some, verdict);
+      new VerdictWriter(voter.verdicts, run).putAll(some, verdict, VerdictWriter.ANY);
       flush(voter);
     }
   }

@@ -144,14 +144,23 @@ public class VerdictsTest {
       Review.at(cluster, "b").judge("7", "secret");
       Review first = Review.at(cluster, "b");
       Verdict assigned = new Verdict(null, "n".repeat(400), "ada", Instant.EPOCH, 1, "bo");
-      assertThat(first.verdicts().putAll(first.allClusters().limit(1000), assigned))
+      assertThat(
+              first.verdicts().putAll(first.allClusters().limit(1000), assigned, VerdictWriter.ANY))
           .isBetween(999L, 1000L);
       assertThat(first.count(first.verdicts().unreviewed())).isEqualTo(1499);
       assertThat(first.count(first.verdicts().having(it -> "bo".equals(it.assignee()))))
           .isBetween(999, 1000);
-      assertThat(first.verdicts().putAll(first.allClusters(), Review.duplicate("m".repeat(400))))
+      assertThat(
+              first
+                  .verdicts()
+                  .putAll(
+                      first.allClusters(), Review.duplicate("m".repeat(400)), VerdictWriter.ANY))
           .isEqualTo(1499);
-      assertThat(first.verdicts().putAll(first.allClusters(), Review.duplicate("again"))).isZero();
+      assertThat(
+              first
+                  .verdicts()
+                  .putAll(first.allClusters(), Review.duplicate("again"), VerdictWriter.ANY))
+          .isZero();
       TestCluster.await("every voter has it in a file", () -> votersWith(cluster, "secret") == 3);
 
       first.verdicts().eraseNotes(first.withId("7"), "admin");

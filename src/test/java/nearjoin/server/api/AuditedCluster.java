@@ -152,6 +152,10 @@ public final class AuditedCluster implements AutoCloseable {
     nodes.completeRun("a");
   }
 
+  public void erase(String office, String id) throws Exception {
+    nodes.control("a").eraser().erase(office, id, "root");
+  }
+
   public void delete(String office, String id) {
     nodes.node(office).store().write(List.of(Change.delete(id)));
   }
