@@ -2,7 +2,6 @@ package nearjoin.cluster.backup;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
-import java.util.Arrays;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
@@ -20,9 +19,6 @@ import nearjoin.common.identity.ClusterId;
 public final class VoterRestore {
   private static final Call<Long, Nothing> SECURE =
       new Call<>(28, "result-copies", Long.class, Nothing.class);
-
-  /** An entry of the run log takes a megabyte. */
-  private static final int PART_BYTES = 400 << 10;
 
   private final ClusterId cluster;
   private final StoreContext context;
@@ -72,12 +68,8 @@ public final class VoterRestore {
   /** Logs the state, and returns once a majority of the voters has every file that it names. */
   public void finish(SavedState saved, long atMillis) throws InterruptedException {
     check(saved);
-    byte[] snapshot = saved.snapshot();
-    String digest = Hashes.sha256Hex(snapshot);
-    for (int offset = 0; offset < snapshot.length; offset += PART_BYTES) {
-      byte[] part =
-          Arrays.copyOfRange(snapshot, offset, Math.min(snapshot.length, offset + PART_BYTES));
-      context.log().submit(new Entry.Restore(digest, snapshot.length, offset, part, atMillis));
+    for (Entry part : Entry.Restore.partsOf(saved.snapshot(), atMillis)) {
+      context.log().submit(part);
     }
     new Replication(context, Waits.briefly(context.timing()))
         .spread(SECURE, context.log().applied());

@@ -35,10 +35,14 @@ record LoggedOpenRuns(
 
   @Override
   public Optional<Base> base() {
-    Optional<byte[]> checkpoint =
-        voter.log().read(state -> state.runs().joinState().checkpoint(Protocol.SIGNATURES));
     return published.flatMap(
-        base -> checkpoint.map(it -> new Base(base.report().run(), base.result(), it)));
+        base -> {
+          long run = base.report().run();
+          return voter
+              .log()
+              .read(state -> CheckpointTie.checkpointOf(run, Protocol.SIGNATURES, state))
+              .map(checkpoint -> new Base(run, base.result(), checkpoint));
+        });
   }
 
   @Override

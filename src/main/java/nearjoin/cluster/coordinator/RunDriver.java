@@ -145,8 +145,9 @@ final class RunDriver implements Runnable {
   }
 
   private RunInput input(RunReport run, Optional<Base> base) {
+    long baseRun = base.map(it -> it.report().run()).orElse(0L);
     Optional<byte[]> checkpoint =
-        context.log().read(state -> state.runs().joinState().checkpoint(Protocol.POSTINGS));
+        context.log().read(state -> CheckpointTie.checkpointOf(baseRun, Protocol.POSTINGS, state));
     RunInput.Base built =
         base.flatMap(
                 it ->
@@ -182,6 +183,12 @@ final class RunDriver implements Runnable {
             context.log().read(LogState::losses).stream()
                 .filter(loss -> run.cutoffs().containsKey(loss.office()))
                 .toList());
+    context
+        .log()
+        .append(
+            context
+                .log()
+                .read(state -> CheckpointTie.before(attempt, number, outcome.checkpoint(), state)));
     context
         .log()
         .append(

@@ -24,9 +24,37 @@ public sealed interface Entry {
     return Release.FIRST_VERSION;
   }
 
-  /** Changes nothing. That it commits proves that its leader still had a quorum. */
+  /**
+   * Changes nothing. That it commits proves that its leader still had a quorum.
+   *
+   * @param leaders added by the leader, for the others to compare their states with
+   */
   @JsonTypeName("Barrier")
-  record Barrier() implements Entry {}
+  record Barrier(@JsonProperty("leaders") @Nullable StateMark leaders) implements Entry {
+    public Barrier() {
+      this(null);
+    }
+  }
+
+  /** Begins a {@link Reconciliation}, or names its donor. */
+  @JsonTypeName("Reconcile")
+  record Reconcile(@JsonProperty("donor") Reconciliation.@Nullable Donor donor) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.SECOND_VERSION;
+    }
+  }
+
+  /** A part of the donor's snapshot. With the last, that becomes every voter's state. */
+  @JsonTypeName("Adopt")
+  record Adopt(
+      @JsonProperty("donor") Reconciliation.Donor donor, @JsonProperty("part") Restore part)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.SECOND_VERSION;
+    }
+  }
 
   /**
    * Begins the log.
@@ -154,7 +182,11 @@ public sealed interface Entry {
       @JsonProperty("offset") int offset,
       @JsonProperty("bytes") byte[] bytes,
       @JsonProperty("atMillis") long atMillis)
-      implements Entry {}
+      implements Entry {
+    public static List<Restore> partsOf(byte[] snapshot, long atMillis) {
+      return Restoration.partsOf(snapshot, atMillis);
+    }
+  }
 
   /** How releases up to 0.3.0 logged a verdict. */
   @JsonTypeName("PutVerdict")

@@ -3,8 +3,8 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import nearjoin.config.Protocol;
 
@@ -21,11 +21,11 @@ public final class JoinState {
 
   /** The digests of the files that complete runs saved, by name. */
   @JsonProperty("publishedFiles")
-  private final Map<String, String> files = new TreeMap<>();
+  private final SortedMap<String, String> files = new TreeMap<>();
 
   /** Unlike the rest, these count as soon as they are logged, even if their run then fails. */
   @JsonProperty("keptValues")
-  private final Map<String, byte[]> keptValues = new TreeMap<>();
+  private final SortedMap<String, byte[]> keptValues = new TreeMap<>();
 
   /** What the latest complete run's join left for the next, if it was of this protocol. */
   public Optional<byte[]> checkpoint(Protocol protocol) {

@@ -7,6 +7,14 @@ import nearjoin.common.error.NearjoinException;
 /** The result, complete or interim, that an auditor was looking at. */
 public record JudgedResult(@JsonProperty("run") long run, @JsonProperty("digest") String digest) {
 
+  /** Whether it is a complete run's, kept or not, and no erasure has replaced it. */
+  boolean wasPublished(RunStateMachine runs) {
+    return runs.find(run)
+        .map(RunReport::published)
+        .filter(it -> it.digest().equals(digest))
+        .isPresent();
+  }
+
   /** An erasure replaces kept results, and fails the runs that can have an interim one. */
   void requireCurrent(RunStateMachine runs) {
     if (runs.running().stream().noneMatch(it -> it.run() == run)

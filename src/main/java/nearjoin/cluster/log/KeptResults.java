@@ -4,9 +4,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
@@ -22,7 +23,7 @@ final class KeptResults {
   private final Retention retention = new Retention();
 
   @JsonProperty("formerDigests")
-  private final Map<Long, Set<String>> formerDigests = new TreeMap<>();
+  private final SortedMap<Long, SortedSet<String>> formerDigests = new TreeMap<>();
 
   /** Oldest first. */
   List<Long> runs() {
@@ -34,7 +35,7 @@ final class KeptResults {
   }
 
   Set<String> formerDigests(long run) {
-    return Set.copyOf(formerDigests.getOrDefault(run, Set.of()));
+    return Set.copyOf(formerDigests.getOrDefault(run, new TreeSet<>()));
   }
 
   boolean isRerun(RunReport run, Schedule nightly, RunTable table) {

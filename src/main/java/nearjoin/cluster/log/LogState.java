@@ -50,11 +50,11 @@ public final class LogState {
 
   /** Those that have not ended, as {@code office/id}, each with the last run complete before it. */
   @JsonProperty("openErasures")
-  private final Map<String, Long> openErasures = new TreeMap<>();
+  private final SortedMap<String, Long> openErasures = new TreeMap<>();
 
   /** Kept for retired offices too, so that none can return under its name with other records. */
   @JsonProperty("positions")
-  private final Map<String, Position> positions = new TreeMap<>();
+  private final SortedMap<String, Position> positions = new TreeMap<>();
 
   /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
   @JsonProperty("votersEntry")
@@ -63,6 +63,12 @@ public final class LogState {
   /** The term and index of the last entry of each epoch that has ended. */
   @JsonProperty("epochEnds")
   private final SortedMap<Long, Long> epochEnds = new TreeMap<>();
+
+  @JsonProperty("reconciliation")
+  private final Reconciliation reconciliation = new Reconciliation();
+
+  @JsonProperty("displacedVerdicts")
+  private DisplacedVerdicts displacedVerdicts = new DisplacedVerdicts();
 
   public boolean founded() {
     return roster.version() >= 0;
@@ -98,6 +104,28 @@ public final class LogState {
     return verdicts.view();
   }
 
+  public Reconciliation reconciliation() {
+    return reconciliation;
+  }
+
+  public DisplacedVerdicts displacedVerdicts() {
+    return displacedVerdicts;
+  }
+
+  /**
+   * For a state from the leader's snapshot, which takes the place of this voter's own.
+   *
+   * @param differed whether the own one is known to have differed from the leader's
+   */
+  public void keepVerdictsOf(LogState own, boolean differed) {
+    displacedVerdicts.addAll(own.displacedVerdicts.all());
+    if (differed
+        || own.mayDifferUnseen()
+        || reconciliation.lastAdopted() != own.reconciliation.lastAdopted()) {
+      displacedVerdicts.add(own.verdictLog.head().recent(), false);
+    }
+  }
+
   public CredentialTable credentials() {
     return credentials;
   }
@@ -109,6 +137,10 @@ public final class LogState {
   /** The last run that may have the record, if its erasure has begun and not ended. */
   public Optional<Long> openErasure(String office, String id) {
     return Optional.ofNullable(openErasures.get(office + "/" + id));
+  }
+
+  public boolean hasOpenErasures() {
+    return !openErasures.isEmpty();
   }
 
   /** The furthest point through which the office's history is known to have passed. */
@@ -147,8 +179,11 @@ public final class LogState {
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
   public void apply(Entry entry) {
+    reconciliation.requireAllowed(entry);
     switch (entry) {
       case Entry.Barrier _ -> {}
+      case Entry.Reconcile reconcile -> reconciliation.begin(reconcile);
+      case Entry.Adopt part -> reconciliation.add(part).ifPresent(whole -> adopt(whole, part));
       case Entry.Found found -> found(found);
       case Entry.ChangeSettings change -> {
         requireSettingsAsRead(change);
@@ -172,13 +207,9 @@ public final class LogState {
       }
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure(String office, String id) -> openErasures.remove(office + "/" + id);
-      case Entry.AppendVerdicts append -> {
-        Optional.ofNullable(append.judged()).ifPresent(judged -> judged.requireCurrent(runs));
-        verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
-        append.imported().forEach(key -> verdicts.put(key, null));
-      }
+      case Entry.AppendVerdicts append -> appendVerdicts(append);
       case Entry.Restore part -> restore(part);
-      case Entry.FlushVerdicts flush -> verdictLog.flush(flush);
+      case Entry.FlushVerdicts flush -> flushVerdicts(flush);
       case Entry.CarriedVerdicts carried -> verdictLog.carried(carried);
       case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
       case Entry.RequestRun request -> runs.request(request, settings.match());
@@ -217,7 +248,6 @@ public final class LogState {
     }
   }
 
-  /** What describes this log itself stays: its voters and its epochs. */
   private void restore(Entry.Restore part) {
     requireRestorable(part.digest());
     byte[] snapshot = restoration.isDone(part.digest()) ? null : restoration.add(part).orElse(null);
@@ -226,13 +256,8 @@ public final class LogState {
     }
     LogState saved = ControlCodec.decodeSnapshot(snapshot);
     Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
-    byte[] ownVoters = votersEntry;
-    Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
-    ControlCodec.overwrite(this, snapshot);
+    overwrite(snapshot);
     roster = merged;
-    votersEntry = ownVoters;
-    epochEnds.clear();
-    epochEnds.putAll(ownEpochs);
     restoration.finish(part.digest());
     for (RunReport run : runs.unfinished()) {
       apply(
@@ -240,6 +265,55 @@ public final class LogState {
               run.run(),
               "The voters were restored from a backup made during the run.",
               part.atMillis()));
+    }
+  }
+
+  private void adopt(byte[] snapshot, Entry.Adopt last) {
+    DisplacedVerdicts own = displacedVerdicts;
+    own.add(verdictLog.head().recent(), false);
+    overwrite(snapshot);
+    displacedVerdicts = own;
+    reconciliation.finish(last.donor());
+    // Offices may have another voter's roster under the same number.
+    roster = roster.renumbered(last.part().atMillis());
+  }
+
+  /** What describes this log itself stays: its voters and its epochs. */
+  private void overwrite(byte[] snapshot) {
+    byte[] ownVoters = votersEntry;
+    Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
+    ControlCodec.overwrite(this, snapshot);
+    votersEntry = ownVoters;
+    epochEnds.clear();
+    epochEnds.putAll(ownEpochs);
+  }
+
+  private boolean mayDifferUnseen() {
+    return roster.clusterVersion() < Release.SECOND_VERSION;
+  }
+
+  private void appendVerdicts(Entry.AppendVerdicts append) {
+    JudgedResult judged = append.judged();
+    try {
+      Optional.ofNullable(judged).ifPresent(it -> it.requireCurrent(runs));
+      verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
+    } catch (NearjoinException e) {
+      // A leader that keeps other runs, or numbers the events otherwise, has acknowledged them.
+      if (mayDifferUnseen() && judged != null && judged.wasPublished(runs)) {
+        displacedVerdicts.add(append.events(), true);
+      }
+      throw e;
+    }
+    append.imported().forEach(key -> verdicts.put(key, null));
+  }
+
+  private void flushVerdicts(Entry.FlushVerdicts flush) {
+    List<byte[]> before = verdictLog.head().recent();
+    verdictLog.flush(flush);
+    if (mayDifferUnseen()) {
+      // The file holds the leader's events, which may not be these.
+      int filed = before.size() - verdictLog.head().recent().size();
+      displacedVerdicts.add(before.subList(0, filed), false);
     }
   }
 

@@ -2,19 +2,20 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** What the voters keep about each member that the other members need not be sent. */
 public final class MemberNotes {
   @JsonProperty("releases")
-  private final Map<String, Release> releases = new TreeMap<>();
+  private final SortedMap<String, Release> releases = new TreeMap<>();
 
   @JsonProperty("notTold")
-  private final Set<String> notTold = new TreeSet<>();
+  private final NavigableSet<String> notTold = new TreeSet<>();
 
   @JsonProperty("urgentRosterVersion")
   private long urgentRosterVersion;

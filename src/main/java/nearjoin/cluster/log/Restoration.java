@@ -1,14 +1,20 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
-/** A backup's state on its way into a new log, in parts that each fit an entry. */
+/** A snapshot on its way into the log, in parts that each fit an entry. */
 final class Restoration {
+  /** An entry of the run log takes a megabyte. */
+  private static final int PART_BYTES = 400 << 10;
+
   /** Of the backup that was restored last. */
   @JsonProperty("restored")
   private @Nullable String restored;
@@ -18,6 +24,17 @@ final class Restoration {
 
   @JsonProperty("bytes")
   private byte[] bytes = new byte[0];
+
+  static List<Entry.Restore> partsOf(byte[] snapshot, long atMillis) {
+    String digest = Hashes.sha256Hex(snapshot);
+    List<Entry.Restore> parts = new ArrayList<>();
+    for (int offset = 0; offset < snapshot.length; offset += PART_BYTES) {
+      byte[] part =
+          Arrays.copyOfRange(snapshot, offset, Math.min(snapshot.length, offset + PART_BYTES));
+      parts.add(new Entry.Restore(digest, snapshot.length, offset, part, atMillis));
+    }
+    return parts;
+  }
 
   boolean isDone(String digest) {
     return digest.equals(restored);

@@ -3,6 +3,7 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -12,7 +13,7 @@ import java.util.TreeSet;
  */
 final class Retention {
   @JsonProperty("reruns")
-  private final Set<Long> reruns = new TreeSet<>();
+  private final SortedSet<Long> reruns = new TreeSet<>();
 
   /** Of the kept runs, oldest first, those that began a night. */
   List<Long> nights(List<Long> kept) {

@@ -1,8 +1,9 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.config.Protocol;
@@ -20,10 +21,10 @@ import nearjoin.config.Protocol;
 record RunPlan(
     @JsonProperty("attempt") Attempt attempt,
     @JsonProperty("identity") long identity,
-    @JsonProperty("earlierLeaders") Set<String> earlierLeaders,
-    @JsonProperty("offices") Set<String> offices,
-    @JsonProperty("decisions") Map<String, byte[]> decisions,
-    @JsonProperty("files") Map<String, String> files,
+    @JsonProperty("earlierLeaders") SortedSet<String> earlierLeaders,
+    @JsonProperty("offices") SortedSet<String> offices,
+    @JsonProperty("decisions") SortedMap<String, byte[]> decisions,
+    @JsonProperty("files") SortedMap<String, String> files,
     @JsonProperty("overlapping") boolean signatures) {
 
   static RunPlan begunBy(Entry.Begin entry, Set<String> members) {

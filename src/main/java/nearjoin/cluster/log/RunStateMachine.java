@@ -44,13 +44,18 @@ public final class RunStateMachine {
 
   /** The unfinished runs that the schedule asked for. */
   @JsonProperty("scheduled")
-  private final Set<Long> scheduled = new TreeSet<>();
+  private final SortedSet<Long> scheduled = new TreeSet<>();
 
   @JsonProperty("interim")
   private @Nullable InterimReport interim;
 
   public RunReport report(long run) {
     return table.report(run);
+  }
+
+  /** Empty if there is none, or it is long forgotten. */
+  public Optional<RunReport> find(long run) {
+    return table.find(run);
   }
 
   public Optional<RunReport> requestedAs(String key) {

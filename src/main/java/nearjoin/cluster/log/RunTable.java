@@ -3,10 +3,10 @@ package nearjoin.cluster.log;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import nearjoin.common.error.ErrorCode;
@@ -20,7 +20,7 @@ final class RunTable {
   private final NavigableMap<Long, RunReport> reports = new TreeMap<>();
 
   @JsonProperty("runsByKey")
-  private final Map<String, Long> runsByKey = new TreeMap<>();
+  private final SortedMap<String, Long> runsByKey = new TreeMap<>();
 
   @JsonProperty("lastNumber")
   private long lastNumber;

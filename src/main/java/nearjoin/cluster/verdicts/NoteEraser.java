@@ -94,6 +94,12 @@ public record NoteEraser(VerdictStore store) {
    * Deletes this voter's files with erased notes. {@code NOT_READY} until the leader has others.
    */
   public void sweep() throws InterruptedException {
+    new VerdictRescuer(store).rescue();
+    if (store.context().log().read(state -> !state.displacedVerdicts().all().isEmpty())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "It holds verdicts that other voters may lack, until every node is upgraded.");
+    }
     if (store
             .view()
             .recentRows()

@@ -82,6 +82,7 @@ public final class VerdictKeeper implements AutoCloseable {
           () -> new VerdictFlusher(store.context(), store.files()).flushIfDue(view));
       filedSerial = view.serial();
     } while (true);
+    new VerdictRescuer(store).rescue();
     return false;
   }
 

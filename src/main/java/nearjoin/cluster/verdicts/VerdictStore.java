@@ -34,10 +34,11 @@ public final class VerdictStore {
 
   private final StoreContext context;
   private final VerdictFiles files;
-  private final VerdictIndex index;
+  private volatile VerdictIndex index;
   private final Map<Long, MatchSettings> settingsByRun = new ConcurrentHashMap<>();
   private final Turns viewing = new Turns();
   private @Nullable VerdictView view;
+  private long viewedAdoption;
   private List<Long> awaitedPass = List.of();
   private long waitEndsAtNanos;
 
@@ -51,6 +52,7 @@ public final class VerdictStore {
   public VerdictView view() throws InterruptedException {
     return viewing.take(
         () -> {
+          forgetIfRenumbered();
           VerdictLog.Head head;
           List<PagedFile> open = new ArrayList<>();
           // The log may move to other files meanwhile.
@@ -191,6 +193,16 @@ public final class VerdictStore {
   MatchSettings settingsOf(long run) {
     return settingsByRun.computeIfAbsent(
         run, _ -> context.log().read(state -> state.runs().report(run).settings()));
+  }
+
+  /** Once another voter's state is adopted, a serial number may stand for another event. */
+  private void forgetIfRenumbered() {
+    long adoption = context.log().read(state -> state.reconciliation().lastAdopted());
+    if (adoption != viewedAdoption) {
+      viewedAdoption = adoption;
+      view = null;
+      index = new VerdictIndex(index.saved());
+    }
   }
 
   /** All readers wait for one pass together, so a long pass does not slow each of them. */

@@ -2,7 +2,7 @@ package nearjoin.net.transport;
 
 /**
  * A kind of request. Ids 1 to 63 belong to the control plane, 64 to 119 to the join, and 120 to 127
- * to audits. The join takes 192 to 247 too.
+ * to audits. The control plane takes 128 to 191 too, and the join 192 to 247.
  *
  * @param phase the name under which its requests and answers are counted
  * @param anyProcess whether the answer is as good from a clone of the office. Only then may a call

@@ -43,17 +43,15 @@ record VoterRpcHandlers(VoterContext context) {
   }
 
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
-    boolean isNews =
-        context
-            .log()
-            .read(
-                state ->
-                    state.roster().hasMember(office)
-                        && !state.members().release(office).equals(Optional.of(hello.release())));
-    // Either entry confirms the read that follows.
-    context
+    // Confirmed, for a copy that lags, as at a founding, may not know the office yet.
+    if (context
         .log()
-        .submit(isNews ? new Entry.NoteRelease(office, hello.release()) : new Entry.Barrier());
+        .readConfirmed(
+            state ->
+                state.roster().hasMember(office)
+                    && !state.members().release(office).equals(Optional.of(hello.release())))) {
+      context.log().submit(new Entry.NoteRelease(office, hello.release()));
+    }
     return context
         .log()
         .read(

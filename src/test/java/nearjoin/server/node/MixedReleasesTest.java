@@ -37,9 +37,9 @@ class MixedReleasesTest extends VoterCluster {
 
       assertThat(addPairAndRun(cluster, 1).facts().pairs()).isEqualTo(1);
       assertThat(cluster.parts("e").peers().isRevoked("abc")).isTrue();
-      ClusterStatus status = cluster.control("a").status();
-      assertThat(status.clusterVersion()).isEqualTo(Release.THIS.version());
-      assertThat(status.nodes()).allMatch(node -> Release.THIS.name().equals(node.release()));
+      awaitThisVersion(cluster);
+      assertThat(cluster.control("a").status().nodes())
+          .allMatch(node -> Release.THIS.name().equals(node.release()));
     }
   }
 
@@ -49,12 +49,20 @@ class MixedReleasesTest extends VoterCluster {
       for (String office : List.of("a", "b")) {
         checkInAsLater(cluster.parts(office).transport());
       }
-      assertThat(cluster.control("a").status().clusterVersion()).isEqualTo(Release.THIS.version());
+      awaitThisVersion(cluster);
       checkInAsLater(cluster.parts("c").transport());
 
       awaitProblem(cluster, "a", "every node has had a later one");
       assertThat(setAside(cluster, "a")).isEmpty();
     }
+  }
+
+  /** A node's own roster trails the run log. */
+  private static void awaitThisVersion(TestCluster cluster) throws Exception {
+    TestCluster.await(
+        "the version has risen",
+        () -> cluster.control("a").status().clusterVersion() > Release.FIRST_VERSION);
+    assertThat(cluster.control("a").status().clusterVersion()).isEqualTo(Release.THIS.version());
   }
 
   private static void checkInAsLater(Transport office) throws Exception {

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.StateMark;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -33,6 +34,7 @@ final class LogStateMachine extends BaseStateMachine {
   private final Disk disk;
   private final Object writingSnapshot = new Object();
   private final StateMachineFiles files;
+  private final Agreement agreement = new Agreement();
   private LogState state = new LogState();
   private volatile boolean logFailed;
   private volatile @Nullable String whyHalted;
@@ -72,6 +74,15 @@ final class LogStateMachine extends BaseStateMachine {
 
   synchronized <T> T read(Function<LogState, T> reader) {
     return reader.apply(state);
+  }
+
+  /** Whether a barrier has shown that this voter's state is not the leader's. */
+  synchronized boolean differs() {
+    return agreement.differs();
+  }
+
+  synchronized @Nullable StateMark mark() {
+    return agreement.mark(state, super.getLastAppliedTermIndex().getIndex());
   }
 
   /** Leaves out Ratis's own entries: followers learn that those committed only by a heartbeat. */
@@ -153,6 +164,12 @@ final class LogStateMachine extends BaseStateMachine {
     } catch (RuntimeException e) {
       // Every voter fails alike. Stopping instead would stop them all, at every replay.
       return new Receipt(place, ErrorCode.INTERNAL, "The run log refused an entry: " + e);
+    } finally {
+      if (entry instanceof Entry.Barrier(StateMark leaders)) {
+        Optional.ofNullable(leaders).ifPresent(agreement::compare);
+      } else {
+        agreement.changed(state, place.index());
+      }
     }
   }
 
@@ -163,6 +180,7 @@ final class LogStateMachine extends BaseStateMachine {
       if (!before.equals(LogPosition.NONE) && before.epoch() < Epochs.of(term)) {
         // Leaving epoch 0 is an upgrade, which forgets nothing.
         state.endEpoch(before.term(), before.index(), before.epoch() == 0 ? 0 : Epochs.of(term));
+        agreement.changed(state, index);
       }
       super.notifyTermIndexUpdated(term, index);
       notifyAll();
@@ -232,7 +250,10 @@ final class LogStateMachine extends BaseStateMachine {
   private synchronized void load() throws IOException {
     StateMachineFiles.Snapshot snapshot = files.readLatest().orElse(null);
     if (snapshot != null) {
+      snapshot.state().keepVerdictsOf(state, agreement.differs());
       state = snapshot.state();
+      agreement.forget();
+      agreement.changed(state, snapshot.last().getIndex());
       lastEntryIndex = snapshot.last().getIndex();
       setLastAppliedTermIndex(snapshot.last());
       notifyAll();

@@ -18,6 +18,8 @@ public final class RaftRoutes {
       new Call<>(6, PHASE, Entry.class, LogPosition.class);
   static final Route LULL = new Route(7, PHASE);
   static final Route VOTE_IF_KNOWN = new Route(8, PHASE);
+  static final Call<Long, Reconciler.Standing> STANDING =
+      new Call<>(9, PHASE, Long.class, Reconciler.Standing.class);
 
   private RaftRoutes() {}
 

@@ -37,6 +37,7 @@ public final class RatisRunLog implements RunLog {
   private final RatisServer server;
   private final CatchUp catchUp;
   private final BackgroundTask catchingUp;
+  private final Reconciler reconciler;
   private volatile boolean caughtUp;
 
   /**
@@ -72,7 +73,9 @@ public final class RatisRunLog implements RunLog {
     RaftRoutes.STATUS.serve(transport, (_, _) -> server.status(folder.wasDamaged()));
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
     catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
+    reconciler = new Reconciler(transport, timing, server, machine, new WayIn());
     catchingUp.start();
+    reconciler.start();
   }
 
   @Override
@@ -90,6 +93,10 @@ public final class RatisRunLog implements RunLog {
     // Here as well as at the leader, whose release may not know that the entry must wait.
     requireVersionFor(entry);
     awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), entry)));
+    if (entry instanceof Entry.Barrier && whyDisagreed().isPresent()) {
+      // The caller is about to read. This waits until the voters agree again, or throws.
+      submit(entry);
+    }
   }
 
   @Override
@@ -142,7 +149,7 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public Optional<String> obstacle() {
-    Optional<String> stopped = whyHalted().or(history::whyDiverged);
+    Optional<String> stopped = whyHalted().or(history::whyDiverged).or(this::whyDisagreed);
     if (stopped.isPresent()) {
       return stopped;
     }
@@ -177,9 +184,16 @@ public final class RatisRunLog implements RunLog {
 
   @Override
   public void close() {
+    reconciler.close();
     catchingUp.close();
     server.close();
     history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
+  }
+
+  private Optional<String> whyDisagreed() {
+    return machine.differs() || read(state -> state.reconciliation().isUnderWay())
+        ? Optional.of("The voters' states differ, and they are bringing them into agreement.")
+        : Optional.empty();
   }
 
   private void requireVersionFor(Entry entry) {
@@ -191,7 +205,9 @@ public final class RatisRunLog implements RunLog {
 
   private LogPosition commit(Entry entry) throws InterruptedException {
     requireVersionFor(entry);
-    byte[] bytes = ControlCodec.encode(entry);
+    byte[] bytes =
+        ControlCodec.encode(
+            entry instanceof Entry.Barrier ? new Entry.Barrier(machine.mark()) : entry);
     if (bytes.length > RatisSettings.MAX_ENTRY_BYTES) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT,
@@ -224,6 +240,33 @@ public final class RatisRunLog implements RunLog {
       caughtUp = true;
     }
     return caughtUp;
+  }
+
+  private final class WayIn implements Reconciler.Log {
+    @Override
+    public boolean hasCaughtUp() {
+      return caughtUp;
+    }
+
+    @Override
+    public void submitAnyway(Entry entry) throws InterruptedException {
+      quiescence.end();
+      String leader =
+          server
+              .leader()
+              .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, "There is no leader."));
+      RatisRunLog.this.awaitApplied(submitTo(leader, entry));
+    }
+
+    @Override
+    public void append(Entry entry) throws InterruptedException {
+      RatisRunLog.this.append(entry);
+    }
+
+    @Override
+    public void awaitApplied(long index) throws InterruptedException {
+      RatisRunLog.this.awaitApplied(index);
+    }
   }
 
   /** Only proven damage sets a log aside. A full disk or a lack of descriptors passes. */

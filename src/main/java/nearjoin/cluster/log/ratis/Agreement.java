@@ -1,0 +1,70 @@
+package nearjoin.cluster.log.ratis;
+
+import java.lang.System.Logger.Level;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.StateDigest;
+import nearjoin.cluster.log.StateMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether this voter's state is the leader's. Every barrier carries the leader's {@link StateMark},
+ * and every read waits for a barrier, so a voter that differs knows it before it answers. The
+ * {@link LogStateMachine}'s lock guards this.
+ */
+final class Agreement {
+  private static final System.Logger LOG = System.getLogger(Agreement.class.getName());
+
+  /** Far more than can be logged between a barrier's making and its place in the log. */
+  private static final int REMEMBERED_CHANGES = 4096;
+
+  private final StateDigest digest = new StateDigest();
+  private final NavigableMap<Long, Long> digestsByIndex = new TreeMap<>();
+  private long lastAdopted;
+  private boolean differs;
+
+  boolean differs() {
+    return differs;
+  }
+
+  /** Null until the voters can mend a difference. */
+  @Nullable StateMark mark(LogState state, long appliedIndex) {
+    return digestsByIndex.isEmpty() || state.roster().clusterVersion() < Release.SECOND_VERSION
+        ? null
+        : new StateMark(Release.THIS.name(), appliedIndex, digestsByIndex.lastEntry().getValue());
+  }
+
+  void changed(LogState state, long index) {
+    if (state.reconciliation().lastAdopted() != lastAdopted) {
+      lastAdopted = state.reconciliation().lastAdopted();
+      forget();
+    }
+    digestsByIndex.put(index, digest.of(state));
+    if (digestsByIndex.size() > REMEMBERED_CHANGES) {
+      digestsByIndex.pollFirstEntry();
+    }
+  }
+
+  void compare(StateMark leaders) {
+    Map.Entry<Long, Long> own = digestsByIndex.floorEntry(leaders.index());
+    if (!differs
+        && own != null
+        && leaders.release().equals(Release.THIS.name())
+        && own.getValue() != leaders.digest()) {
+      differs = true;
+      LOG.log(
+          Level.WARNING,
+          "This voter''s state differs from the leader''s at entry {0,number,#} of the run log.",
+          leaders.index());
+    }
+  }
+
+  /** For a state that has been replaced. */
+  void forget() {
+    digestsByIndex.clear();
+    differs = false;
+  }
+}
