@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +37,19 @@ public final class OfficeClient {
           answer.path("changed").asLong(),
           answer.path("sequence").asLong());
     }
+
+    Saved plus(Saved more) {
+      return new Saved(
+          lines + more.lines, changed + more.changed, Math.max(sequence, more.sequence));
+    }
   }
 
-  /** The office's last sequence number, and how many records are live. */
-  public record Size(long sequence, long records) {}
+  /**
+   * The office's last sequence number, and how many records are live.
+   *
+   * @param mark this position, for a {@link Guard}. A node of release 0.4.0 gives none
+   */
+  public record Size(long sequence, long records, @Nullable String mark) {}
 
   /**
    * What the office holds under some ids.
@@ -49,16 +59,28 @@ public final class OfficeClient {
    */
   public record Differences(List<JsonNode> records, List<String> absent) {}
 
-  /** A live record, with a digest of its fields. */
-  public record Listed(String id, long digest, long sequence) {}
+  /** A live record, with a digest of its fields, and its source's tag or else 0. */
+  public record Listed(String id, long digest, long sequence, long sourceTag) {}
+
+  /** Each is lost only to a write of the same record that began later, or to a restart. */
+  private static final int MAX_FENCING_TOKENS = 50;
+
+  /** After so many tokens, a batch goes in halves, which meet fewer other writes. */
+  private static final int TOKENS_FOR_A_BATCH = 2;
 
   private static final ObjectReader LINE =
       Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final String office;
   private final Connection connection;
+  private final @Nullable Guard guard;
 
   OfficeClient(String office, Connection connection) {
+    this(office, connection, null);
+  }
+
+  private OfficeClient(String office, Connection connection, @Nullable Guard guard) {
+    this.guard = guard;
     this.office = office;
     this.connection = connection;
   }
@@ -67,9 +89,14 @@ public final class OfficeClient {
     return connection;
   }
 
+  /** A client whose {@link #write} and {@link #delete} are under the guard. */
+  public OfficeClient under(Guard guard) {
+    return new OfficeClient(office, connection, guard);
+  }
+
   /** Writes records, each a JSON object with an {@code id}, one a line. About 1 MB is fastest. */
   public Saved write(byte[] jsonLines) throws InterruptedException {
-    return Saved.from(connection.send("POST", Target.of("offices", office, "records"), jsonLines));
+    return sendLines(Target.of("offices", office, "records"), jsonLines);
   }
 
   /** Ids that the office does not hold are no error. */
@@ -79,12 +106,11 @@ public final class OfficeClient {
       lines.writeBytes(Json.bytes(id));
       lines.write('\n');
     }
-    return Saved.from(
-        connection.send("POST", Target.of("offices", office, "deletions"), lines.toByteArray()));
+    return sendLines(Target.of("offices", office, "deletions"), lines.toByteArray());
   }
 
   public Saved put(String id, byte[] jsonObject) throws InterruptedException {
-    return Saved.from(connection.send("PUT", record(id), jsonObject));
+    return Saved.from(sendFenced("PUT", record(id), jsonObject, MAX_FENCING_TOKENS));
   }
 
   /** The record as a JSON object with its id, and its numbers as they were written. */
@@ -115,14 +141,18 @@ public final class OfficeClient {
             new Listed(
                 line.path("id").asText(),
                 HexFormat.fromHexDigitsToLong(line.path("digest").asText()),
-                line.path("sequence").asLong()));
+                line.path("sequence").asLong(),
+                HexFormat.fromHexDigitsToLong(line.path("source_tag").asText("0"))));
       }
     }
   }
 
   public Size size() throws InterruptedException {
     JsonNode position = connection.get(Target.of("offices", office));
-    return new Size(position.path("sequence").asLong(), position.path("records").asLong());
+    return new Size(
+        position.path("sequence").asLong(),
+        position.path("records").asLong(),
+        position.path("mark").textValue());
   }
 
   /** Writes nothing. A null record stands for a deletion. */
@@ -154,6 +184,61 @@ public final class OfficeClient {
 
   public void noteLoaded(LoadedFiles load) throws InterruptedException {
     connection.send("POST", Target.of("offices", office, "loads"), load);
+  }
+
+  private Saved sendLines(Target target, byte[] lines) throws InterruptedException {
+    int middle = lineStartNearMiddle(lines);
+    JsonNode answer;
+    try {
+      int tokens = middle == 0 ? MAX_FENCING_TOKENS : TOKENS_FOR_A_BATCH;
+      answer = sendFenced("POST", guard == null ? target : guard.addTo(target), lines, tokens);
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.SUPERSEDED || middle == 0) {
+        throw e;
+      }
+      return sendLines(target, Arrays.copyOf(lines, middle))
+          .plus(sendLines(target, Arrays.copyOfRange(lines, middle, lines.length)));
+    }
+    if (guard != null) {
+      guard.note(answer);
+    }
+    return Saved.from(answer);
+  }
+
+  /** Zero if there is only one line. */
+  private static int lineStartNearMiddle(byte[] lines) {
+    int start = 0;
+    for (int i = 1; i < lines.length && start < lines.length / 2; i++) {
+      start = lines[i - 1] == '\n' ? i : start;
+    }
+    return start;
+  }
+
+  /** Under a fencing token, so that if this call gives up, it cannot undo a later write. */
+  private JsonNode sendFenced(String method, Target target, byte[] body, int tokens)
+      throws InterruptedException {
+    for (int used = 1; ; used++) {
+      try {
+        return connection.send(method, target.with("fencing_token", fencingToken()), body);
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.SUPERSEDED || used == tokens) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Null at a node of release 0.4.0, as during an upgrade. */
+  private @Nullable String fencingToken() throws InterruptedException {
+    try {
+      Target tokens = Target.of("offices", office, "fencing-tokens");
+      return connection.send("POST", tokens, new byte[0]).path("fencing_token").textValue();
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   private Target record(String id) {

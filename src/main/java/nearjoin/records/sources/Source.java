@@ -1,5 +1,6 @@
 package nearjoin.records.sources;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,11 @@ public record Source(
 
   /** Without a stated limit, silence may mean a single import, but a failure does not. */
   private static final Duration MAX_AGE_WHILE_FAILING = Duration.ofDays(1);
+
+  /** What stands for a source in the record log. It is odd, so never the tag for no source. */
+  public static long tagOf(String name) {
+    return Hashing.xxh3_64().hashCharsToLong(name) | 1;
+  }
 
   /** Why no run may count on this source, and what to do about it. */
   Optional<String> staleness(long nowMillis) {

@@ -1,9 +1,11 @@
 package nearjoin.records.store;
 
+import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Fields;
@@ -16,6 +18,7 @@ final class Commit {
   /** The records that this commit has changed, which the index does not know yet. */
   private final Map<String, Optional<Version>> unsaved = new HashMap<>();
 
+  private final LongLongHashMap unsavedSources = new LongLongHashMap();
   private Position position;
 
   Commit(LogReader saved, LogEncoder encoder) {
@@ -24,16 +27,26 @@ final class Commit {
     this.position = saved.index().position();
   }
 
-  Receipt apply(Change change) {
+  Receipt apply(Change change, WriteGuard guard) {
     String id = change.id();
     Optional<Version> old = unsaved.containsKey(id) ? unsaved.get(id) : saved.liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {
       return new Receipt(position.sequence(), false);
     }
-    if (old.isPresent() && Arrays.equals(old.get().fields(), change.fields())) {
-      return new Receipt(old.get().sequence(), false);
+    if (old.isPresent()) {
+      long version = old.get().sequence();
+      long source = unsavedSources.getOrDefault(version, saved.index().sourceOf(version));
+      boolean same = Arrays.equals(old.get().fields(), change.fields());
+      if (same && (guard.source() == WriteGuard.NO_SOURCE || guard.source() == source)) {
+        return new Receipt(version, false);
+      } else if (!guard.mayTouch(version, source)) {
+        return new Receipt(version, false, true);
+      } else if (same) {
+        claim(old.get(), guard.source());
+        return new Receipt(version, false);
+      }
     }
-    append(change, old);
+    append(change, old, guard.source());
     return new Receipt(position.sequence(), true);
   }
 
@@ -51,16 +64,40 @@ final class Commit {
     }
   }
 
-  private void append(Change change, Optional<Version> old) {
+  private void append(Change change, Optional<Version> old, long source) {
     Version write = new Version(position.sequence() + 1, change.id(), change.fields());
     int moreRecords = (change.isDelete() ? 0 : 1) - (old.isPresent() ? 1 : 0);
     int oldBytes = old.map(version -> Fields.valueBytes(version.fields())).orElse(0);
     position = Positions.after(position, write, moreRecords, change.valueBytes() - oldBytes);
-    requireWithinLimits();
     unsaved.put(write.id(), change.isDelete() ? Optional.empty() : Optional.of(write));
+    if (source != WriteGuard.NO_SOURCE) {
+      unsavedSources.put(write.sequence(), source);
+    }
     long replaced = old.map(Version::sequence).orElse(0L);
     int idHash = IdTable.hash(write.id());
-    encoder.add(new Block.Entry(write.sequence(), replaced, change.isDelete(), idHash), write);
+    encode(
+        change.isDelete()
+            ? new Block.Entry(
+                write.sequence(), replaced, Block.Kind.DELETION, idHash, WriteGuard.NO_SOURCE)
+            : Block.Entry.put(write.sequence(), replaced, idHash, source),
+        write);
+  }
+
+  /** A claim moves the position as any write does, so a rollback that loses it is seen. */
+  private void claim(Version version, long source) {
+    byte[] text = new ByteWriter().fixed(source, Long.BYTES).toBytes();
+    Version write = new Version(position.sequence() + 1, version.id(), text);
+    position = Positions.after(position, write, 0, 0);
+    unsavedSources.put(version.sequence(), source);
+    int idHash = IdTable.hash(write.id());
+    encode(
+        new Block.Entry(write.sequence(), version.sequence(), Block.Kind.CLAIM, idHash, source),
+        write);
+  }
+
+  private void encode(Block.Entry entry, Version write) {
+    requireWithinLimits();
+    encoder.add(entry, write);
     if (encoder.isBlockFull()) {
       encoder.endBlock(position);
     }

@@ -15,19 +15,22 @@ final class CommitQueue {
   /** A commit takes no further batch once it has this many changes. */
   private static final int GROUP_CHANGES = 4096;
 
-  private record Batch(List<Change> changes, CompletableFuture<List<Receipt>> receipts) {}
+  private record Batch(
+      List<Change> changes, WriteGuard guard, CompletableFuture<List<Receipt>> receipts) {}
 
   private final BlockingQueue<Batch> waiting = new LinkedBlockingQueue<>(MAX_WAITING_BATCHES);
   private final Worker writerThread;
   private final LogWriter writer;
+  private final Fence fence;
 
-  CommitQueue(Worker writerThread, LogWriter writer) {
+  CommitQueue(Worker writerThread, LogWriter writer, Fence fence) {
     this.writerThread = writerThread;
     this.writer = writer;
+    this.fence = fence;
   }
 
-  List<Receipt> write(List<Change> changes) {
-    Batch batch = new Batch(changes, new CompletableFuture<>());
+  List<Receipt> write(List<Change> changes, WriteGuard guard) {
+    Batch batch = new Batch(changes, guard, new CompletableFuture<>());
     if (!waiting.offer(batch)) {
       throw new NearjoinException(
           ErrorCode.NOT_READY,
@@ -40,10 +43,11 @@ final class CommitQueue {
 
   private void commitNextGroup() {
     List<Batch> group = takeGroup();
-    if (group.isEmpty()) {
-      return;
-    }
     try {
+      group.removeIf(this::refuse);
+      if (group.isEmpty()) {
+        return;
+      }
       List<List<Receipt>> receipts = new ArrayList<>();
       writer.commit(commit -> group.forEach(batch -> receipts.add(apply(batch, commit))));
       for (int i = 0; i < group.size(); i++) {
@@ -52,6 +56,20 @@ final class CommitQueue {
     } catch (RuntimeException | Error failure) {
       group.forEach(batch -> batch.receipts().completeExceptionally(failure));
     }
+  }
+
+  /** Fails a batch that comes too late, and returns whether it did. The others go on. */
+  private boolean refuse(Batch batch) {
+    String reason;
+    if (batch.guard().abandoned().getAsBoolean()) {
+      reason = "The client closed its side of the connection before the write was saved.";
+    } else if (!fence.admit(batch.guard().fencingToken(), batch.changes())) {
+      reason = "A later write came first, or the fencing token has lapsed. Take a new one.";
+    } else {
+      return false;
+    }
+    batch.receipts().completeExceptionally(new NearjoinException(ErrorCode.SUPERSEDED, reason));
+    return true;
   }
 
   private List<Batch> takeGroup() {
@@ -64,7 +82,7 @@ final class CommitQueue {
 
   private static List<Receipt> apply(Batch batch, Commit commit) {
     List<Receipt> receipts = new ArrayList<>(batch.changes().size());
-    batch.changes().forEach(change -> receipts.add(commit.apply(change)));
+    batch.changes().forEach(change -> receipts.add(commit.apply(change, batch.guard())));
     return receipts;
   }
 }

@@ -86,7 +86,8 @@ final class Compaction implements AutoCloseable {
     boolean erased = Erasure.isErased(version);
     metErased |= erased;
     packed = Positions.after(packed, version, 1, erased ? 0 : Fields.valueBytes(version.fields()));
-    encoder.add(new Block.Entry(version.sequence(), 0, false, entry.idHash()), version);
+    long source = old.index().sourceOf(version.sequence());
+    encoder.add(Block.Entry.put(version.sequence(), 0, entry.idHash(), source), version);
     if (encoder.isBlockFull()) {
       encoder.endBlock(packed);
       save();

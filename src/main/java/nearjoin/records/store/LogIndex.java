@@ -27,6 +27,7 @@ final class LogIndex {
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
   private final IntArrayList deadIdHashes = new IntArrayList();
   private final LongLongHashMap diedAt = new LongLongHashMap();
+  private final Provenance provenance = new Provenance();
   private Position position = Positions.START;
   private Position horizon = Positions.START;
   private long lineage = NO_LINEAGE;
@@ -105,6 +106,10 @@ final class LogIndex {
     return diedAfter(0, id).toArray();
   }
 
+  synchronized long sourceOf(long version) {
+    return provenance.sourceOf(version);
+  }
+
   synchronized boolean hasDied(long version, long bySequence) {
     return diedAt.getOrDefault(version, Long.MAX_VALUE) <= bySequence;
   }
@@ -150,16 +155,23 @@ final class LogIndex {
   }
 
   private void addEntry(Block.Entry entry) {
-    if (entry.replaced() != 0) {
-      if (!liveIds.remove(entry.idHash(), entry.replaced())) {
+    if (entry.kind() == Block.Kind.CLAIM) {
+      provenance.assign(entry.target(), entry.source());
+      return;
+    }
+    if (entry.target() != 0) {
+      if (!liveIds.remove(entry.idHash(), entry.target())) {
         throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
       }
-      deadInOrderOfDeath.add(entry.replaced());
+      deadInOrderOfDeath.add(entry.target());
       deadIdHashes.add(entry.idHash());
-      diedAt.put(entry.replaced(), entry.sequence());
+      diedAt.put(entry.target(), entry.sequence());
     }
-    if (!entry.deletion()) {
+    if (entry.makesVersion()) {
       liveIds.add(entry.idHash(), entry.sequence());
+    }
+    if (entry.kind().hasSource()) {
+      provenance.assign(entry.sequence(), entry.source());
     }
   }
 

@@ -68,7 +68,7 @@ final class LogReader implements AutoCloseable {
     if (number < index().blockCount()) {
       List<Block.Entry> entries = block(number).entries();
       for (int i = 0; i < entries.size(); i++) {
-        if (entries.get(i).sequence() == sequence && !entries.get(i).deletion()) {
+        if (entries.get(i).sequence() == sequence && entries.get(i).makesVersion()) {
           return Optional.of(versions(number).get(i)).filter(found -> !Erasure.isErased(found));
         }
       }
@@ -105,7 +105,7 @@ final class LogReader implements AutoCloseable {
       List<Block.Entry> entries = block(block).entries();
       for (int i = 0; i < entries.size(); i++) {
         long version = entries.get(i).sequence();
-        boolean live = !entries.get(i).deletion() && !index().hasDied(version, cutoff);
+        boolean live = entries.get(i).makesVersion() && !index().hasDied(version, cutoff);
         if (live && version > after && wanted.test(version)) {
           consumer.accept(entries.get(i), versions(block).get(i));
         }

@@ -6,5 +6,11 @@ package nearjoin.records.store;
  * @param sequence every snapshot from this number on shows the change, until a later one. For a put
  *     it names the version, even if that was there already
  * @param changed false if the record already had this content, or was already absent
+ * @param left whether the {@link WriteGuard} kept the change out. Then {@code sequence} names the
+ *     version that was left alone
  */
-public record Receipt(long sequence, boolean changed) {}
+public record Receipt(long sequence, boolean changed, boolean left) {
+  public Receipt(long sequence, boolean changed) {
+    this(sequence, changed, false);
+  }
+}

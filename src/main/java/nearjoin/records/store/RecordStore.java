@@ -21,6 +21,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   private final FolderLock lock;
   private final LogWriter writer;
   private final Worker writerThread = new Worker("store-writer");
+  private final Fence fence = new Fence();
   private final CommitQueue queue;
   private final Retention retention;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -28,7 +29,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   private RecordStore(FolderLock lock, Log log) {
     this.lock = lock;
     writer = new LogWriter(log);
-    queue = new CommitQueue(writerThread, writer);
+    queue = new CommitQueue(writerThread, writer, fence);
     retention = new Retention(writerThread, writer);
   }
 
@@ -67,7 +68,31 @@ public final class RecordStore implements Snapshots, AutoCloseable {
    * safe.
    */
   public List<Receipt> write(List<Change> changes) {
-    return queue.write(changes);
+    return write(changes, WriteGuard.NONE);
+  }
+
+  /**
+   * The same, under conditions.
+   *
+   * @throws NearjoinException {@code SUPERSEDED}, having saved none, if the write comes too late
+   */
+  public List<Receipt> write(List<Change> changes, WriteGuard guard) {
+    return queue.write(changes, guard);
+  }
+
+  /** A write under this token lands on no record that a write which began later has reached. */
+  public long fencingToken() {
+    return fence.issue();
+  }
+
+  /** No write will come under the token any more. */
+  public void releaseFencingToken(long token) {
+    fence.release(token);
+  }
+
+  /** The tag of the source that wrote or claimed a version, or {@link WriteGuard#NO_SOURCE}. */
+  public long sourceOf(long version) {
+    return writer.log().index().sourceOf(version);
   }
 
   public Optional<Version> get(String id) {

@@ -12,7 +12,9 @@
  *   <li><b>A write</b> enters at {@link nearjoin.records.store.RecordStore}, waits in the {@link
  *       nearjoin.records.store.CommitQueue}, becomes a version in a {@link
  *       nearjoin.records.store.Commit}, and is synced on both copies by the {@link
- *       nearjoin.records.store.LogWriter}. Only then is it indexed.
+ *       nearjoin.records.store.LogWriter}. Only then is it indexed. Its {@link
+ *       nearjoin.records.store.WriteGuard} is checked on the way. The entry that makes a version
+ *       also names its source, so the two stay together through every crash, backup and restore.
  *   <li><b>A read</b> opens a {@link nearjoin.records.store.LogReader} of its own. A snapshot is
  *       only a sequence number, since versions never change and the index knows when each one died.
  *   <li><b>A start</b> is a {@link nearjoin.records.store.Recovery}: it surveys the copies, holds

@@ -45,6 +45,7 @@ public final class Api {
     new RecordEndpoints(
             node.office(),
             () -> checkedStore(node),
+            node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);
     new SourceEndpoints(node.office(), node.sources()).addTo(router);

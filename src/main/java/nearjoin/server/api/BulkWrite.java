@@ -3,7 +3,9 @@ package nearjoin.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,31 +23,42 @@ import nearjoin.records.tokens.ValidRecord;
  * before it, and its answer says how far it got.
  */
 final class BulkWrite {
+  private static final int NAMED_IDS = 10;
+
+  /** Where the lines go. */
+  interface Saver {
+    /** {@code last} says that no more of the request will be read. */
+    List<Receipt> save(List<Change> changes, boolean last);
+
+    /** The {@link Mark} after all that is saved, for a client that sent one. */
+    default Optional<String> mark() {
+      return Optional.empty();
+    }
+  }
+
   private final LineReader lines;
   private final Function<byte[], Change> parse;
-  private final Function<List<Change>, List<Receipt>> save;
+  private final Saver saver;
+  private final List<String> leftIds = new ArrayList<>();
+  private long left;
   private long linesSaved;
   private long changed;
   private long sequence;
 
   /** {@code sequence} is the office's before the request. */
-  BulkWrite(
-      InputStream body,
-      Function<byte[], Change> parse,
-      Function<List<Change>, List<Receipt>> save,
-      long sequence) {
+  BulkWrite(InputStream body, Function<byte[], Change> parse, Saver saver, long sequence) {
     this.lines = new LineReader(body, ValidRecord.MAX_INPUT_BYTES);
     this.parse = parse;
-    this.save = save;
+    this.saver = saver;
     this.sequence = sequence;
   }
 
   Response run() throws IOException, InterruptedException {
-    try (ExecutorService saver = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService background = Executors.newVirtualThreadPerTaskExecutor()) {
       LineBatch batch = LineBatch.read(lines, parse);
       while (!batch.last()) {
         LineBatch full = batch;
-        Future<?> saving = saver.submit(() -> save(full));
+        Future<?> saving = background.submit(() -> save(full));
         batch = LineBatch.read(lines, parse);
         saving.get();
       }
@@ -63,7 +76,12 @@ final class BulkWrite {
 
   private void save(LineBatch batch) {
     if (!batch.changes().isEmpty()) {
-      for (Receipt receipt : save.apply(batch.changes())) {
+      List<Receipt> receipts = saver.save(batch.changes(), batch.last());
+      for (int i = 0; i < receipts.size(); i++) {
+        Receipt receipt = receipts.get(i);
+        if (receipt.left() && left++ < NAMED_IDS) {
+          leftIds.add(batch.changes().get(i).id());
+        }
         changed += receipt.changed() ? 1 : 0;
         sequence = Math.max(sequence, receipt.sequence());
       }
@@ -89,9 +107,12 @@ final class BulkWrite {
   }
 
   private ObjectNode outcome() {
-    return Json.object()
-        .put("saved_lines", linesSaved)
-        .put("changed", changed)
-        .put("sequence", sequence);
+    ObjectNode outcome =
+        Json.object()
+            .put("saved_lines", linesSaved)
+            .put("changed", changed)
+            .put("sequence", sequence);
+    saver.mark().ifPresent(mark -> outcome.put("mark", mark));
+    return left == 0 ? outcome : outcome.put("left", left).putPOJO("left_ids", leftIds);
   }
 }

@@ -15,6 +15,7 @@ import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ final class ClientConnections extends ServerConnector {
 
   private static final int BACKLOG = 4096;
 
+  /** Room for the alert with which TLS closes, or for a few pipelined requests. */
+  private static final int READ_AHEAD_BYTES = 2048;
+
   private final PerSourceLimiter silent =
       new PerSourceLimiter(GuardedListener.PLACES, LONGEST_SILENCE);
   private final PerSourceLimiter unauthenticated;
@@ -39,6 +43,9 @@ final class ClientConnections extends ServerConnector {
   final class Client extends SocketChannelEndPoint {
     private final InetAddress source;
     private volatile boolean awaitsRequest;
+
+    /** What {@link #hasLeft} had to read, which is Jetty's next input. */
+    private volatile ByteBuffer readAhead = BufferUtil.EMPTY_BUFFER;
 
     private Client(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
       super(channel, selector, key, ClientConnections.this.getScheduler());
@@ -65,9 +72,37 @@ final class ClientConnections extends ServerConnector {
       throttle.counted(getChannel());
     }
 
+    /** Whether the client's end of file is in the socket. Nothing else may read meanwhile. */
+    boolean hasLeft() {
+      ByteBuffer ahead = BufferUtil.allocate(READ_AHEAD_BYTES);
+      BufferUtil.append(ahead, readAhead);
+      try {
+        int filled;
+        do {
+          filled = super.fill(ahead);
+        } while (filled > 0);
+        return filled < 0;
+      } catch (IOException e) {
+        return true;
+      } finally {
+        readAhead = ahead.hasRemaining() ? ahead : BufferUtil.EMPTY_BUFFER;
+      }
+    }
+
+    /** The selector knows nothing of what was read ahead. */
+    @Override
+    protected void needsFillInterest() {
+      if (readAhead.hasRemaining()) {
+        getExecutor().execute(() -> getFillInterest().fillable());
+      } else {
+        super.needsFillInterest();
+      }
+    }
+
     @Override
     public int fill(ByteBuffer buffer) throws IOException {
-      int filled = super.fill(buffer);
+      int filled =
+          readAhead.hasRemaining() ? BufferUtil.append(buffer, readAhead) : super.fill(buffer);
       if (filled > 0 && awaitsRequest) {
         awaitsRequest = false;
         if (silent.leave(this)) {

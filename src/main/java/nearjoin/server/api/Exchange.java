@@ -56,6 +56,10 @@ final class Exchange implements AutoCloseable {
     return body;
   }
 
+  boolean clientHasLeft() {
+    return client.hasLeft();
+  }
+
   /** HTTP/1.0 has none, so there a body of unknown length cannot be told from a broken one. */
   boolean hasChunks() {
     return request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_0;

@@ -1,5 +1,6 @@
 package nearjoin.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,12 +16,14 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Receipt;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
 import nearjoin.records.store.Version;
+import nearjoin.records.store.WriteGuard;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.RecordsAtCutoff;
@@ -46,12 +49,14 @@ final class RecordEndpoints {
   private final String office;
   private final Runs runs;
   private final CheckedStore checkedStore;
+  private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
   private final int maxLargeWrites =
       Math.clamp(Runtime.getRuntime().maxMemory() / 2 / HEAP_PER_LARGE_WRITE, 2, 16);
   private final Semaphore largeWrites = new Semaphore(maxLargeWrites, true);
 
-  RecordEndpoints(String office, CheckedStore checkedStore, Runs runs) {
+  RecordEndpoints(String office, CheckedStore checkedStore, SourceRegister sources, Runs runs) {
+    this.sources = sources;
     this.runs = runs;
     this.office = office;
     this.checkedStore = checkedStore;
@@ -63,16 +68,25 @@ final class RecordEndpoints {
     router.post(OFFICE + "/differences", Access.WRITE_RECORDS, withinHeap(this::differences));
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).takes("run");
-    router.put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, withinHeap(this::put));
-    router.delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, this::delete);
-    router.post(
-        OFFICE + "/records",
-        Access.WRITE_RECORDS,
-        withinHeap(request -> bulk(request, line -> Change.put(ValidRecord.parse(line)))));
-    router.post(
-        OFFICE + "/deletions",
-        Access.WRITE_RECORDS,
-        withinHeap(request -> bulk(request, RecordEndpoints::deletion)));
+    router.post(OFFICE + "/fencing-tokens", Access.WRITE_RECORDS, this::fencingToken);
+    router
+        .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, withinHeap(this::put))
+        .takes(GuardedWrite.PARAMETERS);
+    router
+        .delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, this::delete)
+        .takes(GuardedWrite.PARAMETERS);
+    router
+        .post(
+            OFFICE + "/records",
+            Access.WRITE_RECORDS,
+            withinHeap(request -> bulk(request, line -> Change.put(ValidRecord.parse(line)))))
+        .takes(GuardedWrite.PARAMETERS);
+    router
+        .post(
+            OFFICE + "/deletions",
+            Access.WRITE_RECORDS,
+            withinHeap(request -> bulk(request, RecordEndpoints::deletion)))
+        .takes(GuardedWrite.PARAMETERS);
   }
 
   private Response position(Request request) throws InterruptedException {
@@ -84,7 +98,13 @@ final class RecordEndpoints {
             .put("sequence", position.sequence())
             .put("running_hash", HexFormat.of().toHexDigits(position.runningHash()))
             .put("records", position.records())
-            .put("data_bytes", position.dataBytes()));
+            .put("data_bytes", position.dataBytes())
+            .put("mark", Mark.of(position)));
+  }
+
+  /** As text, since a client may read JSON's numbers as doubles. */
+  private Response fencingToken(Request request) throws InterruptedException {
+    return Response.json(Map.of("fencing_token", Long.toString(storeFor(request).fencingToken())));
   }
 
   /** The ids of the live records, each with a digest by which a client can tell what differs. */
@@ -98,7 +118,10 @@ final class RecordEndpoints {
             now.scanAfter(
                 after.orElse(0L),
                 _ -> true,
-                version -> writeDigest(out, version, after.isPresent())));
+                version ->
+                    writeLine(
+                        out,
+                        after.isPresent() ? numberedDigest(version, records) : digest(version))));
   }
 
   private Response differences(Request request) throws IOException, InterruptedException {
@@ -147,7 +170,16 @@ final class RecordEndpoints {
   }
 
   private Response single(Request request, Change change) throws InterruptedException {
-    Receipt receipt = saverFor(request).apply(List.of(change)).getFirst();
+    Receipt receipt;
+    try (GuardedWrite write = new GuardedWrite(request, storeFor(request), sources, fence)) {
+      receipt = write.save(List.of(change), true).getFirst();
+    }
+    if (receipt.left()) {
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED,
+          "The record is left as it is: write %d is newer, or another source's."
+              .formatted(receipt.sequence()));
+    }
     return Response.json(
         Json.object()
             .put("changed", receipt.changed() ? 1 : 0)
@@ -156,16 +188,10 @@ final class RecordEndpoints {
 
   private Response bulk(Request request, Function<byte[], Change> parse)
       throws IOException, InterruptedException {
-    long sequence = storeFor(request).position().sequence();
-    return new BulkWrite(request.body(), parse, saverFor(request), sequence).run();
-  }
-
-  private Function<List<Change>, List<Receipt>> saverFor(Request request)
-      throws InterruptedException {
     RecordStore store = storeFor(request);
-    RetryFence.Attempt attempt =
-        fence.begin(request.idempotencyKey().orElse(""), request.attempt());
-    return changes -> attempt.write(() -> store.write(changes));
+    try (GuardedWrite write = new GuardedWrite(request, store, sources, fence)) {
+      return new BulkWrite(request.body(), parse, write, store.position().sequence()).run();
+    }
   }
 
   private RecordStore storeFor(Request request) throws InterruptedException {
@@ -205,11 +231,22 @@ final class RecordEndpoints {
     return Request.badInput("Each line is one id as a JSON string, such as \"007\".");
   }
 
-  private static void writeDigest(OutputStream out, Version version, boolean numbered) {
+  private static ObjectNode digest(Version version) {
     String digest = HexFormat.of().toHexDigits(Fields.digest(version.fields()));
+    return Json.object().put("id", version.id()).put("digest", digest);
+  }
+
+  private static ObjectNode numberedDigest(Version version, RecordStore store) {
+    ObjectNode line = digest(version).put("sequence", version.sequence());
+    long source = store.sourceOf(version.sequence());
+    return source == WriteGuard.NO_SOURCE
+        ? line
+        : line.put("source_tag", HexFormat.of().toHexDigits(source));
+  }
+
+  private static void writeLine(OutputStream out, ObjectNode line) {
     try {
-      var line = Json.object().put("id", version.id()).put("digest", digest);
-      out.write(Json.bytes(numbered ? line.put("sequence", version.sequence()) : line));
+      out.write(Json.bytes(line));
       out.write('\n');
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -153,6 +153,11 @@ public final class Request {
     return exchange.body();
   }
 
+  /** Whether the client has closed its side. Ask only once no more of the body will be read. */
+  boolean clientHasLeft() {
+    return exchange.clientHasLeft();
+  }
+
   public byte[] body(int maxBytes) throws IOException {
     byte[] body = body().readNBytes(maxBytes + 1);
     if (body.length > maxBytes) {

@@ -92,7 +92,7 @@ paths:
           description: One record a line.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}}}
+              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: the `tag` of the source whose record it is, if any."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/differences:
     post:
@@ -200,6 +200,19 @@ paths:
           content:
             application/octet-stream: {}
         default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/fencing-tokens:
+    post:
+      summary: Take a token for one write, which then cannot land on a write that began later
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      responses:
+        "200":
+          description: The token.
+          content:
+            application/json:
+              schema: {type: object, properties: {fencing_token: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/records:
     post:
       summary: Write many records, one a line
@@ -209,6 +222,10 @@ paths:
         - $ref: "#/components/parameters/office"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/attempt"
+        - $ref: "#/components/parameters/fencingToken"
+        - $ref: "#/components/parameters/writeAfter"
+        - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
           application/jsonl:
@@ -228,6 +245,10 @@ paths:
         - $ref: "#/components/parameters/office"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/attempt"
+        - $ref: "#/components/parameters/fencingToken"
+        - $ref: "#/components/parameters/writeAfter"
+        - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/writeSource"
       requestBody:
         content:
           application/jsonl:
@@ -261,6 +282,10 @@ paths:
         - $ref: "#/components/parameters/office"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/attempt"
+        - $ref: "#/components/parameters/fencingToken"
+        - $ref: "#/components/parameters/writeAfter"
+        - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/writeSource"
         - $ref: "#/components/parameters/id"
       requestBody:
         content:
@@ -280,6 +305,10 @@ paths:
         - $ref: "#/components/parameters/office"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/attempt"
+        - $ref: "#/components/parameters/fencingToken"
+        - $ref: "#/components/parameters/writeAfter"
+        - $ref: "#/components/parameters/mark"
+        - $ref: "#/components/parameters/writeSource"
         - $ref: "#/components/parameters/id"
       responses:
         "200":
@@ -1285,6 +1314,10 @@ components:
       in: header
       description: The client's name for this call, the same in each attempt.
       schema: {type: string, maxLength: 128}
+    fencingToken: {name: fencing_token, in: query, description: "From /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
+    writeAfter: {name: after, in: query, description: Leave alone each record whose version has a higher sequence number., schema: {type: integer}}
+    mark: {name: mark, in: query, description: "Write nothing unless the office's history holds this position.", schema: {type: string}}
+    writeSource: {name: source, in: query, description: "What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}
     attempt:
       name: Nearjoin-Attempt
       in: header
@@ -1315,6 +1348,9 @@ components:
         saved_lines: {type: integer, description: Bulk requests only. Lines 1 to this one are synced.}
         changed: {type: integer, description: How many writes changed a record.}
         sequence: {type: integer, description: A cutoff at or past this number includes the writes.}
+        mark: {type: string, description: Bulk requests that sent a mark. The position afterwards.}
+        left: {type: integer, description: "Bulk requests. How many lines `after` or `source` kept out, if any."}
+        left_ids: {type: array, items: {type: string}, description: The first ten of them.}
     Position:
       type: object
       properties:
@@ -1322,6 +1358,7 @@ components:
         incarnation: {type: integer, description: Goes up when a loss is accepted.}
         sequence: {type: integer}
         running_hash: {type: string}
+        mark: {type: string, description: "The whole position as one word, for a write's `mark`."}
         records: {type: integer}
         data_bytes: {type: integer}
     Run:

@@ -66,7 +66,7 @@ class BulkWriteTest {
     return Json.MAPPER.readTree(answer.toByteArray());
   }
 
-  private List<Receipt> save(List<Change> changes) {
+  private List<Receipt> save(List<Change> changes, boolean last) {
     if (batchesUntilDiskFails-- == 0) {
       throw new NearjoinException(ErrorCode.DISK_FAILED, "The disk is full.");
     }

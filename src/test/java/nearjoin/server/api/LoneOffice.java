@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -13,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Patience;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
@@ -32,6 +36,7 @@ public final class LoneOffice implements AutoCloseable {
   private final Path secretFile;
   private final RecordStore store;
   private final ApiServer server;
+  private volatile CountDownLatch awake = new CountDownLatch(0);
 
   public LoneOffice(Path parent, String name) throws IOException {
     Path folder = Files.createTempDirectory(parent, name);
@@ -42,15 +47,16 @@ public final class LoneOffice implements AutoCloseable {
     store = RecordStore.open(disk, Stamps.of(name), List.of(storeFolder));
     Router router = new Router();
     router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", name)));
+    var file = new SealedFile(disk, folder.resolve("sources"), SourceRegister.FORMAT);
+    sources = new SourceRegister(file, Stamps.of(name), InstantSource.system(), 0, () -> {});
     new RecordEndpoints(
             name,
-            () -> store,
+            this::storeOnceAwake,
+            sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");
             })
         .addTo(router);
-    var file = new SealedFile(disk, folder.resolve("sources"), SourceRegister.FORMAT);
-    sources = new SourceRegister(file, Stamps.of(name), InstantSource.system(), 0, () -> {});
     new SourceEndpoints(name, sources).addTo(router);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
@@ -59,6 +65,33 @@ public final class LoneOffice implements AutoCloseable {
   /** The options that point a command at this office, as its writer. */
   public List<Object> options() {
     return List.of("--url", "http://127.0.0.1:" + server.port(), "--credential-file", secretFile);
+  }
+
+  /** Calls about records wait until {@link #resume}, as they do in a paused node. */
+  public void pause() {
+    awake = new CountDownLatch(1);
+  }
+
+  public void resume() {
+    awake.countDown();
+  }
+
+  private RecordStore storeOnceAwake() throws InterruptedException {
+    awake.await();
+    return store;
+  }
+
+  public ClusterClient client() throws IOException {
+    URI url = URI.create("http://127.0.0.1:" + port());
+    return new ClusterClient(Map.of(), List.of(url), secret(), null, Patience.DEFAULT);
+  }
+
+  public int port() {
+    return server.port();
+  }
+
+  public String secret() throws IOException {
+    return Files.readString(secretFile);
   }
 
   /** The live records' fields, by id. */

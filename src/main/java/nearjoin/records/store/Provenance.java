@@ -1,0 +1,32 @@
+package nearjoin.records.store;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Which source each version belongs to, in about a bit for each. Not thread-safe. */
+final class Provenance {
+  private static final int PAGE_VERSIONS = 1 << 13;
+
+  /** For each page of sequence numbers, by source, those that are its own. */
+  private final Map<Long, Map<Long, BitSet>> pages = new HashMap<>();
+
+  void assign(long version, long source) {
+    Map<Long, BitSet> page = pages.computeIfAbsent(version / PAGE_VERSIONS, _ -> new HashMap<>());
+    page.values().forEach(own -> own.clear(placeOf(version)));
+    page.computeIfAbsent(source, _ -> new BitSet()).set(placeOf(version));
+  }
+
+  long sourceOf(long version) {
+    for (var own : pages.getOrDefault(version / PAGE_VERSIONS, Map.of()).entrySet()) {
+      if (own.getValue().get(placeOf(version))) {
+        return own.getKey();
+      }
+    }
+    return WriteGuard.NO_SOURCE;
+  }
+
+  private static int placeOf(long version) {
+    return (int) (version % PAGE_VERSIONS);
+  }
+}

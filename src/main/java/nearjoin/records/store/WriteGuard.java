@@ -1,0 +1,30 @@
+package nearjoin.records.store;
+
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The conditions of a write. The store checks them as it commits, so no other write comes between.
+ *
+ * @param fencingToken from {@link RecordStore#fencingToken}. Without one, the write counts as the
+ *     newest
+ * @param abandoned whether the caller is known to have given up. It must not block
+ * @param after the write leaves alone every version with a higher sequence number
+ * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
+ * @param otherSources the write leaves alone the versions of the sources with these tags
+ */
+public record WriteGuard(
+    OptionalLong fencingToken,
+    BooleanSupplier abandoned,
+    long after,
+    long source,
+    Set<Long> otherSources) {
+  public static final long NO_SOURCE = 0;
+  public static final WriteGuard NONE =
+      new WriteGuard(OptionalLong.empty(), () -> false, Long.MAX_VALUE, NO_SOURCE, Set.of());
+
+  boolean mayTouch(long version, long itsSource) {
+    return version <= after && !otherSources.contains(itsSource);
+  }
+}

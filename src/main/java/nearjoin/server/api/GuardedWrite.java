@@ -1,0 +1,65 @@
+package nearjoin.server.api;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import nearjoin.records.sources.Source;
+import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.Receipt;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.WriteGuard;
+
+/** One request's way into the store, under the conditions that the request states. */
+final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
+  static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "source");
+
+  private final Request request;
+  private final RecordStore store;
+  private final SourceRegister sources;
+  private final OptionalLong token;
+  private final long after;
+  private final long source;
+  private final RetryFence.Attempt attempt;
+
+  GuardedWrite(Request request, RecordStore store, SourceRegister sources, RetryFence retries) {
+    this.request = request;
+    this.store = store;
+    this.sources = sources;
+    token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
+    after = request.number("after").orElse(Long.MAX_VALUE);
+    source = request.query("source").map(Source::tagOf).orElse(WriteGuard.NO_SOURCE);
+    request.query("mark").ifPresent(mark -> Mark.requireIn(store, mark));
+    attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
+  }
+
+  /** Without a token, a closed connection is the only sign that the client has given up. */
+  @Override
+  public List<Receipt> save(List<Change> changes, boolean last) {
+    boolean watched = last && token.isEmpty();
+    WriteGuard guard =
+        new WriteGuard(token, () -> watched && request.clientHasLeft(), after, source, others());
+    return attempt.write(() -> store.write(changes, guard));
+  }
+
+  @Override
+  public Optional<String> mark() {
+    return request.query("mark").map(_ -> Mark.of(store.position()));
+  }
+
+  @Override
+  public void close() {
+    token.ifPresent(store::releaseFencingToken);
+  }
+
+  private Set<Long> others() {
+    return source == WriteGuard.NO_SOURCE
+        ? Set.of()
+        : sources.sources().stream()
+            .map(other -> Source.tagOf(other.name()))
+            .filter(tag -> tag != source)
+            .collect(Collectors.toSet());
+  }
+}

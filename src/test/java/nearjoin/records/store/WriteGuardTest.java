@@ -1,0 +1,97 @@
+package nearjoin.records.store;
+
+import static nearjoin.records.store.StoreFixture.put;
+import static nearjoin.records.store.StoreFixture.puts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteGuardTest {
+  @TempDir Path root;
+
+  @Test
+  void anOlderTokenUndoesNoLaterWriteEvenOneThatChangedNothing() {
+    List<Change> laterWrites =
+        List.of(put("a", "new"), put("a", "old"), Change.delete("a"), Change.delete("absent"));
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      for (Change later : laterWrites) {
+        store.write(List.of(put("a", "old")));
+        long token = store.fencingToken();
+        store.write(List.of(later));
+        Position acknowledged = store.position();
+
+        List<Change> late = List.of(put("other", "late"), put(later.id(), "late"));
+        assertThatThrownBy(() -> store.write(late, under(token))).hasMessageContaining("later");
+        assertThat(store.position()).isEqualTo(acknowledged);
+      }
+    }
+  }
+
+  @Test
+  void aTokenOutlivesWritesOfOtherRecordsAndWritesUnderOlderTokens() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      long older = store.fencingToken();
+      long token = store.fencingToken();
+      store.write(List.of(put("a", "first")), under(older));
+      store.write(List.of(put("b", "other")));
+      assertThat(store.write(List.of(put("a", "second")), under(token)))
+          .containsExactly(new Receipt(3, true));
+    }
+  }
+
+  @Test
+  void aTokenLapsesWithTheMemoryOfWhatCameAfterIt() {
+    Fence fence = new Fence();
+    long token = fence.issue();
+    fence.admit(OptionalLong.empty(), List.of(put("a", "later")));
+    fence.admit(OptionalLong.empty(), puts(0, Fence.MAX_REMEMBERED_IDS, "many"));
+    assertThat(fence.admit(OptionalLong.of(token), List.of(put("a", "late")))).isFalse();
+    assertThat(new Fence().admit(OptionalLong.of(token), List.of(put("a", "late")))).isFalse();
+  }
+
+  @Test
+  void aVersionKeepsItsSourceThroughClaimsErasureCompactionAndRestart() {
+    StoreFixture office = StoreFixture.in(root);
+    try (RecordStore store = office.open()) {
+      store.write(List.of(put("by hand", "x"), put("claimed", "x"), put("taken over", "x")));
+      store.write(List.of(put("claimed", "x"), put("taken over", "x"), put("gone", "x")), of(11));
+      store.write(List.of(put("written", "x"), put("corrected", "x")), of(13));
+      store.write(List.of(put("corrected", "y"), Change.delete("gone")));
+      Position horizon = store.position();
+      assertThat(store.write(List.of(put("taken over", "x")), of(13)))
+          .containsExactly(new Receipt(3, false));
+      assertThat(store.erase("gone", horizon.sequence())).isEqualTo(1);
+      assertThat(store.retainFrom(horizon)).isTrue();
+    }
+    try (RecordStore store = office.open()) {
+      assertThat(StoreFixture.scan(store.at(store.position())))
+          .extracting(version -> version.id() + " " + store.sourceOf(version.sequence()))
+          .containsExactly("by hand 0", "claimed 11", "taken over 13", "written 13", "corrected 0");
+    }
+  }
+
+  @Test
+  void aSourceNeitherReplacesNorDeletesNorClaimsAnothersVersion() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("a", "x")), of(11));
+      var guard = new WriteGuard(OptionalLong.empty(), () -> false, 1, 13, Set.of(11L));
+      assertThat(store.write(List.of(put("a", "x"), put("a", "y"), Change.delete("a")), guard))
+          .containsOnly(new Receipt(1, false, true));
+    }
+  }
+
+  private static WriteGuard under(long token) {
+    return new WriteGuard(
+        OptionalLong.of(token), () -> false, Long.MAX_VALUE, WriteGuard.NO_SOURCE, Set.of());
+  }
+
+  private static WriteGuard of(long source) {
+    return new WriteGuard(OptionalLong.empty(), () -> false, Long.MAX_VALUE, source, Set.of());
+  }
+}

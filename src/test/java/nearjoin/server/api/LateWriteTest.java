@@ -1,0 +1,150 @@
+package nearjoin.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Guard;
+import nearjoin.client.OfficeClient;
+import nearjoin.client.Target;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A write that comes late, or rests on an old look at the office, undoes no other. */
+class LateWriteTest {
+  private static final Target RECORD = Target.of("offices", "north", "records", "7");
+
+  private LoneOffice north;
+  private ClusterClient client;
+  private OfficeClient office;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    north = new LoneOffice(folder, "north");
+    client = north.client();
+    office = client.office("north");
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    north.close();
+  }
+
+  @Test
+  void aWriteUnderAnOlderTokenDoesNotLandOnALaterOne() throws Exception {
+    String token =
+        office
+            .connection()
+            .send("POST", Target.of("offices", "north", "fencing-tokens"), Map.of())
+            .path("fencing_token")
+            .asText();
+    office.put("7", bytes("{\"text\":\"corrected\"}"));
+
+    Target late = RECORD.with("fencing_token", token);
+    assertThatThrownBy(() -> office.connection().send("PUT", late, Map.of("text", "first")))
+        .hasMessageContaining("A later write came first");
+    assertThat(north.records()).containsEntry("7", "{\"text\":\"corrected\"}");
+  }
+
+  @Test
+  void aWriteWithoutATokenIsDroppedOnceItsClientHasGone() throws Exception {
+    north.pause();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+      socket.getOutputStream().write(put("{}", "keep-alive"));
+      socket.shutdownOutput();
+      north.resume();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("SUPERSEDED");
+    }
+    assertThat(north.records()).isEmpty();
+  }
+
+  @Test
+  void lookingForTheEndOfAConnectionLosesNoPipelinedRequest() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+      // Together they are more than the server reads at once.
+      for (int i = 0; i < 100; i++) {
+        String body = "{\"text\":\"%d %s\"}".formatted(i, LoneOffice.filler(i));
+        socket.getOutputStream().write(put(body, i < 99 ? "keep-alive" : "close"));
+      }
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .endsWith("{\"changed\":1,\"sequence\":100}");
+    }
+  }
+
+  @Test
+  void clientsThatWriteTheSameRecordsAtOnceAllFinish() throws Exception {
+    List<Callable<OfficeClient.Saved>> writers =
+        IntStream.range(0, 4)
+            .<Callable<OfficeClient.Saved>>mapToObj(
+                writer -> () -> office.write(lines(5_000, "by " + writer)))
+            .toList();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<OfficeClient.Saved> saved : threads.invokeAll(writers)) {
+        assertThat(saved.get().lines()).isEqualTo(5_000);
+      }
+    }
+    assertThat(north.records()).hasSize(5_000);
+  }
+
+  @Test
+  void guardedWritesLeaveWhatWasWrittenSinceTheirClientLooked() throws Exception {
+    office.write(lines(4, "old"));
+    Guard guard = Guard.after(office.size());
+    office.put("1", bytes("{\"text\":\"by hand\"}"));
+    office.put("3", bytes("{\"text\":\"by hand\"}"));
+
+    assertThat(office.under(guard).write(lines(2, "new")).changed()).isEqualTo(1);
+    assertThat(office.under(guard).delete(List.of("2", "3")).changed()).isEqualTo(1);
+
+    assertThat(guard.left()).isEqualTo(2);
+    assertThat(guard.leftIds()).containsExactly("1", "3");
+    assertThat(north.records().toString())
+        .isEqualTo("{0={\"text\":\"new\"}, 1={\"text\":\"by hand\"}, 3={\"text\":\"by hand\"}}");
+  }
+
+  @Test
+  void guardedWritesAreRefusedByAnOfficeWithAnotherHistory(@TempDir Path folder) throws Exception {
+    office.write(lines(2, "one history"));
+    Guard guard = Guard.after(office.size());
+    try (LoneOffice restored = new LoneOffice(folder, "north");
+        ClusterClient other = restored.client()) {
+      other.office("north").write(lines(2, "another"));
+      assertThatThrownBy(() -> other.office("north").under(guard).delete(List.of("0")))
+          .hasMessageContaining("gone back");
+      assertThat(restored.records()).hasSize(2);
+    }
+  }
+
+  private byte[] put(String body, String connection) throws IOException {
+    return bytes(
+        "PUT %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(RECORD, north.secret(), connection, body.length(), body));
+  }
+
+  private static byte[] lines(int count, String text) {
+    return bytes(
+        IntStream.range(0, count)
+            .mapToObj(id -> "{\"id\":%d,\"text\":\"%s\"}\n".formatted(id, text))
+            .collect(Collectors.joining()));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
