@@ -52,6 +52,11 @@ public final class FileOptionsMixin {
   boolean escapes;
 
   @Option(
+      names = "--all-rows",
+      description = "CSV rows that look like totals, or like another header, are records.")
+  boolean allRows;
+
+  @Option(
       names = "--last-wins",
       description = "Keep the last record of an id that a file repeats, instead of refusing it.")
   boolean lastWins;
@@ -65,7 +70,7 @@ public final class FileOptionsMixin {
         delimiter == null ? CsvOptions.DEFAULT.delimiters() : List.of(delimiter);
     return new FileOptions(
         rows.options(rowNumbers),
-        new CsvOptions(delimiters, columns, quotes, escapes),
+        new CsvOptions(delimiters, columns, quotes, escapes, allRows),
         encoding,
         lastWins);
   }

@@ -51,6 +51,13 @@ final class RowOptionsMixin {
       description = "Whether 03/04/2019 is in April or in March.")
   CellRules.@Nullable DateOrder dates;
 
+  @Option(
+      names = "--date-columns",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The columns to which --dates applies. Default: all but the id's.")
+  List<String> dateColumns = List.of();
+
   @Option(names = "--decimal-comma", description = "Read 1.250 as 1250, and 1,250 as 1.25.")
   boolean decimalComma;
 
@@ -67,11 +74,14 @@ final class RowOptionsMixin {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Give only one of --id-column, --key and --row-numbers.");
     }
+    if (dates == null && !dateColumns.isEmpty()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "--date-columns needs --dates.");
+    }
     List<List<String>> keys =
         numberRows || !key.isEmpty() ? List.of(key) : idColumns.stream().map(List::of).toList();
     return new RowOptions(
         new IdRule(keys.isEmpty() ? IdRule.DEFAULT.keys() : keys, idPrefix),
         excluded,
-        new CellRules(nulls, dates, decimalComma, zerosStripped));
+        new CellRules(nulls, dates, dateColumns, decimalComma, zerosStripped));
   }
 }

@@ -54,7 +54,7 @@ class LoadFormatsTest {
           csv   » id,who,via¶1,Ines,NULL¶2,Omar,-                » --null NULL,-
           tsv   » id\twho\tvia¶1\tInes\\n\t\\N¶2\tOmar\t\\N       » --escapes
           jsonl » {'no':1,'who':'Ines'}¶{'no':'2','who':'Omar'}  » --id-column no
-          jsonl » {'id':1,'who':'Ines'}¶{'id':2,'who':'Omar'}    » --id-column parcel
+          jsonl » {'id':1,'who':'Ines'}¶{'id':2,'who':'Omar'}    » --id-column parcel --id-column id
           json  » [{'id':1,'who':'Ines'},{'id':2,'who':'Omar'}]  »
           jsonl » [¶{'id':1,'who':'Ines'},¶{'id':2,'who':'Omar'}¶] »
           jsonl » {¶ 'id':1,¶ 'who':'Ines'¶}¶{'id':2,¶'who':'Omar'} »

@@ -1,12 +1,14 @@
 package nearjoin.client.ingest;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -15,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** How the rows of a table become records: some columns are the id, and the others are fields. */
 public final class Columns {
-  private record Field(int column, String name, boolean stripZeros) {}
+  private record Field(int column, String name, CellRules rules) {}
 
   private final List<String> names;
   private final RowOptions options;
   private final List<Integer> key;
   private final List<Field> fields = new ArrayList<>();
   private final List<String> renamed = new ArrayList<>();
+
+  /** Key columns with a cell that the options would have changed in a field. */
+  private final Set<String> keptAsWritten = new ConcurrentSkipListSet<>();
 
   /** Names that are missing or taken are made up, since a field's name counts for nothing. */
   public Columns(List<String> names, RowOptions options) {
@@ -32,14 +37,12 @@ public final class Columns {
     Set<String> taken = new HashSet<>(Set.of(ValidRecord.ID));
     for (int column = 0; column < names.size(); column++) {
       String wanted = names.get(column).isEmpty() ? "column " + (column + 1) : names.get(column);
-      String free = wanted;
-      for (int copy = 2; !taken.add(free); copy++) {
-        free = wanted + " (" + copy + ")";
-      }
+      String free = freeName(wanted, taken);
+      taken.add(free);
       if (!key.contains(column)
           && !isAmong(wanted, options.excluded())
           && !isAmong(free, options.excluded())) {
-        fields.add(new Field(column, free, isAmong(wanted, options.cells().zerosStripped())));
+        fields.add(new Field(column, free, options.cells().in(wanted)));
         if (!free.equals(wanted)) {
           renamed.add(free);
         }
@@ -52,6 +55,11 @@ public final class Columns {
     return key.contains(column) || fields.stream().anyMatch(field -> field.column == column);
   }
 
+  /** The columns that make the id; none for numbered rows. */
+  List<Integer> key() {
+    return key;
+  }
+
   /** The id's column, or the first of them; for numbered rows, the first of all. */
   int firstOfKey() {
     return key.isEmpty() ? 0 : key.getFirst();
@@ -59,7 +67,7 @@ public final class Columns {
 
   /** The columns that the options name, but that the table lacks. */
   public List<String> lacking() {
-    return Stream.concat(options.excluded().stream(), options.cells().zerosStripped().stream())
+    return options.namedColumns().stream()
         .filter(
             name ->
                 !isAmong(name.replaceFirst(" \\([0-9]+\\)$", ""), names) && !isAmong(name, names))
@@ -73,10 +81,21 @@ public final class Columns {
             "Columns whose names are taken are saved as '" + String.join("', '", renamed) + "'.");
   }
 
+  /** About the rows that have been read. */
+  List<String> notesOnKey() {
+    return keptAsWritten.stream()
+        .map(
+            """
+            '%s' is part of the id, so --null, --dates and --decimal-comma left it as written. \
+            Only --strip-zeros and --date-columns change an id."""
+                ::formatted)
+        .toList();
+  }
+
   /** The row's id, without spaces around its parts. Rows are numbered from 1. */
   public String id(List<? extends @Nullable Object> row, long number) {
     List<String> parts = new ArrayList<>(1);
-    key.forEach(column -> parts.add(Objects.toString(row.get(column), "").strip()));
+    key.forEach(column -> parts.add(keyPart(column, row.get(column))));
     return options.id().id(key.isEmpty() ? List.of(Long.toString(number)) : parts);
   }
 
@@ -86,7 +105,9 @@ public final class Columns {
     for (Field field : fields) {
       Object value = row.get(field.column);
       if (value instanceof String cell) {
-        value = options.cells().apply(cell, field.stripZeros);
+        value = field.rules.apply(cell);
+      } else if (value != null && !field.rules.equals(CellRules.NONE)) {
+        value = JsonText.withStrings(value, field.rules::apply);
       }
       if (value != null && !value.equals("")) {
         record.putPOJO(field.name, value);
@@ -95,11 +116,30 @@ public final class Columns {
     return ValidRecord.parse(id, Json.bytes(record));
   }
 
+  /** The name itself, or if that is taken, {@code name (2)} and so on. */
+  static String freeName(String wanted, Set<String> taken) {
+    String free = wanted;
+    for (int copy = 2; taken.contains(free); copy++) {
+      free = wanted + " (" + copy + ")";
+    }
+    return free;
+  }
+
+  private String keyPart(int column, @Nullable Object value) {
+    String cell = Objects.toString(value, "").strip();
+    CellRules rules = options.cells().in(names.get(column));
+    String part = rules.byName().apply(cell);
+    if (!part.equals(rules.apply(cell))) {
+      keptAsWritten.add(names.get(column));
+    }
+    return part;
+  }
+
+  /** Letter case counts only between columns that differ in nothing else. */
   private int onlyColumn(String name) {
+    Predicate<String> wanted = names.contains(name) ? name::equals : name::equalsIgnoreCase;
     int[] matches =
-        IntStream.range(0, names.size())
-            .filter(at -> names.get(at).equalsIgnoreCase(name))
-            .toArray();
+        IntStream.range(0, names.size()).filter(at -> wanted.test(names.get(at))).toArray();
     if (matches.length != 1) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
@@ -109,7 +149,7 @@ public final class Columns {
     return matches[0];
   }
 
-  private static boolean isAmong(String name, List<String> names) {
+  static boolean isAmong(String name, Collection<String> names) {
     return names.stream().anyMatch(name::equalsIgnoreCase);
   }
 }

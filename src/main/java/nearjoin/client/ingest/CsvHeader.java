@@ -69,16 +69,11 @@ record CsvHeader(char delimiter, long line, List<String> names) {
   private static Optional<CsvHeader> choose(List<CsvHeader> rows, FileOptions options) {
     List<String> given = options.csv().columns();
     if (!given.isEmpty()) {
-      return rows.stream()
-          .filter(row -> row.names.size() == given.size())
-          .min(comparingLong(CsvHeader::line))
-          .map(row -> new CsvHeader(row.delimiter, 0, given));
+      return new TableStart(rows).ofColumns(given);
     }
     IdRule id = options.rows().id();
     if (id.numbersRows()) {
-      return rows.stream()
-          .filter(row -> row.filled() > 1 || rows.stream().allMatch(other -> other.filled() < 2))
-          .min(comparingLong(CsvHeader::line).thenComparingLong(row -> -row.filled()));
+      return new TableStart(rows).ofNumberedRows();
     }
     List<CsvHeader> naming =
         rows.stream()
@@ -105,8 +100,12 @@ record CsvHeader(char delimiter, long line, List<String> names) {
     return this;
   }
 
-  private long filled() {
-    return names.stream().filter(name -> !name.isEmpty()).count();
+  long filled() {
+    return filled(names);
+  }
+
+  static long filled(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isEmpty()).count();
   }
 
   private static CsvHeader unambiguousFirst(List<CsvHeader> naming) {

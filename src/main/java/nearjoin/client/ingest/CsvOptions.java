@@ -9,11 +9,16 @@ import org.apache.commons.csv.CSVFormat;
  * @param delimiters those that a file may have
  * @param columns the names of the columns, if files have no header
  * @param escapes whether tab-separated files write {@code \n} for a line break, as databases do
+ * @param allRows whether rows that look like totals or like another header are records
  */
 public record CsvOptions(
-    List<Character> delimiters, List<String> columns, Quotes quotes, boolean escapes) {
+    List<Character> delimiters,
+    List<String> columns,
+    Quotes quotes,
+    boolean escapes,
+    boolean allRows) {
   public static final CsvOptions DEFAULT =
-      new CsvOptions(List.of(',', ';', '\t', '|'), List.of(), Quotes.CHECKED, false);
+      new CsvOptions(List.of(',', ';', '\t', '|'), List.of(), Quotes.CHECKED, false, false);
 
   /** What a double quote means. */
   public enum Quotes {
@@ -27,11 +32,15 @@ public record CsvOptions(
     NONE
   }
 
+  boolean hasEscapes(char delimiter) {
+    return escapes && delimiter == '\t';
+  }
+
   CSVFormat format(char delimiter) {
     CSVFormat.Builder format =
         CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true);
-    if (escapes && delimiter == '\t') {
-      return format.setQuote(null).setEscape('\\').setNullString("\\N").get();
+    if (hasEscapes(delimiter)) {
+      return format.setQuote(null).setEscape('\\').get();
     }
     return (quotes == Quotes.NONE ? format.setQuote(null) : format).get();
   }

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.regex.Pattern;
 import nearjoin.client.ingest.CsvRows.Row;
+import nearjoin.client.ingest.Decoration.Kind;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
@@ -16,25 +17,37 @@ import org.jspecify.annotations.Nullable;
 final class CsvReader implements EntryReader<ValidRecord> {
   private static final int MAX_FOOTER_ROWS = 5;
   private static final Pattern ESCAPE = Pattern.compile("\\\\[nrt\\\\]");
+  private static final String IF_A_RECORD = " If it is a record, add --all-rows.";
+  private static final String MAY_BE_TOTAL =
+      "The row may be a total or a remark. If it is, remove it." + IF_A_RECORD;
+
+  private record Sorted(Row row, Kind kind) {}
 
   private final CsvHeader header;
   private final Columns columns;
+  private final Decoration decoration;
   private final CsvRows rows;
   private final List<String> notes = new ArrayList<>();
-  private final Deque<Row> records = new ArrayDeque<>();
 
-  /** Rows that are footers if no record follows them. */
-  private final Deque<Row> inDoubt = new ArrayDeque<>();
+  /** Records, and rows that are refused. */
+  private final Deque<Row> entries = new ArrayDeque<>();
+
+  /** Rows whose meaning depends on whether a record follows them. */
+  private final Deque<Sorted> inDoubt = new ArrayDeque<>();
 
   private final List<Long> footers = new ArrayList<>();
+  private final List<List<String>> titles = new ArrayList<>();
   private final long firstTitleLine;
-  private boolean hasTitle;
+  private final boolean allRows;
+  private @Nullable Row lastRecord;
   private boolean watchesEscapes;
   private long count;
 
   CsvReader(EncodedFile file, CsvHeader header, FileOptions options) throws IOException {
     this.header = header;
     columns = new Columns(header.names(), options.rows());
+    allRows = options.csv().allRows();
+    decoration = new Decoration(header.names(), columns, allRows);
     firstTitleLine = CsvHeader.SEP_LINE.matcher(file.head(8)).lookingAt() ? 2 : 1;
     watchesEscapes = header.delimiter() == '\t' && !options.csv().escapes();
     notes.addAll(columns.notes());
@@ -44,15 +57,17 @@ final class CsvReader implements EntryReader<ValidRecord> {
 
   @Override
   public @Nullable Entry<ValidRecord> next() throws IOException {
-    while (records.isEmpty()) {
+    while (entries.isEmpty()) {
       Row row = rows.next();
-      if (row == null) {
-        dropFooters();
+      if (row != null) {
+        sort(row);
+      } else if (inDoubt.isEmpty()) {
         return null;
+      } else {
+        endTable();
       }
-      sort(row);
     }
-    Row row = records.remove();
+    Row row = entries.remove();
     long number = ++count;
     int chars = row.cells().size() + row.cells().stream().mapToInt(String::length).sum();
     return new Entry<>(row.line(), chars, () -> parse(row, number));
@@ -64,9 +79,15 @@ final class CsvReader implements EntryReader<ValidRecord> {
   }
 
   @Override
+  public IdSource idSource() {
+    return IdSource.NAMED_COLUMN;
+  }
+
+  @Override
   public List<String> notes() {
     List<String> all = new ArrayList<>(notes);
-    if (hasTitle) {
+    all.addAll(columns.notesOnKey());
+    if (!titles.isEmpty()) {
       all.add("What stands above the header on line " + header.line() + " is not loaded.");
     }
     footers.forEach(
@@ -83,26 +104,77 @@ final class CsvReader implements EntryReader<ValidRecord> {
 
   private void sort(Row row) {
     if (row.line() < Math.max(header.line(), firstTitleLine)) {
-      hasTitle |= row.line() >= firstTitleLine;
-    } else if (row.cells().equals(header.names())) {
-      // Files that were joined end to end repeat the header, which is no record.
-      dropFooters();
-    } else if (Decoration.mayBeFooter(row.cells(), header.names().size(), columns.firstOfKey())) {
-      inDoubt.add(row);
-      if (inDoubt.size() > MAX_FOOTER_ROWS) {
-        records.add(inDoubt.remove());
+      if (row.line() >= firstTitleLine) {
+        titles.add(row.cells());
       }
-    } else if (!Decoration.isRule(row.cells())) {
-      records.addAll(inDoubt);
-      inDoubt.clear();
-      records.add(row);
-      noteEscapes(row);
+      return;
+    }
+    // Files that were joined end to end repeat their titles and their header.
+    Kind kind = !allRows && titles.contains(row.cells()) ? Kind.RULE : decoration.of(row.cells());
+    switch (kind) {
+      case RULE -> {}
+      case REPEATED_HEADER -> {
+        refuseAnyTitleBefore(row);
+        endTable();
+      }
+      case OTHER_HEADER ->
+          refuse(
+              row,
+              "The row looks like a header with other columns. Load each table from its own file."
+                  + IF_A_RECORD);
+      case UNCLEAR -> refuse(row, MAY_BE_TOTAL);
+      case FOOTER, UNCLEAR_IF_LAST -> {
+        inDoubt.add(new Sorted(row, kind));
+        if (inDoubt.size() > MAX_FOOTER_ROWS) {
+          placeAmongRecords(inDoubt.remove());
+        }
+      }
+      case RECORD -> {
+        inDoubt.forEach(this::placeAmongRecords);
+        inDoubt.clear();
+        entries.add(row);
+        lastRecord = row;
+        noteEscapes(row);
+      }
     }
   }
 
-  private void dropFooters() {
-    inDoubt.forEach(row -> footers.add(row.line()));
+  private void placeAmongRecords(Sorted doubtful) {
+    if (doubtful.kind == Kind.FOOTER) {
+      refuse(doubtful.row, MAY_BE_TOTAL);
+    } else {
+      entries.add(doubtful.row);
+    }
+  }
+
+  private void endTable() {
+    for (Sorted last : inDoubt) {
+      if (last.kind == Kind.FOOTER) {
+        footers.add(last.row.line());
+      } else {
+        refuse(last.row, MAY_BE_TOTAL);
+      }
+    }
     inDoubt.clear();
+    lastRecord = null;
+  }
+
+  /** A later file's title may differ from the first's, as by its date. */
+  private void refuseAnyTitleBefore(Row repeatedHeader) {
+    if (!allRows
+        && lastRecord != null
+        && !titles.isEmpty()
+        && CsvHeader.filled(lastRecord.cells())
+            <= titles.stream().mapToLong(CsvHeader::filled).max().orElseThrow()) {
+      refuse(
+          lastRecord,
+          "The row may be a title of the header on line %d. If it is, remove it.%s"
+              .formatted(repeatedHeader.line(), IF_A_RECORD));
+    }
+  }
+
+  private void refuse(Row row, String reason) {
+    entries.add(new Row(row.line(), List.of(), new NearjoinException(ErrorCode.BAD_INPUT, reason)));
   }
 
   private void noteEscapes(Row row) {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import nearjoin.common.error.NearjoinException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -22,6 +23,9 @@ final class CsvRows implements Closeable {
    */
   record Row(long line, List<String> cells, @Nullable NearjoinException fault) {}
 
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?s)(?<null>(?<![^\t])\\\\N(?![^\t\r\n]))|\\\\.");
+
   private final TextFile file;
   private final LineFeed feed;
   private final CSVFormat format;
@@ -33,9 +37,11 @@ final class CsvRows implements Closeable {
 
   CsvRows(TextFile file, char delimiter, CsvOptions options) throws IOException {
     this.file = file;
-    feed = new LineFeed(file);
     format = options.format(delimiter);
     strayQuotes = new StrayQuotes(delimiter, options.quotes());
+    feed =
+        new LineFeed(
+            file, options.hasEscapes(delimiter) ? CsvRows::undoOtherEscapes : strayQuotes::observe);
     parser = format.parse(feed);
     rows = parser.iterator();
   }
@@ -92,10 +98,27 @@ final class CsvRows implements Closeable {
     }
   }
 
+  /** The parser knows neither {@code \v} nor {@code \0}, and takes {@code \\N} for a null too. */
+  private static void undoOtherEscapes(StringBuilder line) {
+    if (line.indexOf("\\") >= 0) {
+      String undone =
+          ESCAPE
+              .matcher(line)
+              .replaceAll(
+                  found ->
+                      switch (found.group()) {
+                        case "\\v" -> "\u000b";
+                        case "\\0" -> "\0";
+                        default -> found.group("null") == null ? "$0" : " ";
+                      });
+      line.replace(0, line.length(), undone);
+    }
+  }
+
   private Row row(List<String> cells, @Nullable NearjoinException fault) {
     List<String> stripped = new ArrayList<>(cells.size());
     if (fault == null) {
-      cells.forEach(cell -> stripped.add(cell == null ? "" : TextFile.withoutPadding(cell)));
+      cells.forEach(cell -> stripped.add(TextFile.withoutPadding(cell)));
     }
     return new Row(line, stripped, fault);
   }

@@ -3,7 +3,9 @@ package nearjoin.client.ingest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a file into entries: its records, or its ids. Empty lines are no entries. */
@@ -15,11 +17,29 @@ interface EntryReader<T> extends Closeable {
    */
   record Entry<T>(long line, int chars, Supplier<T> parser) {}
 
+  /** Where a file's records get their ids. */
+  enum IdSource {
+    UNKNOWN,
+    NAMED_COLUMN,
+    /** JSON records that have an {@code id}, but not the field that the options name. */
+    OWN_ID
+  }
+
   /** Null at the end. After a refusal here, the rest of the file is unreadable. */
   @Nullable Entry<T> next() throws IOException;
 
   /** Where the entry last asked for starts, counted from 1. */
   long line();
+
+  /** Known once the first entry is read. */
+  default IdSource idSource() {
+    return IdSource.UNKNOWN;
+  }
+
+  /** What is wrong though no entry shows it, once all is read. */
+  default Optional<NearjoinException> faultOfTheWhole() {
+    return Optional.empty();
+  }
 
   /** What the user may not have meant, once all is read. */
   default List<String> notes() {

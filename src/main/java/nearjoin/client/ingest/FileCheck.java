@@ -2,13 +2,15 @@ package nearjoin.client.ingest;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 
 /** The first pass over an office's files. It counts, and finds faults and repeated ids. */
-final class FileCheck implements OfficeFiles.Listener {
-  private final OfficeFiles files;
+final class FileCheck implements OfficeInput.Listener {
+  private final OfficeInput input;
+  private final DateColumns dates;
   private final FileOptions options;
   private final LongAdder progress;
   private final Findings faults = new Findings();
@@ -23,19 +25,29 @@ final class FileCheck implements OfficeFiles.Listener {
   private final ValueSurvey survey = new ValueSurvey();
   private long records;
   private long deletions;
+  private boolean keptOwnIds;
 
   /** What the pass found. */
   record Result(
-      long records, long deletions, Findings faults, Findings notes, ValueSurvey survey) {}
+      long records,
+      long deletions,
+      Findings faults,
+      Findings notes,
+      ValueSurvey survey,
+      boolean keptOwnIds) {}
 
-  FileCheck(OfficeFiles files, FileOptions options, LongAdder progress) {
-    this.files = files;
-    this.options = options;
+  private FileCheck(OfficeInput input, LongAdder progress) {
+    this.input = input;
+    options = input.options();
+    dates = new DateColumns(options.rows().cells());
     this.progress = progress;
   }
 
-  Result result() {
-    return new Result(records, deletions, faults, notes, survey);
+  static Result of(OfficeInput input, LongAdder progress) throws IOException, InterruptedException {
+    FileCheck check = new FileCheck(input, progress);
+    input.visit(check);
+    return new Result(
+        check.records, check.deletions, check.faults, check.notes, check.survey, check.keptOwnIds);
   }
 
   @Override
@@ -43,11 +55,12 @@ final class FileCheck implements OfficeFiles.Listener {
     records++;
     survey.add(record);
     progress.increment();
+    dates.add(record, line).forEach(fault -> faults.add(place(line) + fault));
     long hash = Hashing.komihash5_0().hashCharsToLong(record.id());
     if (!firstLines.putIfAbsent(hash, (int) line)) {
       String repeat =
-          "%s:%d: The id '%s' is on line %d too."
-              .formatted(files.records(), line, record.id(), firstLines.get(hash));
+          "%sThe id '%s' is on line %d too."
+              .formatted(place(line), record.id(), firstLines.get(hash));
       if (record.id().matches(".*[0-9][.,][0-9]+E\\+[0-9]+")) {
         faults.add(repeat + " A spreadsheet has rounded the ids. Export them again, as text.");
       } else if (options.lastRepeatWins()) {
@@ -78,5 +91,14 @@ final class FileCheck implements OfficeFiles.Listener {
   @Override
   public void note(String note) {
     notes.add(note);
+  }
+
+  @Override
+  public void keptOwnIds() {
+    keptOwnIds = true;
+  }
+
+  private String place(long line) {
+    return input.files().getFirst().path() + ":" + line + ": ";
   }
 }

@@ -14,4 +14,28 @@ public record FileOptions(
     RowOptions rows, CsvOptions csv, Charset encoding, boolean lastRepeatWins) {
   public static final FileOptions DEFAULT =
       new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, UTF_8, false);
+
+  /** Goes into the digests under which offices remember loads, so it must never change. */
+  String digestText() {
+    CellRules cells = rows.cells();
+    return """
+        FileOptions[rows=RowOptions[id=IdRule[keys=%s, prefix=%s], excluded=%s, \
+        cells=CellRules[nulls=%s, dates=%s, decimalComma=%s, zerosStripped=%s]], \
+        csv=CsvOptions[delimiters=%s, columns=%s, quotes=%s, escapes=%s], \
+        encoding=%s, lastRepeatWins=%s]"""
+        .formatted(
+            rows.id().keys(),
+            rows.id().prefix(),
+            rows.excluded(),
+            cells.nulls(),
+            cells.dates(),
+            cells.decimalComma(),
+            cells.zerosStripped(),
+            csv.delimiters(),
+            csv.columns(),
+            csv.quotes(),
+            csv.escapes(),
+            encoding,
+            lastRepeatWins);
+  }
 }

@@ -22,6 +22,10 @@ public record IdRule(List<List<String>> keys, String prefix) {
         .findFirst();
   }
 
+  boolean names(String column) {
+    return keys.stream().anyMatch(key -> Columns.isAmong(column, key));
+  }
+
   boolean numbersRows() {
     return keys.contains(List.<String>of());
   }

@@ -1,14 +1,14 @@
 package nearjoin.client.ingest;
 
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -19,33 +19,28 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
       Pattern.compile(
           "\\s*(\\[|\\{([^\r\n]*[{\\[,])?[ \t]*[\r\n]+\\s*[\"\\]}]|\\{[^\r\n]*\\[[ \t]*[\r\n])");
 
-  /** Its type may come after its features, and so beyond the head. */
-  private static final Pattern COLLECTION =
-      Pattern.compile(
-          "\"type\"\\s*:\\s*\"FeatureCollection\"|\"features\"\\s*:\\s*\\[\\s*\\{[^\\]]*\"(geometry|properties)\"");
-
   private final TextFile file;
   private final JsonParser parser;
+  private final JsonOutlines outlines;
   private final JsonRecords records;
-  private final boolean geoJson;
+  private boolean atStart = true;
   private long line = 1;
 
   JsonDocumentReader(EncodedFile source, JsonRecords records) throws IOException {
-    geoJson = COLLECTION.matcher(source.head(HEAD_CHARS)).find();
-    file = source.open();
     this.records = records;
+    file = source.open();
     parser = JsonText.FACTORY.createParser(file);
+    outlines = new JsonOutlines(source);
   }
 
   /** Lines are read by another reader, which can go on after a bad one. */
   static boolean isNeededFor(EncodedFile file) throws IOException {
-    String head = file.head(HEAD_CHARS);
-    return NOT_LINES.matcher(head).lookingAt() || COLLECTION.matcher(head).find();
+    return NOT_LINES.matcher(file.head(HEAD_CHARS)).lookingAt()
+        || JsonOutlines.beginsWithCollection(file);
   }
 
   static boolean showsRecords(EncodedFile file) throws IOException {
-    String head = file.head(HEAD_CHARS);
-    return head.contains("\"id\"") || COLLECTION.matcher(head).find();
+    return file.head(HEAD_CHARS).contains("\"id\"") || JsonOutlines.beginsWithCollection(file);
   }
 
   @Override
@@ -53,6 +48,7 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
     try {
       for (JsonToken token = advance(); token != null; token = advance()) {
         String text = recordAt(token);
+        atStart = false;
         if (text != null) {
           return new Entry<>(line, text.length(), records.parserOf(text, file));
         }
@@ -60,11 +56,12 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
       return null;
     } catch (JsonProcessingException e) {
       // The parser's own message may quote a value.
-      line = parser.currentLocation().getLineNr();
+      JsonLocation place = Objects.requireNonNullElse(e.getLocation(), parser.currentLocation());
+      line = place.getLineNr();
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "The file is not valid JSON near column %d, or has a field's name twice."
-              .formatted(parser.currentLocation().getColumnNr()));
+              .formatted(place.getColumnNr()));
     }
   }
 
@@ -75,7 +72,9 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
 
   @Override
   public void close() throws IOException {
-    parser.close();
+    try (outlines) {
+      parser.close();
+    }
   }
 
   private @Nullable JsonToken advance() throws IOException {
@@ -89,33 +88,40 @@ final class JsonDocumentReader implements EntryReader<ValidRecord> {
   private @Nullable String recordAt(JsonToken token) throws IOException {
     boolean outermost = parser.getParsingContext().getNestingDepth() == 1;
     if (token == JsonToken.FIELD_NAME) {
-      parser.nextToken();
-      parser.skipChildren();
+      // A member of a collection. Its features are streamed, and all else is passed over.
+      boolean features = parser.currentName().equals(GeoJson.FEATURES);
+      if (parser.nextToken() != JsonToken.START_ARRAY && features) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT, "The features of a GeoJSON collection must be an array.");
+      } else if (!features) {
+        parser.skipChildren();
+      }
       return null;
     }
     if (token.isStructEnd() || (token == JsonToken.START_ARRAY && outermost)) {
       return null;
     }
-    return token == JsonToken.START_OBJECT && outermost
-        ? objectUnlessCollection()
-        : JsonText.ofValue(parser);
-  }
-
-  /** In a collection, it stops before the first feature, so that the features are streamed. */
-  private @Nullable String objectUnlessCollection() throws IOException {
-    var members = Json.object();
-    boolean collection = false;
-    while (parser.nextToken() == JsonToken.FIELD_NAME) {
-      String name = parser.currentName();
-      if (parser.nextToken() == JsonToken.START_ARRAY
-          && name.equals("features")
-          && (collection || (geoJson && members.isEmpty()))) {
+    if (token == JsonToken.START_OBJECT && outermost) {
+      JsonOutlines.Outline outline = outlines.next();
+      if (outline.isCollection()) {
         return null;
       }
-      String value = JsonText.ofValue(parser);
-      collection |= value.equals("\"FeatureCollection\"");
-      members.putRawValue(name, new RawValue(value));
+      requireNoWrapper(outline);
     }
-    return Json.MAPPER.writeValueAsString(members);
+    return JsonText.ofValue(parser);
+  }
+
+  private void requireNoWrapper(JsonOutlines.Outline outline) {
+    if (atStart
+        && outline.last()
+        && outline.list() != null
+        && !GeoJson.FEATURE.equals(outline.type())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          """
+          The file is one object, with a list under '%.40s'. If the list holds the records, save \
+          it alone; if the object is one record, put it between [ and ]."""
+              .formatted(outline.list()));
+    }
   }
 }

@@ -2,132 +2,161 @@ package nearjoin.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.util.RawValue;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import nearjoin.client.ingest.EntryReader.IdSource;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Makes records of one file's JSON objects, whose members are treated as a table's columns. */
+/**
+ * Makes records of one file's JSON objects, whose members are treated as a table's columns. The
+ * first record settles which key the file has, as a header would, and every other must agree.
+ */
 final class JsonRecords {
-  private static final String FEATURE = "Feature";
+  private static final List<String> OWN_ID = List.of(ValidRecord.ID);
+  private static final int MAX_NOTES = 20;
 
-  private RowOptions options;
+  private final RowOptions options;
+
+  /** Last comes the records' own id, since --id-column may be meant for a folder's other files. */
+  private final List<List<String>> keys;
+
+  private final Set<String> unseenKeyParts = new ConcurrentSkipListSet<>();
+  private final Set<String> unseenFields = new ConcurrentSkipListSet<>();
+  private final Set<String> notes = new ConcurrentSkipListSet<>();
+  private @Nullable List<String> fileKey;
   private long count;
 
   JsonRecords(RowOptions options) {
     this.options = options;
+    keys = Stream.concat(options.id().keys().stream(), Stream.of(OWN_ID)).toList();
+    unseenFields.addAll(options.namedColumns());
   }
 
   /** Call it in the file's order. What it returns may run on any thread. */
   Supplier<ValidRecord> parserOf(String json, TextFile file) {
-    if (++count == 1) {
-      settleId(members(json));
+    if (fileKey == null) {
+      settleKey(json);
     }
-    long number = count;
-    RowOptions settled = options;
-    return () -> parse(file.requireValid(json), settled, number);
+    long number = ++count;
+    List<String> key = fileKey == null ? keys.getFirst() : fileKey;
+    return () -> parse(file.requireValid(json), key, number);
   }
 
-  /** A folder's CSV files may need --id-column while its JSON has an id. The first record tells. */
-  private void settleId(@Nullable Map<String, Object> first) {
-    if (first != null
-        && first.containsKey(ValidRecord.ID)
-        && options.id().keyAmong(List.copyOf(first.keySet())).isEmpty()) {
-      IdRule plain = new IdRule(IdRule.DEFAULT.keys(), options.id().prefix());
-      options = new RowOptions(plain, options.excluded(), options.cells());
+  IdSource idSource() {
+    if (fileKey == null) {
+      return IdSource.UNKNOWN;
+    }
+    return options.id().keys().contains(fileKey) ? IdSource.NAMED_COLUMN : IdSource.OWN_ID;
+  }
+
+  /** A record may leave out an empty part of its key. If all do, the name may be mistyped. */
+  Optional<NearjoinException> keyPartNeverSeen() {
+    return unseenKeyParts.stream()
+        .findFirst()
+        .map(part -> refusal("No record has the field '%s' that --key names.".formatted(part)));
+  }
+
+  List<String> notes() {
+    List<String> all = new ArrayList<>(notes);
+    if (count > 0) {
+      unseenFields.forEach(name -> all.add("No record has a field '" + name + "'."));
+    }
+    return all;
+  }
+
+  private void settleKey(String json) {
+    Map<String, Object> members = JsonText.members(json);
+    try {
+      if (members != null) {
+        GeoJson.flatten(members, options.id());
+        fileKey = keyOf(members.keySet()).orElse(null);
+      }
+    } catch (NearjoinException reportedWhenParsed) {
+      return;
+    }
+    if (fileKey != null && fileKey.size() > 1) {
+      unseenKeyParts.addAll(fileKey);
     }
   }
 
-  private static ValidRecord parse(String json, RowOptions options, long number) {
-    boolean asItIs =
-        options.equals(RowOptions.DEFAULT) && json.contains("\"id\"") && !json.contains(FEATURE);
-    Map<String, Object> members = asItIs ? null : members(json);
-    if (members == null
-        || (options.equals(RowOptions.DEFAULT)
-            && members.containsKey(ValidRecord.ID)
-            && !isFeature(json))) {
+  private ValidRecord parse(String json, List<String> key, long number) {
+    boolean plain = options.equals(RowOptions.DEFAULT);
+    boolean asItIs = plain && json.contains("\"id\"") && !json.contains(GeoJson.FEATURE);
+    Map<String, Object> members = asItIs ? null : JsonText.members(json);
+    if (members == null) {
       return ValidRecord.parse(json.getBytes(UTF_8));
     }
-    List<String> names = List.copyOf(members.keySet());
-    List<String> key = options.id().keyAmong(names).orElseThrow(() -> noId(options));
+    boolean feature = GeoJson.flatten(members, options.id());
+    if (plain && !feature && members.containsKey(ValidRecord.ID)) {
+      return ValidRecord.parse(json.getBytes(UTF_8));
+    }
+    List<String> own = keyOf(members.keySet()).orElseThrow(this::noId);
+    if (!own.equals(key)) {
+      throw refusal(
+          "The record's id would come from %s, but that of the file's first record from %s."
+              .formatted(own, key));
+    }
+    for (String part : key) {
+      if (Columns.isAmong(part, members.keySet())) {
+        unseenKeyParts.remove(part);
+      } else {
+        members.put(part, "");
+      }
+    }
+    return toRecord(members, key, number);
+  }
+
+  private ValidRecord toRecord(Map<String, Object> members, List<String> key, long number) {
+    IdRule id = new IdRule(List.of(key), options.id().prefix());
+    Columns columns =
+        new Columns(
+            List.copyOf(members.keySet()), new RowOptions(id, options.excluded(), options.cells()));
     List<Object> row = new ArrayList<>(members.values());
-    for (int at = 0; at < row.size(); at++) {
-      if (key.stream().anyMatch(names.get(at)::equalsIgnoreCase)) {
-        row.set(at, idPart(row.get(at)));
-      }
+    columns.key().forEach(column -> row.set(column, idPart(row.get(column))));
+    ValidRecord record = columns.toRecord(columns.id(row, number), row);
+    if (!unseenFields.isEmpty()) {
+      unseenFields.retainAll(columns.lacking());
     }
-    Columns columns = new Columns(names, options);
-    return columns.toRecord(columns.id(row, number), row);
-  }
-
-  /** Those of a GeoJSON feature are its id, its properties and its geometry. Null if malformed. */
-  private static @Nullable Map<String, Object> members(String json) {
-    Map<String, Object> members = ownMembers(json);
-    if (members != null
-        && isFeature(members)
-        && members.remove("properties") instanceof RawValue properties) {
-      members.remove("type");
-      members.remove("bbox");
-      Map<String, Object> inner = ownMembers(properties.rawValue().toString());
-      if (inner != null) {
-        inner.forEach(
-            (name, value) -> members.put(members.containsKey(name) ? name + " (2)" : name, value));
-      }
+    List<String> remarks = columns.notesOnKey();
+    if (!remarks.isEmpty() && notes.size() < MAX_NOTES) {
+      notes.addAll(remarks);
     }
-    return members;
+    return record;
   }
 
-  private static boolean isFeature(String json) {
-    Map<String, Object> members = ownMembers(json);
-    return members != null && isFeature(members);
-  }
-
-  private static boolean isFeature(Map<String, Object> members) {
-    return FEATURE.equals(members.get("type")) && members.get("properties") instanceof RawValue;
-  }
-
-  /** Text as a string, and any other value but null as JSON. */
-  private static @Nullable Map<String, Object> ownMembers(String json) {
-    Map<String, Object> members = new LinkedHashMap<>();
-    try (JsonParser parser = JsonText.FACTORY.createParser(json)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        return null;
-      }
-      while (parser.nextToken() == JsonToken.FIELD_NAME) {
-        String name = parser.currentName();
-        switch (parser.nextToken()) {
-          case VALUE_NULL -> members.put(name, "");
-          case VALUE_STRING -> members.put(name, parser.getText());
-          default -> members.put(name, new RawValue(JsonText.ofValue(parser)));
-        }
-      }
-      return parser.nextToken() == null ? members : null;
-    } catch (IOException e) {
-      return null;
-    }
+  /** The first of which the record has any part. */
+  private Optional<List<String>> keyOf(Collection<String> names) {
+    return keys.stream()
+        .filter(key -> key.isEmpty() || key.stream().anyMatch(it -> Columns.isAmong(it, names)))
+        .findFirst();
   }
 
   private static String idPart(Object value) {
-    String text = (value instanceof RawValue raw ? raw.rawValue() : value).toString();
+    String text = JsonText.plain(value);
     if (value instanceof RawValue && !text.matches("-?[0-9]+")) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, "An id is text or a whole number.");
+      throw refusal("An id is text or a whole number.");
     }
     return text;
   }
 
-  private static NearjoinException noId(RowOptions options) {
-    return new NearjoinException(
-        ErrorCode.BAD_INPUT,
+  private NearjoinException noId() {
+    return refusal(
         "The record has no field %s. Name the one that holds its id with --id-column."
             .formatted(options.id().wanted()));
+  }
+
+  private static NearjoinException refusal(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
   }
 }

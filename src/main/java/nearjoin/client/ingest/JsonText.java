@@ -6,9 +6,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Takes JSON apart without respelling its numbers, as a tree would. */
 final class JsonText {
@@ -23,6 +29,46 @@ final class JsonText {
 
   /** The value at which the parser stands. The parser ends on its last token. */
   static String ofValue(JsonParser parser) throws IOException {
+    return copy(parser, UnaryOperator.identity());
+  }
+
+  /** An object's members: text as a string, null as empty text, and all else as a RawValue. */
+  static @Nullable Map<String, Object> members(String json) {
+    Map<String, Object> members = new LinkedHashMap<>();
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return null;
+      }
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        String name = parser.currentName();
+        switch (parser.nextToken()) {
+          case VALUE_NULL -> members.put(name, "");
+          case VALUE_STRING -> members.put(name, parser.getText());
+          default -> members.put(name, new RawValue(ofValue(parser)));
+        }
+      }
+      return parser.nextToken() == null ? members : null;
+    } catch (IOException malformed) {
+      return null;
+    }
+  }
+
+  /** The text of one of {@link #members}. */
+  static String plain(Object member) {
+    return (member instanceof RawValue raw ? raw.rawValue() : member).toString();
+  }
+
+  /** Respells the strings in a value, at any depth. One that is emptied becomes null. */
+  static Object withStrings(Object value, UnaryOperator<String> respell) {
+    try (JsonParser parser = FACTORY.createParser(Json.MAPPER.writeValueAsString(value))) {
+      parser.nextToken();
+      return new RawValue(copy(parser, respell));
+    } catch (IOException refusedWithItsRecord) {
+      return value;
+    }
+  }
+
+  private static String copy(JsonParser parser, UnaryOperator<String> respell) throws IOException {
     StringWriter text = new StringWriter();
     try (JsonGenerator out = FACTORY.createGenerator(text)) {
       int depth = 0;
@@ -31,6 +77,9 @@ final class JsonText {
         depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
         if (token.isNumeric()) {
           out.writeNumber(parser.getText());
+        } else if (token == JsonToken.VALUE_STRING && parser.getTextLength() > 0) {
+          String respelt = respell.apply(parser.getText());
+          out.writeString(respelt.isEmpty() ? null : respelt);
         } else {
           out.copyCurrentEvent(parser);
         }

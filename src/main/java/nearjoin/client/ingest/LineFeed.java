@@ -2,6 +2,7 @@ package nearjoin.client.ingest;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.function.Consumer;
 
 /**
  * Hands a parser no more than one line at a time. A parser that gives up has then taken nothing of
@@ -9,6 +10,7 @@ import java.io.Reader;
  */
 final class LineFeed extends Reader {
   private final Reader text;
+  private final Consumer<StringBuilder> editor;
   private final char[] ahead = new char[1 << 14];
   private int aheadFrom;
   private int aheadTo;
@@ -17,7 +19,13 @@ final class LineFeed extends Reader {
   private long lines;
 
   LineFeed(Reader text) {
+    this(text, _ -> {});
+  }
+
+  /** {@code editor} may change each line before it is handed out. */
+  LineFeed(Reader text, Consumer<StringBuilder> editor) {
     this.text = text;
+    this.editor = editor;
   }
 
   /** How many lines have been begun. */
@@ -70,7 +78,8 @@ final class LineFeed extends Reader {
     if (last == '\r' && fill() && ahead[aheadFrom] == '\n') {
       line.append(ahead[aheadFrom++]);
     }
-    return true;
+    editor.accept(line);
+    return !line.isEmpty();
   }
 
   private boolean fill() throws IOException {

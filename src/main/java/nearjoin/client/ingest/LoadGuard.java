@@ -20,22 +20,21 @@ import nearjoin.records.sources.LoadedFiles;
 /** Stops a load that would undo later changes, or overwrite another table. */
 final class LoadGuard {
   private final OfficeClient office;
-  private final OfficeFiles files;
-  private final FileOptions options;
+  private final OfficeInput input;
   private final String digest;
   private long modifiedMillis;
 
-  LoadGuard(OfficeClient office, OfficeFiles files, FileOptions options) throws IOException {
+  LoadGuard(OfficeClient office, OfficeInput input) throws IOException {
     this.office = office;
-    this.files = files;
-    this.options = options;
+    this.input = input;
     // Under other options, the same bytes are other records.
     HashStream64 hash =
-        Hashing.xxh3_64().hashStream().putByteArray(options.toString().getBytes(UTF_8));
+        Hashing.xxh3_64().hashStream().putByteArray(input.options().digestText().getBytes(UTF_8));
     byte[] buffer = new byte[1 << 16];
-    for (Path file : files.paths()) {
+    for (PinnedFile pinned : input.files()) {
+      Path file = pinned.path();
       modifiedMillis = Math.max(modifiedMillis, Files.getLastModifiedTime(file).toMillis());
-      try (InputStream bytes = Files.newInputStream(file)) {
+      try (InputStream bytes = pinned.open()) {
         for (int count = bytes.read(buffer); count >= 0; count = bytes.read(buffer)) {
           hash.putBytes(buffer, 0, count);
         }
@@ -53,7 +52,7 @@ final class LoadGuard {
       return List.of();
     }
     ReplacementCheck check = new ReplacementCheck(office, earlier.isPresent());
-    files.read(options, check);
+    input.read(check);
     check.finish();
 
     List<String> notes = new ArrayList<>();

@@ -1,6 +1,8 @@
 package nearjoin.client.ingest;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -55,10 +57,11 @@ public final class Loader {
   /** Throws only if the folder as a whole is refused, and then nothing was saved. */
   public List<OfficeLoad> load(RecordFolder folder) throws InterruptedException {
     List<Callable<OfficeLoad>> tasks = new ArrayList<>();
+    NamedIdColumn idColumn = new NamedIdColumn(folder, options);
     folder.requireNoneLeftOut(cluster.offices());
     for (var entry : folder.offices().entrySet()) {
       OfficeClient client = clientOf(entry.getKey());
-      tasks.add(() -> loadOffice(entry.getKey(), entry.getValue(), client));
+      tasks.add(() -> loadOffice(entry.getKey(), entry.getValue(), client, idColumn));
     }
     try (ExecutorService threads = Executors.newFixedThreadPool(OFFICES_AT_ONCE)) {
       List<OfficeLoad> loads = new ArrayList<>();
@@ -82,22 +85,27 @@ public final class Loader {
     }
   }
 
-  private OfficeLoad loadOffice(String office, OfficeFiles files, OfficeClient client)
+  private OfficeLoad loadOffice(
+      String office, OfficeFiles files, OfficeClient client, NamedIdColumn idColumn)
       throws InterruptedException {
-    FileCheck.Result found = check(files);
-    if (found.faults().count() > 0) {
-      return OfficeLoad.refused(office, found);
-    }
-    spellings.add(office, found.survey());
-    if (found.records() + found.deletions() == 0) {
-      return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());
-    }
     try {
-      LoadGuard guard = new LoadGuard(client, files, options);
+      OfficeInput input = files.pin(options);
+      FileCheck.Result found = FileCheck.of(input, checked);
+      if (found.keptOwnIds() && found.faults().count() == 0) {
+        idColumn.explainLackIn(files, found);
+      }
+      if (found.faults().count() > 0) {
+        return OfficeLoad.refused(office, found);
+      }
+      spellings.add(office, found.survey());
+      if (found.records() + found.deletions() == 0) {
+        return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());
+      }
+      LoadGuard guard = new LoadGuard(client, input);
       List<String> notes = new ArrayList<>(forced ? List.of() : guard.check());
       try (Uploader uploader = new Uploader(client, saved::add)) {
         try {
-          send(files, uploader);
+          send(input, uploader);
         } catch (NearjoinException e) {
           return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), e);
         }
@@ -111,9 +119,9 @@ public final class Loader {
     }
   }
 
-  private void send(OfficeFiles files, Uploader uploader) throws InterruptedException {
+  private static void send(OfficeInput input, Uploader uploader) throws InterruptedException {
     try {
-      files.read(options, uploader);
+      input.read(uploader);
       uploader.finish();
     } catch (IOException e) {
       throw unreadable(e);
@@ -130,17 +138,14 @@ public final class Loader {
     }
   }
 
-  private FileCheck.Result check(OfficeFiles files) throws InterruptedException {
-    FileCheck check = new FileCheck(files, options, checked);
-    try {
-      files.visit(options, check);
-    } catch (IOException e) {
-      check.fault(unreadable(e));
-    }
-    return check.result();
-  }
-
   private static NearjoinException unreadable(IOException cause) {
-    return new NearjoinException(ErrorCode.DISK_FAILED, "A file cannot be read: " + cause, cause);
+    String reason =
+        switch (cause) {
+          case AccessDeniedException e -> e.getFile() + ": Permission denied";
+          case NoSuchFileException e -> e.getFile() + ": It has gone";
+          default -> cause.getMessage();
+        };
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT, "A file cannot be read. " + reason + ".", cause);
   }
 }

@@ -92,7 +92,17 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
     return extension(file).equals("json")
         && Files.isRegularFile(file)
         && all.stream().anyMatch(other -> extension(other).matches("jsonl|ndjson|csv|tsv"))
-        && !JsonDocumentReader.showsRecords(EncodedFile.of(file, StandardCharsets.UTF_8));
+        && !mayHoldRecords(file);
+  }
+
+  /** A file that cannot be read may, and its office's load will say what is wrong. */
+  private static boolean mayHoldRecords(Path json) throws IOException {
+    try {
+      return JsonDocumentReader.showsRecords(
+          EncodedFile.of(new PinnedFile(json), StandardCharsets.UTF_8));
+    } catch (NearjoinException e) {
+      return true;
+    }
   }
 
   /** Empty if the file is of no kind that can be loaded. */

@@ -1,6 +1,7 @@
 package nearjoin.client.ingest;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a user can say about the rows of a file or a database.
@@ -10,4 +11,11 @@ import java.util.List;
 public record RowOptions(IdRule id, List<String> excluded, CellRules cells) {
   public static final RowOptions DEFAULT =
       new RowOptions(IdRule.DEFAULT, List.of(), CellRules.NONE);
+
+  /** The columns that the options name, apart from the key. */
+  List<String> namedColumns() {
+    return Stream.of(excluded, cells.zerosStripped(), cells.dateColumns())
+        .flatMap(List::stream)
+        .toList();
+  }
 }

@@ -48,6 +48,10 @@ final class TextFile extends Reader {
     return piece.substring(0, end).strip();
   }
 
+  static boolean hasUndecodedBytes(String piece) {
+    return piece.contains(NOT_TEXT) && !UTF_8.newEncoder().canEncode(piece);
+  }
+
   void beginEntry() {
     entryChars = 0;
   }
@@ -59,10 +63,12 @@ final class TextFile extends Reader {
           ErrorCode.BAD_INPUT,
           "There is a zero byte within a value. If the whole file is UTF-16, add --encoding UTF-16LE.");
     }
-    if (piece.contains(NOT_TEXT) && !UTF_8.newEncoder().canEncode(piece)) {
+    if (hasUndecodedBytes(piece)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "These bytes are not %s text. Name the file's encoding, as in --encoding windows-1252."
+          """
+          These bytes are not %s text. Correct them, or if the whole file is in another encoding \
+          and has no byte order mark, name that, as in --encoding windows-1252."""
               .formatted(encoding));
     }
     return piece;

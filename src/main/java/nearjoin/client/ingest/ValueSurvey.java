@@ -6,8 +6,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import nearjoin.client.ingest.CellRules.DateOrder;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 
@@ -66,7 +67,8 @@ final class ValueSurvey {
     }
     Map<Spelling, String> seen =
         fields.computeIfAbsent(field.toLowerCase(Locale.ROOT), _ -> new EnumMap<>(Spelling.class));
-    Matcher date = CellRules.YEAR_LAST.matcher(value);
+    long readings =
+        Stream.of(DateOrder.values()).flatMap(it -> it.toIso(value).stream()).distinct().count();
     if (DIGITS.matcher(value).matches()) {
       if (value.length() == 5 && value.charAt(0) >= '1' && value.charAt(0) <= '5') {
         seen.putIfAbsent(Spelling.DAY_NUMBER, value);
@@ -76,11 +78,8 @@ final class ValueSurvey {
       } else if (!value.equals("0")) {
         seen.merge(Spelling.UNPADDED, value, (a, b) -> b.length() < a.length() ? b : a);
       }
-    } else if (date.matches()) {
-      int first = Integer.parseInt(date.group(1));
-      int second = Integer.parseInt(date.group(3));
-      boolean eitherWay = first <= 12 && second <= 12 && first != second;
-      seen.putIfAbsent(eitherWay ? Spelling.DAY_OR_MONTH : Spelling.YEAR_LAST, value);
+    } else if (readings > 0) {
+      seen.putIfAbsent(readings > 1 ? Spelling.DAY_OR_MONTH : Spelling.YEAR_LAST, value);
     } else if (ISO_DATE.matcher(value).matches()) {
       seen.putIfAbsent(Spelling.ISO_DATE, value);
     } else if (GROUP_OR_FRACTION.matcher(value).matches()) {

@@ -31,10 +31,9 @@ class FileFuzzTest {
         bytes -> {
           Files.write(folder.resolve(name), bytes);
           OfficeFiles files = RecordFolder.scan(folder).offices().get("a");
-          FileCheck check = new FileCheck(files, FileOptions.DEFAULT, new LongAdder());
-          files.visit(FileOptions.DEFAULT, check);
-          if (check.result().faults().count() > 0) {
-            assertThat(check.result().faults().lines().getFirst()).contains(name);
+          FileCheck.Result found = FileCheck.of(files.pin(FileOptions.DEFAULT), new LongAdder());
+          if (found.faults().count() > 0) {
+            assertThat(found.faults().lines().getFirst()).contains(name);
             throw new IOException("A named fault is the check's way to refuse.");
           }
         });

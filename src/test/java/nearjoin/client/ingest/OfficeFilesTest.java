@@ -93,7 +93,7 @@ class OfficeFilesTest {
         Arguments.of("a.csv", "id^a\n1^b\n", "--delimiter"),
         Arguments.of("a.csv", "id,a;id\n", "under two delimiters"),
         Arguments.of("a.csv", "pin,state\n1,ID\n2,WI\n", "line 1 is as wide"),
-        Arguments.of("a.csv", "id,ID\n1,2\n", "Exactly one column"),
+        Arguments.of("a.csv", "Id,ID\n1,2\n", "Exactly one column"),
         Arguments.of("a.csv", "id,a\n1,b\n2,c\n1,d\n", "a.csv:4: The id '1' is on line 2 too"),
         Arguments.of("a.jsonl", "{\"id\":1}\n\n{\"id\":\"é\"}", "a.jsonl:3: These bytes are not"),
         Arguments.of("a.jsonl", "{\"id\":1}\n{\"id\":2", "a.jsonl:2: The record ends before"),
@@ -159,10 +159,7 @@ class OfficeFilesTest {
   }
 
   private FileCheck.Result check(String name, byte[] bytes) throws Exception {
-    OfficeFiles files = write(name, bytes);
-    FileCheck check = new FileCheck(files, DEFAULT, new LongAdder());
-    files.visit(DEFAULT, check);
-    return check.result();
+    return FileCheck.of(write(name, bytes).pin(DEFAULT), new LongAdder());
   }
 
   private List<String> read(String name, byte[] bytes, FileOptions options) throws Exception {

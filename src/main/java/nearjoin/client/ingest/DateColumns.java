@@ -1,0 +1,68 @@
+package nearjoin.client.ingest;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import nearjoin.client.ingest.CellRules.DateOrder;
+import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.ValidRecord;
+
+/**
+ * Finds fields in which {@code --dates} rewrote some values, and left others that look alike. They
+ * hold numbers such as a parcel's, or dates in the other order, so the rewritten ones are wrong.
+ */
+final class DateColumns {
+  private static final Pattern THREE_NUMBERS =
+      Pattern.compile("[0-9]+([-/.])[0-9]+\\1[0-9]+([ T][0-9]{1,2}:.*)?");
+  private static final Pattern YEAR_FIRST =
+      Pattern.compile("(1[5-9]|2[01])[0-9]{2}([-/.])[0-9]{1,2}\\2[0-9]{1,2}([ T].*)?");
+
+  private record Seen(long line, String value) {}
+
+  private final CellRules rules;
+  private final Map<String, Seen> dates = new HashMap<>();
+  private final Map<String, Seen> others = new HashMap<>();
+
+  DateColumns(CellRules rules) {
+    this.rules = rules;
+  }
+
+  /** Takes a record as it would be saved, and returns a fault once for each such field. */
+  Stream<String> add(ValidRecord record, long line) {
+    Stream.Builder<String> faults = Stream.builder();
+    if (rules.dates() != null) {
+      Fields.valuesByField(record.fields())
+          .forEach(
+              (field, values) ->
+                  values.forEach(value -> add(field, new Seen(line, value)).ifPresent(faults)));
+    }
+    return faults.build();
+  }
+
+  private Optional<String> add(String field, Seen seen) {
+    if (!THREE_NUMBERS.matcher(seen.value).matches() || rules.in(field).dates() == null) {
+      return Optional.empty();
+    }
+    boolean isDate = YEAR_FIRST.matcher(seen.value).matches();
+    if (!isDate && !rules.dateColumns().isEmpty() && !isDateInEitherOrder(seen.value)) {
+      return Optional.empty();
+    }
+    boolean isNew = (isDate ? dates : others).putIfAbsent(field, seen) == null;
+    Seen date = dates.get(field);
+    Seen other = others.get(field);
+    if (!isNew || date == null || other == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        """
+        --dates takes '%s' on line %d for a date, but %.40s on line %d is none in that order. \
+        Check the order, or name the columns that hold dates with --date-columns."""
+            .formatted(field, date.line, other.value, other.line));
+  }
+
+  private static boolean isDateInEitherOrder(String value) {
+    return Stream.of(DateOrder.values()).anyMatch(order -> order.toIso(value).isPresent());
+  }
+}

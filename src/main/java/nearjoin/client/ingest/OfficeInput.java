@@ -1,0 +1,149 @@
+package nearjoin.client.ingest;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that an office's files hold. Every pass over them gives the same. */
+record OfficeInput(
+    @Nullable PinnedFile records, @Nullable PinnedFile deletions, FileOptions options) {
+
+  /** Hears what reading finds. Faults and notes begin with their file and line. */
+  interface Listener {
+    void record(ValidRecord record, long line) throws InterruptedException;
+
+    void deletion(String id) throws InterruptedException;
+
+    void fault(NearjoinException fault);
+
+    default void note(String note) {}
+
+    /** The records are JSON without the field that the options name, and kept their own ids. */
+    default void keptOwnIds() {}
+  }
+
+  private interface Opener<T> {
+    /** Null for a CSV file that is empty, and so has no header. */
+    @Nullable EntryReader<T> open(EncodedFile file) throws IOException;
+  }
+
+  private interface Taker<T> {
+    void take(T entry, long line) throws InterruptedException;
+  }
+
+  /** Streams the changes in order, and throws at the first fault. */
+  void read(ChangeSink sink) throws IOException, InterruptedException {
+    visit(
+        new Listener() {
+          @Override
+          public void record(ValidRecord record, long line) throws InterruptedException {
+            sink.put(record);
+          }
+
+          @Override
+          public void deletion(String id) throws InterruptedException {
+            sink.delete(id);
+          }
+
+          @Override
+          public void fault(NearjoinException fault) {
+            throw fault;
+          }
+        });
+  }
+
+  /** Goes on after a fault, as far as the file can still be read. */
+  void visit(Listener listener) throws IOException, InterruptedException {
+    if (records != null) {
+      visitFile(records, this::openRecords, listener::record, listener);
+    }
+    if (deletions != null) {
+      String prefix = options.rows().id().prefix();
+      visitFile(
+          deletions, OfficeInput::openIds, (id, _) -> listener.deletion(prefix + id), listener);
+    }
+  }
+
+  /** Whether the header, or the first JSON record, has the id column that the options name. */
+  boolean hasNamedIdColumn() throws IOException {
+    if (records == null) {
+      return false;
+    }
+    try (EntryReader<ValidRecord> reader = openRecords(encoded(records))) {
+      if (reader == null) {
+        return false;
+      }
+      reader.next();
+      return reader.idSource() == EntryReader.IdSource.NAMED_COLUMN;
+    }
+  }
+
+  List<PinnedFile> files() {
+    return Stream.of(records, deletions).filter(Objects::nonNull).toList();
+  }
+
+  private EncodedFile encoded(PinnedFile file) throws IOException {
+    return EncodedFile.of(file, options.encoding());
+  }
+
+  private <T> void visitFile(PinnedFile file, Opener<T> opener, Taker<T> taker, Listener listener)
+      throws IOException, InterruptedException {
+    EntryReader<T> opened;
+    try {
+      opened = opener.open(encoded(file));
+    } catch (NearjoinException e) {
+      listener.fault(placed(file.path().toString(), e));
+      return;
+    }
+    try (opened) {
+      if (opened != null) {
+        visitEntries(file.path(), opened, taker, listener);
+      }
+    }
+  }
+
+  private static EntryReader<String> openIds(EncodedFile file) throws IOException {
+    TextFile text = file.open();
+    return new LineEntryReader<>(text, line -> () -> ValidRecord.checkId(text.requireValid(line)));
+  }
+
+  private @Nullable EntryReader<ValidRecord> openRecords(EncodedFile file) throws IOException {
+    String extension = RecordFolder.extension(file.file().path());
+    if (extension.contains("json")) {
+      return new JsonReader(file, extension.matches("(geo)?json"), options.rows());
+    }
+    Optional<CsvHeader> header = CsvHeader.find(file, options);
+    return header.isEmpty() ? null : new CsvReader(file, header.get(), options);
+  }
+
+  private static <T> void visitEntries(
+      Path file, EntryReader<T> reader, Taker<T> taker, Listener listener)
+      throws IOException, InterruptedException {
+    Chunk<T> chunk;
+    do {
+      chunk = Chunk.read(reader);
+      for (Chunk.Parsed<T> entry : chunk.entries()) {
+        if (entry.fault() != null) {
+          listener.fault(placed(file + ":" + entry.line(), entry.fault()));
+        } else if (entry.value() != null) {
+          taker.take(entry.value(), entry.line());
+        }
+      }
+    } while (!chunk.last());
+    reader.faultOfTheWhole().ifPresent(fault -> listener.fault(placed(file.toString(), fault)));
+    reader.notes().forEach(note -> listener.note(file + ": " + note));
+    if (reader.idSource() == EntryReader.IdSource.OWN_ID) {
+      listener.keptOwnIds();
+    }
+  }
+
+  private static NearjoinException placed(String place, NearjoinException fault) {
+    return new NearjoinException(fault.code(), place + ": " + fault.getMessage());
+  }
+}

@@ -1,0 +1,113 @@
+package nearjoin.client.ingest;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * Finds the delimiter and the header where no id column tells them: under {@code --columns} and
+ * {@code --row-numbers}. Only the widths of the first rows are evidence, so a tie is refused.
+ */
+final class TableStart {
+  /** The file's first rows, as each delimiter cuts them. */
+  private final Map<Character, List<CsvHeader>> readings;
+
+  TableStart(List<CsvHeader> rows) {
+    readings =
+        rows.stream().collect(groupingBy(CsvHeader::delimiter, TreeMap::new, Collectors.toList()));
+  }
+
+  /** Empty if no row has that many cells. */
+  Optional<CsvHeader> ofColumns(List<String> given) {
+    List<CsvHeader> fitting =
+        readings.keySet().stream()
+            .map(delimiter -> new CsvHeader(delimiter, 0, given))
+            .filter(header -> rowsFitting(header) > 0)
+            .sorted(comparingLong(header -> -rowsFitting(header)))
+            .toList();
+    if (given.size() > 1
+        && fitting.size() > 1
+        && rowsFitting(fitting.get(0)) == rowsFitting(fitting.get(1))) {
+      throw twoDelimiters(fitting.get(0), fitting.get(1));
+    }
+    return fitting.stream().findFirst();
+  }
+
+  /** The header is the first row with several cells, unless a later one could be the header too. */
+  Optional<CsvHeader> ofNumberedRows() {
+    List<CsvHeader> candidates =
+        readings.values().stream()
+            .flatMap(rows -> rows.stream().filter(row -> row.filled() > 1).limit(1))
+            .sorted(comparingLong(CsvHeader::line).thenComparingLong(row -> -rowsFitting(row)))
+            .toList();
+    if (candidates.isEmpty()) {
+      return readings.values().stream().map(List::getFirst).min(comparingLong(CsvHeader::line));
+    }
+    CsvHeader header = candidates.getFirst();
+    for (CsvHeader rival : candidates.subList(1, candidates.size())) {
+      if (isRival(rival, header)) {
+        throw twoDelimiters(header, rival);
+      }
+    }
+    requireNoTitle(header);
+    return Optional.of(header);
+  }
+
+  private boolean isRival(CsvHeader other, CsvHeader header) {
+    if (other.line() == header.line()) {
+      return rowsFitting(other) == rowsFitting(header);
+    }
+    long fitting = rowsFitting(other) + 1;
+    return !hasFigure(other)
+        && (fitting > rowsFitting(header)
+            || (fitting == rowsFitting(header) && other.filled() > header.filled()));
+  }
+
+  private void requireNoTitle(CsvHeader header) {
+    List<CsvHeader> below = below(header);
+    for (CsvHeader row : below) {
+      // Data frames write each row's number in a first column without a name.
+      boolean indexed =
+          header.names().getFirst().isEmpty() && Decoration.isFigure(row.names().getFirst());
+      if (row.filled() > header.filled() + (indexed ? 1 : 0)
+          || (row.equals(below.getFirst()) && hasFigure(header) && !hasFigure(row))) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            """
+            Line %d may be the header, or a title above line %d. If it is a title, remove it; \
+            if it is the header, give each of its columns a name."""
+                .formatted(header.line(), row.line()));
+      }
+    }
+  }
+
+  private long rowsFitting(CsvHeader header) {
+    return below(header).stream()
+        .filter(row -> row.names().size() == header.names().size())
+        .count();
+  }
+
+  private List<CsvHeader> below(CsvHeader header) {
+    return readings.getOrDefault(header.delimiter(), List.of()).stream()
+        .filter(row -> row.line() > header.line())
+        .toList();
+  }
+
+  private static boolean hasFigure(CsvHeader row) {
+    return row.names().stream().anyMatch(Decoration::isFigure);
+  }
+
+  private static NearjoinException twoDelimiters(CsvHeader one, CsvHeader other) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        "The rows from line %d on can be cut at '%c' or at '%c'. Choose with --delimiter."
+            .formatted(Math.max(1, one.line()), one.delimiter(), other.delimiter()));
+  }
+}
