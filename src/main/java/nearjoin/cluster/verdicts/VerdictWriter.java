@@ -131,7 +131,7 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
       for (Subject subject : subjects) {
         VerdictHistory history = view.history(subject.key());
         Verdict standing = history.on(subject);
-        if (isOpen(standing, verdict)) {
+        if (isOpen(standing, verdict) && !awaitsCarrying(subject, history, view)) {
           if (seen != ANY && history.mayHoldOtherwiseAfter(seen)) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
@@ -146,6 +146,17 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
         return given;
       }
     }
+  }
+
+  /** Whether a verdict on other versions, or under a rule that has gone, may yet prove to hold. */
+  private boolean awaitsCarrying(Subject subject, VerdictHistory own, VerdictView view) {
+    String rule = run.rule(subject);
+    return own.on(subject) == null
+        && view.anchoredAt(subject.key().anchor()).stream()
+            .filter(it -> it.isOfTheRecordsOf(subject.key(), rule))
+            .filter(it -> it.rule().equals(rule) || !run.result().rules().contains(it.rule()))
+            .flatMap(it -> it.standing().stream())
+            .anyMatch(it -> it.lapse() == null);
   }
 
   private static boolean isOpen(@Nullable Verdict standing, Verdict verdict) {

@@ -104,8 +104,13 @@ public class VerdictsTest {
       cluster.stop("b");
 
       Review.at(cluster, "a", OptionalLong.of(1)).judge("0", "late");
-      assertThat(Review.at(cluster, "a").noteOn("0")).isEmpty();
-
+      Review waiting = Review.at(cluster, "a");
+      assertThat(waiting.noteOn("0")).isEmpty();
+      assertThat(
+              waiting
+                  .verdicts()
+                  .putAll(waiting.allClusters(), Review.duplicate("all"), Verdicts.ANY))
+          .isZero();
       cluster.up();
       TestCluster.await("it is carried", () -> Review.at(cluster, "a").noteOn("0").isPresent());
     }
