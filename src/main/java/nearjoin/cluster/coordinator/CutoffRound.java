@@ -17,6 +17,7 @@ import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.Standing;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -147,6 +148,7 @@ final class CutoffRound {
         state.runs().identity(attempt),
         state.position(office).orElse(null),
         oldestKept.orElse(null),
-        settings.equals(MatchSettings.DEFAULT) ? null : settings);
+        settings.equals(MatchSettings.DEFAULT) ? null : settings,
+        Standing.credentialsOf(state, office));
   }
 }

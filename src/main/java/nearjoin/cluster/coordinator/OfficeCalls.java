@@ -30,13 +30,15 @@ public final class OfficeCalls {
    * @param logged a point through which its history must pass, if any is known
    * @param oldestKept its cutoff in the oldest kept run; versions dead by then may be dropped
    * @param settings the run's, or null for the default ones
+   * @param credentials the tag of the office's share; null from a leader of release 0.4.0
    */
   public record CutoffRequest(
       @JsonProperty("run") long run,
       @JsonProperty("identity") long identity,
       @JsonProperty("logged") @Nullable Position logged,
       @JsonProperty("oldestKept") @Nullable Position oldestKept,
-      @JsonProperty("settings") @Nullable MatchSettings settings) {}
+      @JsonProperty("settings") @Nullable MatchSettings settings,
+      @JsonProperty("credentials") @Nullable Integer credentials) {}
 
   /**
    * An office's answer.

@@ -1,12 +1,15 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 
@@ -23,6 +26,25 @@ public final class CredentialTable {
 
   public Optional<Credential> named(String name) {
     return Optional.ofNullable(byName.get(name)).map(HashedCredential::credential);
+  }
+
+  /** Those that an office needs: its own and those of no office. A voter needs all. */
+  public List<HashedCredential> shareOf(String office, Roster roster) {
+    return roster.hasVoter(office)
+        ? all()
+        : byName.values().stream()
+            .filter(
+                it -> it.credential().office() == null || office.equals(it.credential().office()))
+            .toList();
+  }
+
+  public static String digest(List<HashedCredential> share) {
+    return Hashes.sha256Hex(Json.bytes(share));
+  }
+
+  /** Short enough to go with every contact. */
+  public static int tag(List<HashedCredential> share) {
+    return HexFormat.fromHexDigits(digest(share), 0, 8);
   }
 
   /** The same name and secret again change nothing, so that a request can be repeated. */

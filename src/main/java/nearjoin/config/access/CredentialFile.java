@@ -65,6 +65,11 @@ public final class CredentialFile implements Credentials {
 
   @Override
   public Optional<Credential> holderOf(String secret) throws IOException {
+    return knownHolderOf(secret);
+  }
+
+  @Override
+  public Optional<Credential> knownHolderOf(String secret) throws IOException {
     return HashedCredential.holderOf(secret, current());
   }
 

@@ -7,8 +7,20 @@ import java.util.stream.Stream;
 
 /** Knows who holds a secret. */
 public interface Credentials {
-  /** The holder, even of a credential that has expired. */
+  /**
+   * The holder, even of a credential that has expired. Throws {@code NOT_READY} if the secret is
+   * not known here, and may have been added since this node last heard from the voters.
+   */
   Optional<Credential> holderOf(String secret) throws IOException, InterruptedException;
+
+  /** The holder by the run log itself, confirmed with a quorum after this call began. */
+  default Optional<Credential> confirmedHolderOf(String secret)
+      throws IOException, InterruptedException {
+    return holderOf(secret);
+  }
+
+  /** The holder by what is known here just now. It asks nobody. */
+  Optional<Credential> knownHolderOf(String secret) throws IOException;
 
   /** All that are known here just now. */
   List<Credential> holders() throws IOException;
@@ -19,6 +31,19 @@ public interface Credentials {
     public Optional<Credential> holderOf(String secret) throws IOException, InterruptedException {
       Optional<Credential> holder = first.holderOf(secret);
       return holder.isPresent() ? holder : second.holderOf(secret);
+    }
+
+    @Override
+    public Optional<Credential> confirmedHolderOf(String secret)
+        throws IOException, InterruptedException {
+      Optional<Credential> holder = first.confirmedHolderOf(secret);
+      return holder.isPresent() ? holder : second.confirmedHolderOf(secret);
+    }
+
+    @Override
+    public Optional<Credential> knownHolderOf(String secret) throws IOException {
+      Optional<Credential> holder = first.knownHolderOf(secret);
+      return holder.isPresent() ? holder : second.knownHolderOf(secret);
     }
 
     @Override

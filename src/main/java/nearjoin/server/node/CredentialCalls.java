@@ -3,8 +3,6 @@ package nearjoin.server.node;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import nearjoin.cluster.log.Call;
-import nearjoin.common.codec.Hashes;
-import nearjoin.common.json.Json;
 import nearjoin.config.access.HashedCredential;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +26,5 @@ final class CredentialCalls {
    *
    * @param credentials null if the asker has these already
    */
-  record Share(@JsonProperty("credentials") @Nullable List<HashedCredential> credentials) {
-    static String digest(List<HashedCredential> credentials) {
-      return Hashes.sha256Hex(Json.bytes(credentials));
-    }
-  }
+  record Share(@JsonProperty("credentials") @Nullable List<HashedCredential> credentials) {}
 }

@@ -1,38 +1,34 @@
 package nearjoin.server.node;
 
 import java.lang.System.Logger.Level;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import nearjoin.cluster.log.ControlCodec;
-import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedFile;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.CredentialTable;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
-import nearjoin.config.access.Credentials;
 import nearjoin.config.access.HashedCredential;
-import nearjoin.server.node.CredentialCalls.Share;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the cluster's credentials. It is on disk, so that an office which is cut off
- * still takes writes. Voters announce each change. In case one was missed, the copy is also checked
- * when it is in use and old, or does not know a secret. An idle node sends nothing.
+ * Checks secrets against the cluster's credentials. A voter that has caught up reads its run log.
+ * Any other node goes by a copy, so that an office which is cut off still takes writes.
+ *
+ * <p>Voters announce each change. In case one was missed, the copy is fetched again when a contact
+ * with a voter shows that it differs, when it is in use and old, and when it lacks a secret.
  */
-final class CredentialCopy implements Credentials {
+final class CredentialCopy {
   private static final System.Logger LOG = System.getLogger(CredentialCopy.class.getName());
   private static final Duration LONGEST_AGE = Duration.ofHours(1);
-
-  /** Bounds what wrong secrets can cost. A voter's copy, which opens all results, gets no older. */
-  private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(10);
-
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   /** Anyone can show a wrong secret, and each waiting request holds memory. */
   private final Semaphore unknownWaiting = new Semaphore(32);
@@ -40,94 +36,191 @@ final class CredentialCopy implements Credentials {
   private final NodeContext context;
   private final KnownRoster roster;
   private final AnyVoter voters;
-  private final SealedFile file;
-  private final Lock fetching = new ReentrantLock();
-  private volatile List<HashedCredential> credentials;
-  private volatile Instant fetchedAt = Instant.EPOCH;
-  private volatile boolean cutOff;
-  private Instant checkedAt = Instant.EPOCH;
-  private @Nullable Thread check;
+  private final VoterLifecycle voter;
+  private final SavedCredentials saved;
+  private volatile Instant confirmedAt = Instant.EPOCH;
+  private volatile boolean differs;
+  private @Nullable Check latest;
 
-  CredentialCopy(NodeContext context, KnownRoster roster, AnyVoter voters) {
+  /** A fetch in the background. Requests share one for as long as it has not begun. */
+  private static final class Check {
+    final long askedNanos = System.nanoTime();
+    final CountDownLatch ended = new CountDownLatch(1);
+    long beginsNanos;
+    volatile boolean succeeded;
+
+    boolean await(long sinceNanos) throws InterruptedException {
+      long left = sinceNanos + LONGEST_WAIT.toNanos() - System.nanoTime();
+      return ended.await(left, TimeUnit.NANOSECONDS) && succeeded;
+    }
+  }
+
+  CredentialCopy(NodeContext context, KnownRoster roster, AnyVoter voters, VoterLifecycle voter) {
     this.context = context;
     this.roster = roster;
     this.voters = voters;
-    Path path = context.data().resolve("credentials");
-    file = new SealedFile(context.disk(), path, new FileFormat("credentials", 1)).ownerOnly();
-    credentials = saved();
+    this.voter = voter;
+    saved = new SavedCredentials(context);
   }
 
-  @Override
-  public Optional<Credential> holderOf(String secret) throws InterruptedException {
-    boolean known = HashedCredential.holderOf(secret, credentials).isPresent();
-    Duration longestAge = roster.get().hasVoter(context.office()) ? BETWEEN_CHECKS : LONGEST_AGE;
-    if (!known || isOlder(fetchedAt, longestAge)) {
-      Thread running = startCheck();
-      if (known && !cutOff) {
-        boolean _ = running.join(LONGEST_WAIT);
-      } else if (!known && unknownWaiting.tryAcquire()) {
-        try {
-          boolean _ = running.join(LONGEST_WAIT);
-        } finally {
-          unknownWaiting.release();
-        }
+  Optional<Credential> holderOf(String secret) throws InterruptedException {
+    if (knownHolderOf(secret).isEmpty()) {
+      boolean checked = awaitNewCheck();
+      Optional<Credential> holder = knownHolderOf(secret);
+      if (holder.isEmpty() && !checked) {
+        throw new NearjoinException(
+            ErrorCode.NOT_READY,
+            context.office() + " does not know the credential, and cannot ask the voters now.");
       }
+      return holder;
     }
-    return HashedCredential.holderOf(secret, credentials);
+    if (caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
+      // Counted from the check's start, so that an office which is cut off seldom waits.
+      Check check = recentCheck();
+      boolean _ = check.await(check.askedNanos);
+    }
+    return knownHolderOf(secret);
   }
 
-  @Override
-  public List<Credential> holders() {
-    return credentials.stream().map(HashedCredential::credential).toList();
+  Optional<Credential> confirmedHolderOf(String secret) throws InterruptedException {
+    Retry.within(context.timing(), this::fetch);
+    return knownHolderOf(secret);
   }
 
-  /** One at a time, so that an older answer never replaces a newer one. */
-  void fetch() throws InterruptedException {
-    fetching.lockInterruptibly();
+  /** An outsider hears of no revocation, so it obeys none of the cluster's credentials. */
+  Optional<Credential> knownHolderOf(String secret) {
+    Optional<Credential> holder = HashedCredential.holderOf(secret, current());
+    if (holder.isPresent() && roster.excludesThisOffice()) {
+      throw roster.outsider();
+    }
+    return holder;
+  }
+
+  List<HashedCredential> current() {
+    return caughtUpLog().map(CredentialCopy::allIn).orElseGet(saved::get);
+  }
+
+  int tag() {
+    return saved.tag();
+  }
+
+  /**
+   * Takes what a voter says of this office's share. Requests wait for the fetch that may follow.
+   *
+   * @param tag null from a voter of release 0.4.0
+   */
+  synchronized void compare(@Nullable Integer tag) {
+    if (tag == null || tag != saved.tag()) {
+      differs = true;
+      var _ = newCheck();
+    }
+  }
+
+  /** For a contact with a voter that does not show the share. */
+  void checkUnlessJustDone() {
+    if (caughtUpLog().isEmpty() && isOlderThan(context.timing().patience())) {
+      compare(null);
+    }
+  }
+
+  /** Returns once the disk holds every change that was made before this call. */
+  void update() throws InterruptedException {
+    var _ = fetch();
+    saved.save();
+  }
+
+  /** Repeats what has failed, and keeps a voter's copy for its next start. */
+  void catchUp() {
+    long ticket = saved.ticket();
+    caughtUpLog().ifPresent(log -> saved.take(ticket, allIn(log)));
+    if (differs && !roster.excludesThisOffice()) {
+      var _ = recentCheck();
+    }
+    saved.save();
+  }
+
+  private Nothing fetch() throws InterruptedException {
+    long ticket = saved.ticket();
+    List<HashedCredential> known = saved.get();
+    Instant asked = context.clock().instant();
+    List<HashedCredential> share =
+        roster.get().hasVoter(context.office())
+            ? voter.require().log().readConfirmed(state -> state.credentials().all())
+            : voters
+                .askEachOnce(
+                    CredentialCalls.FETCH, new CredentialCalls.Fetch(CredentialTable.digest(known)))
+                .credentials();
+    saved.take(ticket, share == null ? known : share);
+    confirmedAt = asked;
+    return Nothing.NOTHING;
+  }
+
+  private boolean awaitNewCheck() throws InterruptedException {
+    if (!unknownWaiting.tryAcquire()) {
+      return false;
+    }
     try {
-      CredentialCalls.Fetch request = new CredentialCalls.Fetch(Share.digest(credentials));
-      Share share = voters.askEachOnce(CredentialCalls.FETCH, request);
-      if (share.credentials() != null) {
-        credentials = share.credentials();
-        file.write(ControlCodec.encode(share));
-      }
-      fetchedAt = context.clock().instant();
-      cutOff = false;
+      return newCheck().await(System.nanoTime());
     } finally {
-      fetching.unlock();
+      unknownWaiting.release();
     }
   }
 
-  private synchronized Thread startCheck() {
-    if (check == null || (!check.isAlive() && isOlder(checkedAt, BETWEEN_CHECKS))) {
-      checkedAt = context.clock().instant();
-      check = Thread.startVirtualThread(this::fetchIfPossible);
+  /** One that begins after this call. They are a pause apart, which bounds what strangers cost. */
+  private synchronized Check newCheck() {
+    long now = System.nanoTime();
+    if (latest == null || now - latest.beginsNanos >= 0) {
+      long pause = context.timing().pause().toNanos();
+      Check check = new Check();
+      check.beginsNanos =
+          now + (latest == null ? 0 : Math.max(0, latest.beginsNanos + pause - now));
+      latest = check;
+      Thread.startVirtualThread(() -> run(check));
     }
-    return check;
+    return latest;
   }
 
-  private void fetchIfPossible() {
+  private synchronized Check recentCheck() {
+    return latest != null
+            && (latest.ended.getCount() > 0
+                || (!latest.succeeded
+                    && System.nanoTime() - latest.askedNanos
+                        < context.timing().election().toNanos()))
+        ? latest
+        : newCheck();
+  }
+
+  private void run(Check check) {
     try {
-      fetch();
+      Thread.sleep(Duration.ofNanos(check.beginsNanos - System.nanoTime()));
+      var _ = fetch();
+      check.succeeded = true;
+      noteSuccess(check);
+      saved.save();
     } catch (NearjoinException | InterruptedException e) {
-      cutOff = true;
-      LOG.log(Level.DEBUG, "The credentials could not be checked: {0}", e);
+      LOG.log(Level.DEBUG, "The credentials could not be checked or saved: {0}", e);
+    } finally {
+      check.ended.countDown();
     }
+  }
+
+  /** A later check may be there because of a later change. */
+  private synchronized void noteSuccess(Check check) {
+    if (check.equals(latest)) {
+      differs = false;
+    }
+  }
+
+  private Optional<RunLog> caughtUpLog() {
+    return voter.current().map(Voter::log).filter(log -> log.obstacle().isEmpty());
+  }
+
+  private static List<HashedCredential> allIn(RunLog log) {
+    return log.read(state -> state.credentials().all());
   }
 
   /** A clock that was set back counts as time passing. */
-  private boolean isOlder(Instant then, Duration age) {
-    return Duration.between(then, context.clock().instant()).abs().compareTo(age) > 0;
-  }
-
-  private List<HashedCredential> saved() {
-    try {
-      return file.exists()
-          ? Objects.requireNonNull(ControlCodec.decode(file.read(), Share.class).credentials())
-          : List.of();
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The voters will send the credentials again.", e.getMessage());
-      return List.of();
-    }
+  private boolean isOlderThan(Duration age) {
+    return Duration.between(confirmedAt, context.clock().instant()).abs().compareTo(age) > 0;
   }
 }

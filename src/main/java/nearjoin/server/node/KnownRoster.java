@@ -15,6 +15,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Address;
 import nearjoin.server.node.NodeCalls.RosterNews;
+import org.jspecify.annotations.Nullable;
 
 /** The newest roster that this node has seen. It feeds the transport, and outlasts a restart. */
 final class KnownRoster implements Supplier<Roster> {
@@ -25,6 +26,7 @@ final class KnownRoster implements Supplier<Roster> {
   private final AddressEdits edits;
   private volatile Roster roster;
   private volatile Runnable onChange = () -> {};
+  private volatile boolean unsaved;
 
   KnownRoster(NodeContext context) {
     this.context = context;
@@ -46,8 +48,20 @@ final class KnownRoster implements Supplier<Roster> {
     return roster;
   }
 
-  NodeCalls.Hello hello() {
-    return new NodeCalls.Hello(roster.version(), Release.THIS);
+  NodeCalls.Hello hello(@Nullable Long written) {
+    return new NodeCalls.Hello(roster.version(), Release.THIS, written);
+  }
+
+  /** The founding members say nothing of those who joined later. */
+  boolean excludesThisOffice() {
+    Roster known = roster;
+    return known.version() > 0 && !known.hasMember(context.office());
+  }
+
+  NearjoinException outsider() {
+    return new NearjoinException(
+        ErrorCode.NOT_ALLOWED,
+        context.office() + " is not a member, so no run would see its records. Join it first.");
   }
 
   AddressEdits edits() {
@@ -74,13 +88,27 @@ final class KnownRoster implements Supplier<Roster> {
 
   synchronized void save() {
     file.write(ControlCodec.encode(roster));
+    unsaved = false;
   }
 
+  /** Throws unless the disk holds the newest roster. Only then does this node count as told. */
+  void requireSaved() {
+    if (unsaved) {
+      save();
+    }
+  }
+
+  /** It holds at once, even on a full disk. */
   synchronized void adopt(Roster offered) {
     if (offered.version() > roster.version()) {
       use(offered);
+      unsaved = true;
       onChange.run();
-      save();
+      try {
+        save();
+      } catch (NearjoinException e) {
+        LOG.log(Level.WARNING, "{0} The roster is saved later.", e.getMessage());
+      }
     }
   }
 

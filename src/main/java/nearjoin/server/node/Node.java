@@ -45,6 +45,8 @@ public final class Node implements AutoCloseable {
   private final Audits audits;
   private final Trials trials;
   private final ClusterCredentials credentials;
+  private final CredentialCopy credentialCopy;
+  private final Strays strays;
   private final MachineProbe vitals;
   private final Peering peering;
 
@@ -53,6 +55,7 @@ public final class Node implements AutoCloseable {
     this.context = context;
     KnownRoster roster = new KnownRoster(context);
     AnyVoter voters = new AnyVoter(context, roster);
+    strays = new Strays(context.timing());
     meter = new TrafficMeter(office(), context.traffic());
     store =
         own(
@@ -83,12 +86,21 @@ public final class Node implements AutoCloseable {
       close();
       throw e;
     }
-    voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins));
-    gate = own(new WriteGate(context, store, roster, voters, duplicates, knownDisk));
-    own(new PositionReporter(context, store, gate, voters));
-    credentials = new ClusterCredentials(context, roster, voters, voterRole);
-    control = new NodeControl(context, roster, voters, voterRole);
-    new OfficeRpcHandlers(context, store, gate, roster, meter, inputs)
+    voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins, strays));
+    credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
+    gate =
+        own(new WriteGate(context, store, roster, voters, duplicates, credentialCopy, knownDisk));
+    CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
+    own(new PositionReporter(context, store, gate, voters, copies));
+    credentials =
+        new ClusterCredentials(
+            context,
+            roster,
+            voterRole,
+            credentialCopy,
+            own(new CredentialDelivery(context, roster)));
+    control = new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy);
+    new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
     new ErasureRpcHandlers(context, store, gate, joins)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
@@ -250,6 +262,8 @@ public final class Node implements AutoCloseable {
         meter.sentIn(run),
         sources().readAtMillis(),
         machine,
-        voterRole.current().map(Voter::overview).orElse(null));
+        voterRole.current().map(Voter::overview).orElse(null),
+        credentialCopy.tag(),
+        strays.warnings());
   }
 }

@@ -51,6 +51,8 @@ final class NodeCalls {
    * @param sentInRun what it has sent since {@code run} began
    * @param sources when each one's last good pass began
    * @param overview from voters only
+   * @param credentials the tag of its copy. This and the next are null from release 0.4.0
+   * @param strays what to say of the processes that call it although no run reads them, by office
    */
   record Health(
       @JsonProperty("position") Position position,
@@ -59,7 +61,9 @@ final class NodeCalls {
       @JsonProperty("sentInRun") long sentInRun,
       @JsonProperty("sources") Map<String, Long> sources,
       @JsonProperty("vitals") MachineHealth vitals,
-      @JsonProperty("overview") @Nullable Overview overview) {}
+      @JsonProperty("overview") @Nullable Overview overview,
+      @JsonProperty("credentials") @Nullable Integer credentials,
+      @JsonProperty("strays") @Nullable Map<String, String> strays) {}
 
   /** The runs as one voter sees them, unconfirmed. */
   record Overview(
@@ -74,16 +78,30 @@ final class NodeCalls {
   /** Holds a roster only if it is newer than the asker's. */
   record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
 
-  /** What an office says of itself as it checks in. */
+  /**
+   * What an office says of itself as it checks in.
+   *
+   * @param written its last write; null if a voter has told it that it is retired
+   */
   record Hello(
       @JsonProperty("rosterVersion") long rosterVersion,
-      @JsonProperty("release") Release release) {}
+      @JsonProperty("release") Release release,
+      @JsonProperty("written") @Nullable Long written) {}
 
-  /** What the run log, confirmed by a quorum, says of the office that asks. */
+  /**
+   * What the run log, confirmed by a quorum, says of the office that asks.
+   *
+   * @param credentials the tag of its share; null from release 0.4.0
+   */
   record CheckIn(
       @JsonProperty("member") boolean member,
       @JsonProperty("logged") @Nullable Position logged,
-      @JsonProperty("news") RosterNews news) {}
+      @JsonProperty("news") RosterNews news,
+      @JsonProperty("credentials") @Nullable Integer credentials) {
+    boolean leavesUnread(@Nullable Long written) {
+      return written != null && written > (logged == null ? 0 : logged.sequence());
+    }
+  }
 
   record Start(
       @JsonProperty("key") String key,

@@ -11,6 +11,7 @@ import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
@@ -26,33 +27,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */
 record NodeControl(
-    NodeContext context, KnownRoster roster, AnyVoter voters, VoterLifecycle voterRole)
+    NodeContext context,
+    KnownRoster roster,
+    AnyVoter voters,
+    VoterLifecycle voterRole,
+    ClusterCredentials credentials,
+    CredentialCopy copy)
     implements Control {
 
   @Override
   public RunReport startRun(String key, @Nullable Duration deadline) throws InterruptedException {
-    return voters.ask(
+    return ask(
         NodeCalls.START, new NodeCalls.Start(key, deadline == null ? null : deadline.toMillis()));
   }
 
   @Override
   public RunView watchRun(long run, Duration wait) throws InterruptedException {
-    return voters.ask(NodeCalls.WATCH, new NodeCalls.Watch(run, wait.toMillis()));
+    return ask(NodeCalls.WATCH, new NodeCalls.Watch(run, wait.toMillis()));
   }
 
   @Override
   public RunReport cancelRun(long run) throws InterruptedException {
-    return voters.ask(NodeCalls.CANCEL, run);
+    return ask(NodeCalls.CANCEL, run);
   }
 
   @Override
   public List<RunReport> runs(int limit) throws InterruptedException {
-    return voters.ask(NodeCalls.RUNS, limit).reports();
+    return ask(NodeCalls.RUNS, limit).reports();
   }
 
   @Override
   public Optional<RunReport> latestComplete() throws InterruptedException {
-    return voters.ask(NodeCalls.LATEST, NOTHING).reports().stream().findFirst();
+    return ask(NodeCalls.LATEST, NOTHING).reports().stream().findFirst();
   }
 
   @Override
@@ -60,14 +66,16 @@ record NodeControl(
     StatusRound round = StatusRound.ask(context, roster.get());
     if (voterRole.current().isEmpty()) {
       roster.refreshFrom(round.reachableVoters());
+      copy.checkUnlessJustDone();
     }
     Roster newest = roster.get();
-    return (newest.equals(round.roster()) ? round : StatusRound.ask(context, newest)).status();
+    StatusRound last = newest.equals(round.roster()) ? round : StatusRound.ask(context, newest);
+    return last.status(credentials.reconcile(last.credentialTags()));
   }
 
   @Override
   public Settings settings() throws InterruptedException {
-    return voters.ask(NodeCalls.SETTINGS, NOTHING);
+    return ask(NodeCalls.SETTINGS, NOTHING);
   }
 
   @Override
@@ -90,7 +98,7 @@ record NodeControl(
 
   @Override
   public List<Member> members() throws InterruptedException {
-    roster.adopt(voters.ask(NodeCalls.CHECK_IN, roster.hello()).news());
+    roster.adopt(ask(NodeCalls.CHECK_IN, roster.hello(null)).news());
     return List.copyOf(roster.get().members().values());
   }
 
@@ -148,5 +156,11 @@ record NodeControl(
   @Override
   public VoterRestore restoreVoters() {
     return voterRole.require().restore();
+  }
+
+  private <Q, A> A ask(Call<Q, A> call, Q question) throws InterruptedException {
+    A answer = voters.ask(call, question);
+    copy.checkUnlessJustDone();
+    return answer;
   }
 }

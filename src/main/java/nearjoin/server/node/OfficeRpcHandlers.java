@@ -27,6 +27,7 @@ final class OfficeRpcHandlers {
   private final RecordStore store;
   private final WriteGate gate;
   private final KnownRoster roster;
+  private final CredentialCopy credentials;
   private final TrafficMeter meter;
   private final CutoffMemory memory;
   private final OfficeInputs inputs;
@@ -37,6 +38,7 @@ final class OfficeRpcHandlers {
       RecordStore store,
       WriteGate gate,
       KnownRoster roster,
+      CredentialCopy credentials,
       TrafficMeter meter,
       OfficeInputs inputs) {
     office = context.office();
@@ -44,6 +46,7 @@ final class OfficeRpcHandlers {
     this.store = store;
     this.gate = gate;
     this.roster = roster;
+    this.credentials = credentials;
     this.meter = meter;
     this.inputs = inputs;
   }
@@ -59,6 +62,7 @@ final class OfficeRpcHandlers {
 
   private Cutoff cutoff(CutoffRequest request) {
     meter.mark(request.run());
+    credentials.compare(request.credentials());
     gate.requireHistory(request.logged());
     inputs.sources().requireFresh();
     oldestKept.set(request.oldestKept());
@@ -87,6 +91,7 @@ final class OfficeRpcHandlers {
 
   /** The news may be that this office has joined or retired, or that its loss was accepted. */
   private Nothing adopt(Roster offered) throws InterruptedException {
+    gate.noteDismissed(!offered.hasMember(office));
     roster.adopt(offered);
     // A joining voter's first check-in waits for the caller to add it, so it stays in the
     // background.
@@ -98,6 +103,7 @@ final class OfficeRpcHandlers {
         LOG.log(Level.INFO, e.getMessage());
       }
     }
+    roster.requireSaved();
     return NOTHING;
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.net.transport.Transport;
@@ -29,8 +30,10 @@ final class PositionRegister {
   void serve(Transport offices) {
     offices.serve(
         PositionReport.ROUTE,
-        (office, request) ->
-            new ByteWriter().flag(submit(office, PositionReport.decode(request))).toBytes());
+        (office, request) -> {
+          ByteWriter answer = new ByteWriter().flag(submit(office, PositionReport.decode(request)));
+          return voter.log().read(state -> Standing.of(state, office)).write(answer).toBytes();
+        });
   }
 
   private boolean submit(String office, PositionReport report) throws InterruptedException {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * version (1)   position   follows (4)
  * </pre>
  *
- * The answer is one flag: whether the position was logged.
+ * The answer is a flag, whether the position was logged, and then the office's {@link
+ * nearjoin.cluster.log.Standing}, which a voter of release 0.4.0 leaves out.
  *
  * @param follows the {@link #tag} of the logged position that the office has found in its history.
  *     If another is logged by now, the office must check that one first

@@ -1,7 +1,9 @@
 package nearjoin.server.node;
 
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteReader;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 
@@ -15,9 +17,12 @@ final class PositionReporter implements AutoCloseable {
   private final RecordStore store;
   private final WriteGate gate;
   private final AnyVoter voters;
+  private final CopyKeeper copies;
   private final BackgroundTask task;
 
-  PositionReporter(NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters) {
+  PositionReporter(
+      NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters, CopyKeeper copies) {
+    this.copies = copies;
     this.context = context;
     this.store = store;
     this.gate = gate;
@@ -39,7 +44,7 @@ final class PositionReporter implements AutoCloseable {
       return false;
     }
     Thread.sleep(context.timing().patience().multipliedBy(3).dividedBy(2));
-    if (isAhead() && !submit()) {
+    if (isAhead() && !trySubmit()) {
       gate.checkIn();
       var _ = isAhead() && submit();
     }
@@ -52,6 +57,15 @@ final class PositionReporter implements AutoCloseable {
         && store.position().sequence() > (logged == null ? 0 : logged.sequence());
   }
 
+  /** The voters may refuse because the office is no member, which only a check-in shows. */
+  private boolean trySubmit() throws InterruptedException {
+    try {
+      return submit();
+    } catch (NearjoinException _) {
+      return false;
+    }
+  }
+
   private boolean submit() throws InterruptedException {
     PositionReport report = new PositionReport(store.position(), PositionReport.tag(gate.logged()));
     byte[] answer =
@@ -61,9 +75,11 @@ final class PositionReporter implements AutoCloseable {
                     .transport()
                     .call(
                         voter, PositionReport.ROUTE, report.encode(), context.timing().patience()));
-    boolean logged = new ByteReader(answer).flag();
+    ByteReader in = new ByteReader(answer);
+    boolean logged = in.flag();
     if (logged) {
       gate.noteLogged(report.position());
+      copies.compare(in.remaining() > 0 ? Standing.read(in) : null);
     }
     return logged;
   }

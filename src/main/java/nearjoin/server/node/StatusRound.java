@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -53,7 +54,21 @@ record StatusRound(Roster roster, Replies<Health> health) {
     return roster.voters().stream().filter(voter -> !isUnreachable(voter)).toList();
   }
 
-  ClusterStatus status() {
+  /** Those of the copies of the credentials, by office. */
+  Map<String, Integer> credentialTags() {
+    Map<String, Integer> tags = new TreeMap<>();
+    health
+        .answers()
+        .forEach(
+            (office, answer) ->
+                Optional.ofNullable(answer.credentials()).ifPresent(tag -> tags.put(office, tag)));
+    return tags;
+  }
+
+  /**
+   * @param behind the offices whose copies of the credentials are not current
+   */
+  ClusterStatus status(Set<String> behind) {
     // A deposed leader may still claim to lead, but it has applied less than its successor.
     Map.Entry<String, Overview> best =
         health.answers().entrySet().stream()
@@ -71,7 +86,9 @@ record StatusRound(Roster roster, Replies<Health> health) {
     return new ClusterStatus(
         leader,
         roster.members().values().stream()
-            .map(member -> row(member, roles(member, leader, overview), overview, usualClock))
+            .map(
+                member ->
+                    row(member, roles(member, leader, overview), overview, usualClock, behind))
             .toList(),
         health.answers().entrySet().stream()
             .filter(node -> node.getValue().vitals().mirrorSharesDisk())
@@ -89,8 +106,10 @@ record StatusRound(Roster roster, Replies<Health> health) {
     return failure != null && failure.code() == ErrorCode.UNREACHABLE;
   }
 
-  private NodeStatus row(Member member, List<String> roles, Overview overview, long usualClock) {
-    boolean told = !overview.notTold().contains(member.office());
+  private NodeStatus row(
+      Member member, List<String> roles, Overview overview, long usualClock, Set<String> behind) {
+    boolean told =
+        !overview.notTold().contains(member.office()) && !behind.contains(member.office());
     Health answer = health.answers().get(member.office());
     if (answer == null) {
       NearjoinException failure = Objects.requireNonNull(health.failures().get(member.office()));
@@ -118,14 +137,22 @@ record StatusRound(Roster roster, Replies<Health> health) {
         answer.position().dataBytes(),
         sources,
         answer.problem(),
-        warnings(member.office(), answer.vitals(), overview, usualClock),
+        warnings(member.office(), answer, overview, usualClock),
         answer.vitals().release().name(),
         told);
   }
 
-  private static List<String> warnings(
-      String office, MachineHealth vitals, Overview overview, long usualClock) {
+  private List<String> warnings(String office, Health answer, Overview overview, long usualClock) {
+    MachineHealth vitals = answer.vitals();
     List<String> warnings = new ArrayList<>(vitals.warnings());
+    Objects.requireNonNullElse(answer.strays(), Map.<String, String>of())
+        .forEach(
+            (stray, warning) -> {
+              // One that answers as a member has joined since, or speaks for itself.
+              if (!health.answers().containsKey(stray)) {
+                warnings.add(warning);
+              }
+            });
     if (Math.abs(vitals.clockMillis() - usualClock) > CLOCK_TOLERANCE.toMillis()) {
       warnings.add(
           "Its clock says %s, and most say %s."

@@ -31,6 +31,7 @@ final class VoterLifecycle implements AutoCloseable {
   private final KnownRoster roster;
   private final TrafficMeter meter;
   private final Joins joins;
+  private final Strays strays;
   private final AuthorizingTransport amongVoters;
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
@@ -39,7 +40,13 @@ final class VoterLifecycle implements AutoCloseable {
   private volatile @Nullable String whyHalted;
 
   VoterLifecycle(
-      NodeContext parts, Transport transport, KnownRoster roster, TrafficMeter meter, Joins joins) {
+      NodeContext parts,
+      Transport transport,
+      KnownRoster roster,
+      TrafficMeter meter,
+      Joins joins,
+      Strays strays) {
+    this.strays = strays;
     this.parts = parts;
     this.roster = roster;
     this.meter = meter;
@@ -133,7 +140,7 @@ final class VoterLifecycle implements AutoCloseable {
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     voter = new Voter(parts, context, joins, roster.edits());
-    new VoterRpcHandlers(context).serve(forMembers, forAnyone);
+    new VoterRpcHandlers(context, strays).serve(forMembers, forAnyone);
   }
 
   private void stop() {

@@ -12,6 +12,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.log.Standing;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -21,7 +22,7 @@ import nearjoin.server.node.NodeCalls.Start;
 import nearjoin.server.node.NodeCalls.Watch;
 
 /** A voter's answers to the members, itself included. An outsider may only check in. */
-record VoterRpcHandlers(VoterContext context) {
+record VoterRpcHandlers(VoterContext context, Strays strays) {
   private static final int MAX_KEY_CHARACTERS = 256;
   private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
 
@@ -52,14 +53,23 @@ record VoterRpcHandlers(VoterContext context) {
                     && !state.members().release(office).equals(Optional.of(hello.release())))) {
       context.log().submit(new Entry.NoteRelease(office, hello.release()));
     }
-    return context
-        .log()
-        .read(
-            state ->
-                new CheckIn(
-                    state.roster().hasMember(office),
-                    state.position(office).orElse(null),
-                    KnownRoster.news(state.roster(), office, hello.rosterVersion())));
+    CheckIn answer =
+        context
+            .log()
+            .read(
+                state ->
+                    new CheckIn(
+                        state.roster().hasMember(office),
+                        state.position(office).orElse(null),
+                        KnownRoster.news(state.roster(), office, hello.rosterVersion()),
+                        Standing.credentialsOf(state, office)));
+    if (!answer.member() && answer.leavesUnread(hello.written())) {
+      strays.note(
+          office,
+          "%s is not a member, but has acknowledged writes that no run will read. Give 'nearjoin office join' its addresses, or stop its node."
+              .formatted(office));
+    }
+    return answer;
   }
 
   private RunReport start(Start start) throws InterruptedException {

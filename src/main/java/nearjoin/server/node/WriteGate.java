@@ -1,10 +1,13 @@
 package nearjoin.server.node;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
@@ -20,17 +23,25 @@ import org.jspecify.annotations.Nullable;
  * to the cluster. That is safe: the running hash still shows the loss to the next check or cutoff.
  */
 final class WriteGate implements AutoCloseable {
+  /** An office that the voters have forgotten gets no call from them, so it must ask. */
+  private static final Duration LONGEST_SILENCE = Duration.ofHours(6);
+
   private final NodeContext context;
   private final RecordStore store;
   private final KnownRoster roster;
   private final AnyVoter voters;
   private final DuplicateGuard duplicates;
+  private final CredentialCopy credentials;
   private final BackgroundTask checkingIn;
   private final CountDownLatch unchecked = new CountDownLatch(1);
   private final boolean knownDisk;
   private final long startNanos = System.nanoTime();
   private volatile @Nullable NearjoinException refusal;
   private volatile @Nullable Position lastLogged;
+  private volatile Instant lastContact;
+  private volatile boolean dismissed;
+  private volatile boolean stray;
+  private volatile long checkedRosterVersion;
 
   WriteGate(
       NodeContext context,
@@ -38,7 +49,10 @@ final class WriteGate implements AutoCloseable {
       KnownRoster roster,
       AnyVoter voters,
       DuplicateGuard duplicates,
+      CredentialCopy credentials,
       boolean knownDisk) {
+    this.credentials = credentials;
+    lastContact = context.clock().instant();
     this.duplicates = duplicates;
     this.context = context;
     this.store = store;
@@ -71,7 +85,9 @@ final class WriteGate implements AutoCloseable {
               ErrorCode.NOT_READY,
               context.office() + " has not yet checked its records against the run log."));
     }
-    return Optional.ofNullable(refusal).or(duplicates::doubt);
+    return roster.excludesThisOffice()
+        ? Optional.of(roster.outsider())
+        : Optional.ofNullable(refusal).or(duplicates::doubt);
   }
 
   /** This office's position in the run log, as far as it knows. */
@@ -81,6 +97,28 @@ final class WriteGate implements AutoCloseable {
 
   void noteLogged(Position position) {
     lastLogged = position;
+    lastContact = context.clock().instant();
+  }
+
+  /** Whether a voter has come to say that this office is retired, so that nobody need be warned. */
+  void noteDismissed(boolean isDismissed) {
+    dismissed = isDismissed;
+  }
+
+  /**
+   * A stray asks often, so that status names it for as long as it runs. While the cluster version
+   * is behind, a new roster may come from a restored log, which lacks this node's release.
+   */
+  void checkInIfDue() {
+    Instant now = context.clock().instant();
+    Duration gap = stray ? context.timing().patience() : LONGEST_SILENCE;
+    Roster known = roster.get();
+    boolean hasNews =
+        known.version() > checkedRosterVersion
+            && (roster.excludesThisOffice() || known.clusterVersion() < Release.THIS.version());
+    if (hasNews || Duration.between(lastContact, now).abs().compareTo(gap) > 0) {
+      checkingIn.wake();
+    }
   }
 
   boolean hasRefused() {
@@ -100,16 +138,23 @@ final class WriteGate implements AutoCloseable {
 
   /** Has a closed gate look again, in the background: an operator may have acted meanwhile. */
   private void reconsider() {
-    if (refusal != null) {
+    if (refusal != null || roster.excludesThisOffice()) {
       checkingIn.wake();
     }
   }
 
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
   void checkIn() throws InterruptedException {
-    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.hello());
+    Long written = dismissed ? null : store.position().sequence();
+    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.hello(written));
     roster.adopt(answer.news());
-    refusal = answer.member() ? lossAgainst(answer.logged()) : outsider();
+    checkedRosterVersion = roster.get().version();
+    if (answer.member()) {
+      credentials.compare(answer.credentials());
+    }
+    refusal = answer.member() ? lossAgainst(answer.logged()) : roster.outsider();
+    stray = !answer.member() && answer.leavesUnread(written);
+    lastContact = context.clock().instant();
     lastLogged = answer.logged();
     unchecked.countDown();
     if (refusal == null && !roster.isSaved()) {
@@ -139,12 +184,6 @@ final class WriteGate implements AutoCloseable {
   @Override
   public void close() {
     checkingIn.close();
-  }
-
-  private NearjoinException outsider() {
-    return new NearjoinException(
-        ErrorCode.NOT_ALLOWED,
-        context.office() + " is not a member, so no run would see its records. Join it first.");
   }
 
   private boolean checkInOnce() throws InterruptedException {

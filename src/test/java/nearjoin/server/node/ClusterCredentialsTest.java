@@ -1,18 +1,27 @@
 package nearjoin.server.node;
 
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import nearjoin.common.disk.FaultyDisk;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Office a is the one voter. */
 @SideBySide
@@ -20,11 +29,12 @@ class ClusterCredentialsTest {
   private static final Credential WRITER = new Credential("feed", Role.WRITER, "b");
 
   private final String secret = HashedCredential.newSecret();
+  private final FaultyDisk disk = new FaultyDisk(1);
   private TestCluster cluster;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
-    cluster = new TestCluster(folder, 3, 1).up();
+    cluster = new TestCluster(folder, 3, 1).withDisk("b", disk).up();
   }
 
   @AfterEach
@@ -35,7 +45,7 @@ class ClusterCredentialsTest {
   @Test
   void anOfficeThatIsCutOffStillKnowsItsWriterAfterARestart() throws Exception {
     assertThat(add(secret)).isEmpty();
-    assertThat(at("c").holderOf(secret)).isEmpty();
+    assertThat(persistently(() -> at("c").holderOf(secret))).isEmpty();
     cluster.stop("a");
     cluster.stop("b");
     cluster.start("b");
@@ -56,13 +66,135 @@ class ClusterCredentialsTest {
   }
 
   @Test
-  void aMissedRevocationHoldsWithinAnHourOfTheReturn() throws Exception {
+  void theVoterKeepsTryingAnOfficeThatMissedARevocation() throws Exception {
     add(secret);
-    cluster.isolate("b");
-    assertThat(at("a").revoke("feed")).containsExactly("b");
-    cluster.network.heal();
-    cluster.shiftClock(Duration.ofMinutes(61));
-    assertThat(at("b").holderOf(secret)).isEmpty();
+    cluster.network.intercept((_, _, route) -> lostIf(route.phase().equals("credentials")));
+    assertThat(at("a").revoke("feed")).contains("b");
+    assertThat(cluster.control("a").status().nodes().get(1).told()).isFalse();
+    cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
+
+    await("b is told", () -> at("b").knownHolderOf(secret).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cutoff", "position", "question", "check-in", "silence"})
+  void anyContactWithAVoterShowsAMissedRevocation(String contact) throws Exception {
+    add(secret);
+    missRevocation();
+
+    switch (contact) {
+      case "cutoff" -> cluster.completeRun("a");
+      case "position" -> cluster.write("b", "1", 1);
+      case "silence" -> cluster.shiftClock(Duration.ofHours(7));
+      default -> {
+        cluster.shiftClock(Duration.ofMinutes(1));
+        var _ =
+            contact.equals("question")
+                ? cluster.control("b").runs(1)
+                : cluster.control("b").members();
+      }
+    }
+
+    await("b has caught up", () -> at("b").knownHolderOf(secret).isEmpty());
+  }
+
+  @Test
+  void statusTellsAnOfficeWhatNoVoterRemembersOwingIt() throws Exception {
+    add(secret);
+    missRevocation();
+    cluster.stop("a");
+    cluster.up();
+    cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
+
+    cluster.control("a").status();
+
+    await("b has caught up", () -> at("b").knownHolderOf(secret).isEmpty());
+  }
+
+  @Test
+  void aChangeIsAuthorisedByTheRunLogAndNotByTheCopy() throws Exception {
+    add(secret);
+    missRevocation();
+
+    assertThat(at("b").confirmedHolderOf(secret)).isEmpty();
+  }
+
+  @Test
+  void aVoterGoesByItsLogAfterItWasCutOff(@TempDir Path folder) throws Exception {
+    try (TestCluster voters = new TestCluster(folder, 3, 3).up()) {
+      HashedCredential held = new HashedCredential(WRITER, HashedCredential.hash(secret));
+      persistently(() -> voters.node("a").credentials().add(held));
+      voters.network.intercept((_, _, route) -> lostIf(route.phase().equals("credentials")));
+      voters.isolate("c");
+      ClusterCredentials cutOff = voters.node("c").credentials();
+      assertFails(ErrorCode.NOT_READY, "cannot ask", () -> cutOff.holderOf("perhaps new"));
+      persistently(() -> voters.node("a").credentials().revoke("feed"));
+      assertFails(ErrorCode.NOT_READY, "", () -> cutOff.confirmedHolderOf(secret));
+      voters.network.heal();
+
+      await("c has the revocation", () -> cutOff.knownHolderOf(secret).isEmpty());
+    }
+  }
+
+  @Test
+  void aRevocationThatMetAFullDiskIsSavedOnceThereIsRoom() throws Exception {
+    add(secret);
+    disk.limitRoom(cluster.parts("b").data(), 0);
+    assertThat(at("a").revoke("feed")).contains("b");
+    assertThat(at("a").revoke("feed")).contains("b");
+    assertThat(at("b").knownHolderOf(secret)).isEmpty();
+    disk.heal();
+    assertThat(at("a").revoke("feed")).isEmpty();
+
+    cluster.stop("a");
+    cluster.stop("b");
+    cluster.start("b");
+
+    assertThat(at("b").knownHolderOf(secret)).isEmpty();
+  }
+
+  @Test
+  void aRosterThatMetAFullDiskCountsAsToldOnlyOnceItIsSaved() throws Exception {
+    disk.limitRoom(cluster.parts("b").data(), 0);
+    assertThat(cluster.control("a").revoke("abc")).contains("b");
+    assertThat(cluster.control("a").revoke("abc")).contains("b");
+    disk.heal();
+    assertThat(cluster.control("a").revoke("abc")).isEmpty();
+
+    cluster.stop("a");
+    cluster.stop("b");
+    cluster.start("b");
+
+    assertThat(cluster.parts("b").peers().isRevoked("abc")).isTrue();
+  }
+
+  @Test
+  void aNewMonitorIsKnownRightAfterAWrongSecret() throws Exception {
+    assertThat(persistently(() -> at("b").holderOf("wrong"))).isEmpty();
+    Credential monitor = new Credential("watch", Role.MONITOR, null);
+    at("a").add(new HashedCredential(monitor, HashedCredential.hash(secret)));
+
+    assertThat(persistently(() -> at("b").holderOf(secret))).contains(monitor);
+  }
+
+  @Test
+  void onlyATrueRepeatOfAnAdditionIsAnsweredAsDone() throws Exception {
+    long end = Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
+    String hash = HashedCredential.hash(secret);
+    Credential admin = Credential.of("ada", Role.ADMIN, List.of(), end);
+    at("a").add(new HashedCredential(admin, hash));
+    at("a")
+        .add(new HashedCredential(Credential.of("ada", Role.ADMIN, List.of(), end + 9000), hash));
+
+    for (Credential other :
+        List.of(
+            Credential.of("ada", Role.AUDITOR, List.of("a"), end),
+            Credential.of("ada", Role.ADMIN, List.of(), end + Duration.ofDays(1).toMillis()),
+            Credential.of("ada", Role.ADMIN, List.of(), end - Duration.ofDays(1).toMillis()),
+            Credential.of("alias", Role.ADMIN, List.of(), end))) {
+      assertFails(ErrorCode.BAD_INPUT, "ada", () -> at("a").add(new HashedCredential(other, hash)));
+    }
+    assertThat(at("a").list()).containsExactly(admin);
   }
 
   @Test
@@ -77,6 +209,17 @@ class ClusterCredentialsTest {
 
   private List<String> add(String withSecret) throws InterruptedException {
     return at("a").add(new HashedCredential(WRITER, HashedCredential.hash(withSecret)));
+  }
+
+  /** No announcement reaches b from now on. */
+  private void missRevocation() throws InterruptedException {
+    cluster.network.intercept(
+        (_, _, route) -> lostIf(route.equals(CredentialCalls.CHANGED.route())));
+    assertThat(at("a").revoke("feed")).contains("b");
+  }
+
+  private static Verdict lostIf(boolean lost) {
+    return lost ? Verdict.LOSE_REQUEST : Verdict.DELIVER;
   }
 
   private ClusterCredentials at(String office) {

@@ -93,7 +93,7 @@ class LodgedPositionsTest {
 
   /** Asks as the office does at a start. */
   private static void awaitLodged(TestCluster cluster, String office) throws Exception {
-    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS);
+    NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS, null);
     NodeContext parts = cluster.parts(office);
     await(
         office + " has lodged its position",

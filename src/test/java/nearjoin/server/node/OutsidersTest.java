@@ -1,14 +1,17 @@
 package nearjoin.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.TIMING;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
@@ -16,6 +19,8 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +41,7 @@ class OutsidersTest {
 
       NodeCalls.CheckIn checkIn =
           NodeCalls.CHECK_IN.ask(
-              stranger, "a", new NodeCalls.Hello(-1, Release.THIS), TIMING.patience());
+              stranger, "a", new NodeCalls.Hello(-1, Release.THIS, null), TIMING.patience());
       assertThat(checkIn.member()).isFalse();
       assertThat(checkIn.news().roster().members()).containsOnlyKeys("a");
       assertThat(
@@ -59,6 +64,56 @@ class OutsidersTest {
       cluster.start("b");
       assertShutOut(retired, "b");
     }
+  }
+
+  @Test
+  void anOfficeThatMissedItsRetirementStopsTakingWritesAndIsNamed() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.network.intercept(
+          (_, _, route) ->
+              route.equals(OfficeCalls.ROSTER.route())
+                  ? MemoryNetwork.Verdict.LOSE_REQUEST
+                  : MemoryNetwork.Verdict.DELIVER);
+      cluster.control("a").retire("b");
+      cluster
+          .node("b")
+          .store()
+          .write(List.of(Change.put(ValidRecord.parse("1", "{\"t\":\"x\"}".getBytes(UTF_8)))));
+
+      assertStopsAndIsNamed(cluster, "b");
+      cluster.stop("a");
+      cluster.stop("b");
+      cluster.start("b");
+      assertFails(ErrorCode.NOT_ALLOWED, "not a member", () -> cluster.write("b", "3", 3));
+    }
+  }
+
+  @Test
+  void anOfficeThatTheVotersHaveForgottenStopsUntilItIsJoinedAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1, 1).up()) {
+      Member late = new Member("late", "localhost:1", "", false, true);
+      cluster.control("a").putMember(late);
+      cluster.start("late");
+      cluster.write("late", "1", 1);
+      cluster.stop("a");
+      cluster.wipe("a");
+      cluster.start("a");
+      cluster.shiftClock(Duration.ofHours(7));
+
+      assertStopsAndIsNamed(cluster, "late");
+      cluster.control("a").putMember(late);
+      await("late takes writes", () -> cluster.node("late").isReady());
+    }
+  }
+
+  private static void assertStopsAndIsNamed(TestCluster cluster, String office) throws Exception {
+    await("it finds out", () -> cluster.node(office).problem().orElse("").contains("not a member"));
+    assertFails(ErrorCode.NOT_ALLOWED, "not a member", () -> cluster.write(office, "2", 2));
+    await(
+        "status names it",
+        () ->
+            cluster.control("a").status().nodes().getFirst().warnings().stream()
+                .anyMatch(warning -> warning.startsWith(office + " is not a member")));
   }
 
   @Test

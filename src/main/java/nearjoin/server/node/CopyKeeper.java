@@ -1,0 +1,53 @@
+package nearjoin.server.node;
+
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Standing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node's copies of the roster and the credentials current. Every contact with a voter
+ * shows its {@link Standing}. What then fails, such as a fetch or a write to a full disk, is
+ * repeated here, and an office that has heard nothing for long checks in.
+ */
+final class CopyKeeper implements AutoCloseable {
+  private final NodeContext context;
+  private final KnownRoster roster;
+  private final CredentialCopy credentials;
+  private final WriteGate gate;
+  private final BackgroundTask task;
+
+  CopyKeeper(NodeContext context, KnownRoster roster, CredentialCopy credentials, WriteGate gate) {
+    this.context = context;
+    this.roster = roster;
+    this.credentials = credentials;
+    this.gate = gate;
+    task = new BackgroundTask(context.office() + " keeps its copies", context.timing(), this::step);
+    task.start();
+  }
+
+  /**
+   * Catches up with what a voter has shown in an answer.
+   *
+   * @param standing null from a voter of release 0.4.0
+   */
+  void compare(@Nullable Standing standing) throws InterruptedException {
+    if (standing == null || standing.rosterVersion() > roster.get().version()) {
+      gate.checkIn();
+    } else {
+      credentials.compare(standing.credentials());
+    }
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private boolean step() throws InterruptedException {
+    Thread.sleep(context.timing().patience().dividedBy(10));
+    gate.checkInIfDue();
+    credentials.catchUp();
+    roster.requireSaved();
+    return false;
+  }
+}
