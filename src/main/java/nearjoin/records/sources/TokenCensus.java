@@ -13,7 +13,7 @@ import nearjoin.common.identity.Stamp;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
-import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.Coverage;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 
@@ -61,6 +61,7 @@ public final class TokenCensus {
       Position cutoff, MatchSettings settings, Map<String, Long> sources) {
     String rules =
         Tokeniser.version()
+            + (settings.rules().isEmpty() ? "" : " " + Coverage.VERSION)
             + settings.byRule().stream()
                 .map(it -> " " + it.values() + " " + it.fields() + " " + it.coverage())
                 .toList();
@@ -85,7 +86,7 @@ public final class TokenCensus {
           if (tokenisers.stream().noneMatch(it -> it.hasTokens(version.fields()))) {
             without.set(Math.toIntExact(version.sequence()));
           }
-          missing.removeIf(field -> Fields.text(version.fields(), field).isPresent());
+          missing.removeIf(field -> settings.hasField(version.fields(), field));
         });
     if (cutoff.sequence() > counted || last.isEmpty()) {
       file.tryToWrite(new Count(rules, settings, cutoff, without.toByteArray(), missing));

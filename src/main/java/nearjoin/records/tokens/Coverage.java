@@ -1,15 +1,10 @@
 package nearjoin.records.tokens;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.text.Normalizer;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -25,11 +20,10 @@ public record Coverage(
     @JsonProperty("where") Map<String, List<String>> where,
     @JsonProperty("except") Map<String, List<String>> except) {
 
-  /** Stands for every value that is not blank. */
-  private static final String ANY = "*";
-
-  /** Stands for a field that is missing, null or blank. */
-  private static final String NONE = "";
+  /**
+   * Names how {@link CoverageFilter} compares. Change it with anything that covers other records.
+   */
+  public static final String VERSION = "coverage-2";
 
   /** Two spellings of one coverage become equal, so that respelling a rule resends nothing. */
   public Coverage {
@@ -37,19 +31,8 @@ public record Coverage(
     except = normalised(except);
   }
 
-  /** Takes the fields of a {@link ValidRecord}. */
-  public boolean covers(byte[] fields) {
-    if (where.isEmpty() && except.isEmpty()) {
-      return true;
-    }
-    Map<String, List<String>> found = new HashMap<>();
-    Fields.valuesByField(fields, name -> isNamed(normalised(name)))
-        .forEach(
-            (name, values) ->
-                found.computeIfAbsent(normalised(name), _ -> new ArrayList<>()).addAll(values));
-    Predicate<Map.Entry<String, List<String>>> met =
-        it -> hasAny(found.getOrDefault(it.getKey(), List.of()), it.getValue());
-    return where.entrySet().stream().allMatch(met) && except.entrySet().stream().noneMatch(met);
+  boolean coversAll() {
+    return where.isEmpty() && except.isEmpty();
   }
 
   Stream<String> fields() {
@@ -74,31 +57,15 @@ public record Coverage(
     return values;
   }
 
-  private boolean isNamed(String field) {
-    return where.containsKey(field) || except.containsKey(field);
-  }
-
-  private static boolean hasAny(List<String> values, List<String> wanted) {
-    List<String> found =
-        values.stream().map(Coverage::normalised).filter(value -> !value.isEmpty()).toList();
-    return Stream.concat(found.stream(), Stream.of(found.isEmpty() ? NONE : ANY))
-        .anyMatch(value -> Collections.binarySearch(wanted, value) >= 0);
-  }
-
   private static Map<String, List<String>> normalised(Map<String, List<String>> written) {
     Map<String, List<String>> values = new TreeMap<>();
     written.forEach(
         (field, some) -> {
-          List<String> sorted =
-              some.stream().map(Coverage::normalised).sorted().distinct().toList();
-          if (values.put(normalised(field), sorted) != null) {
+          List<String> sorted = some.stream().map(LetterCase::lower).sorted().distinct().toList();
+          if (values.put(LetterCase.lower(field), sorted) != null) {
             throw MatchSettings.refusal("The field '" + field + "' is named twice.");
           }
         });
     return Collections.unmodifiableMap(values);
-  }
-
-  private static String normalised(String text) {
-    return Normalizer.normalize(text.strip(), Normalizer.Form.NFC).toLowerCase(Locale.ROOT);
   }
 }

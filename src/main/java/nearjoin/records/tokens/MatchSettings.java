@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -103,7 +104,25 @@ public record MatchSettings(
 
   /** Takes the fields of a {@link ValidRecord}. */
   public boolean covers(byte[] record) {
-    return coverage == null || coverage.covers(record);
+    return filter().test(record);
+  }
+
+  /** Whether the record has a value in one of {@link #namedFields}, as that name is compared. */
+  public boolean hasField(byte[] record, String name) {
+    boolean counted =
+        fields.contains(name)
+            || rules.stream().anyMatch(it -> it.fields() != null && it.fields().contains(name));
+    if (counted) {
+      return Fields.text(record, name).isPresent();
+    }
+    String folded = LetterCase.fold(name);
+    return Fields.valuesByField(record, it -> LetterCase.fold(it).equals(folded)).values().stream()
+        .anyMatch(values -> !values.isEmpty());
+  }
+
+  /** {@link #covers}, for many records. */
+  Predicate<byte[]> filter() {
+    return coverage == null ? _ -> true : new CoverageFilter(coverage);
   }
 
   /** For code that would otherwise pass a cluster's rules over unseen. */

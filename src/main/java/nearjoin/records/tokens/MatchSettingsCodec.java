@@ -12,7 +12,7 @@ import nearjoin.common.error.NearjoinException;
  * its join protocol. Nodes that differ in either would lose pairs silently, so the reader refuses.
  *
  * <pre>
- * mark       4 bytes
+ * mark       4 bytes; another for a rule that covers only some records
  * threshold  p, then q, as numbers
  * gram       a number: the N of qgram:N, or 0 for words
  * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings
@@ -28,17 +28,20 @@ public final class MatchSettingsCodec {
 
   private final String rules;
   private final long mark;
+  private final long markWithCoverage;
 
   /**
    * @param protocol names the join protocol, and changes with anything that nodes must agree on
    */
   public MatchSettingsCodec(String protocol) {
     rules = protocol + ", " + Tokeniser.version();
-    mark = Hashes.digest(new ByteWriter().text(rules).toBytes()) >>> 32;
+    mark = markOf(rules);
+    markWithCoverage = markOf(rules + ", " + Coverage.VERSION);
   }
 
   public ByteWriter write(ByteWriter out, MatchSettings settings) {
-    out.fixed(mark, MARK_BYTES).number(settings.threshold().p()).number(settings.threshold().q());
+    out.fixed(markOf(settings), MARK_BYTES);
+    out.number(settings.threshold().p()).number(settings.threshold().q());
     Coverage coverage = settings.requireOneRule().coverage();
     out.number(settings.gramLength());
     out.number((settings.values() == Values.AS_WRITTEN ? 1 : 0) + (coverage == null ? 0 : OF_RULE));
@@ -50,13 +53,29 @@ public final class MatchSettingsCodec {
   }
 
   public MatchSettings read(ByteReader in) {
-    if (in.fixed(MARK_BYTES) != mark) {
-      throw new NearjoinException(
-          ErrorCode.ORDER_MISMATCH,
-          "This node orders tokens by other rules than the leader ("
-              + rules
-              + "). Run one release of nearjoin on every node.");
+    long found = in.fixed(MARK_BYTES);
+    if (found == mark || found == markWithCoverage) {
+      MatchSettings settings = readUnmarked(in);
+      if (found == markOf(settings)) {
+        return settings;
+      }
     }
+    throw new NearjoinException(
+        ErrorCode.ORDER_MISMATCH,
+        "This node orders tokens by other rules than the leader (%s, %s). Run one release of nearjoin on every node."
+            .formatted(rules, Coverage.VERSION));
+  }
+
+  private long markOf(MatchSettings settings) {
+    Coverage coverage = settings.coverage();
+    return coverage == null || coverage.coversAll() ? mark : markWithCoverage;
+  }
+
+  private static long markOf(String rules) {
+    return Hashes.digest(new ByteWriter().text(rules).toBytes()) >>> 32;
+  }
+
+  private static MatchSettings readUnmarked(ByteReader in) {
     Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
     String tokeniser = MatchSettings.tokeniserOf(in.smallNumber());
     int flags = in.below(2 * OF_RULE);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Turns records into token sets. It reuses its buffers, so each thread needs its own. */
@@ -19,6 +20,7 @@ public final class Tokeniser {
 
   private final Set<String> countedFields = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final MatchSettings settings;
+  private final Predicate<byte[]> covered;
   private final WordScanner words;
   private final ValueScanner scanner;
   private final TokenCollector collector;
@@ -30,6 +32,7 @@ public final class Tokeniser {
   Tokeniser(MatchSettings settings, Hasher64 hasher) {
     countedFields.addAll(settings.fields());
     this.settings = settings.requireOneRule();
+    covered = settings.filter();
     words = new WordScanner(settings.values());
     scanner = new ValueScanner(words, settings);
     collector = new TokenCollector(hasher, settings.gramLength());
@@ -79,7 +82,7 @@ public final class Tokeniser {
 
   private void scanRecord(byte[] fields, int enoughWords) {
     words.keep(0);
-    if (!settings.covers(fields)) {
+    if (!covered.test(fields)) {
       return;
     }
     try (JsonParser parser = Fields.parser(fields)) {

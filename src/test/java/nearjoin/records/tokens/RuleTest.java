@@ -3,6 +3,8 @@ package nearjoin.records.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.util.ULocale;
 import java.io.IOException;
 import java.util.List;
 import nearjoin.cluster.log.ControlCodec;
@@ -53,6 +55,13 @@ class RuleTest {
       'where':{'code':[0]}                     | {'code':'0'}                   | true
       'where':{'code':['0']}                   | {'code':'0000'}                | false
       'where':{'town':['Zu\\u0308rich']}         | {'town':'Z\\u00dcRICH'}           | true
+      'where':{'type':['ipotek']}              | {'type':'İPOTEK'}              | true
+      'where':{'tip':['SATIŞ']}                | {'TİP':'satış'}                | true
+      'where':{'type':['ERSCHLIESSUNG']}       | {'type':'Erschließung'}        | true
+      'where':{'type':['πώληση']}              | {'type':'ΠΩΛΗΣΗ'}              | true
+      'where':{'type':['schon']}               | {'type':'SCHÖN'}               | false
+      'where':{'tip':['a'],'TİP':['*']}        | {'tip':'A'}                    | true
+      'except':{'type':['satış']}              | {'type':'SATIŞ'}               | false
       'where':{'plot':['*']}                   | {'plot':7}                     | true
       'where':{'plot':['*']}                   | {'plot':' ','x':1}             | false
       'where':{'plot':['']}                    | {'plot':null,'x':1}            | true
@@ -123,6 +132,43 @@ class RuleTest {
       assertThat(codec.read(new ByteReader(codec.write(new ByteWriter(), rule).toBytes())))
           .isEqualTo(rule);
     }
+  }
+
+  @Test
+  void everyLetterEqualsItsOtherCasesAndIsLoweredOnce() {
+    for (int letter = 0; letter < 0x3000; letter++) {
+      if (Character.isLetter(letter)) {
+        String word = "a" + Character.toString(letter);
+        for (String language : List.of("", "tr", "lt", "el")) {
+          ULocale locale = new ULocale(language);
+          for (String other :
+              List.of(UCharacter.toUpperCase(locale, word), UCharacter.toLowerCase(locale, word))) {
+            String lower = LetterCase.lower(other);
+            assertThat(LetterCase.lower(lower)).isEqualTo(lower);
+            assertThat(LetterCase.fold(lower)).as(word).isEqualTo(LetterCase.fold(word));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRuleThatChoosesRecordsIsRefusedUnderTheMarkOfTheOlderMeaning() throws IOException {
+    MatchSettingsCodec codec = new MatchSettingsCodec("test");
+    MatchSettings rule = parse("[{'name':'a','where':{'k':['v']}}]").getFirst().settingsIn(CLUSTER);
+    byte[] bytes = codec.write(new ByteWriter(), rule).toBytes();
+    System.arraycopy(codec.write(new ByteWriter(), CLUSTER).toBytes(), 0, bytes, 0, 4);
+
+    Failures.assertFails(
+        ErrorCode.ORDER_MISMATCH, "one release", () -> codec.read(new ByteReader(bytes)));
+  }
+
+  @Test
+  void aFieldThatARuleFindsIsNotCalledMissing() throws IOException {
+    MatchSettings cluster = CLUSTER.withRules(parse("[{'name':'a','where':{'TİP':['v']}}]"));
+    assertThat(cluster.namedFields())
+        .filteredOn(name -> !cluster.hasField("{\"tip\":1}".getBytes(UTF_8), name))
+        .containsExactly("text");
   }
 
   private static List<Rule> parse(String json) throws IOException {
