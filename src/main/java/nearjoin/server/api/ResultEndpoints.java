@@ -44,10 +44,7 @@ final class ResultEndpoints {
         .takes(Reviews.SOURCE)
         .takes(ResultQuery.LISTING)
         .takes("compression");
-    router.get(
-        "/v1/interim",
-        Access.READ_FINDINGS,
-        _ -> Response.json(Json.object().putPOJO("interim", reviews.newestInterim().orElse(null))));
+    router.get("/v1/interim", Access.READ_FINDINGS, _ -> newestResults());
     view(router, "/v1/summary", Access.READ_RESULTS, (review, _) -> SummaryJson.of(review));
     view(router, "/v1/progress", Access.READ_RESULTS, (review, _) -> ReviewProgress.of(review));
     view(
@@ -83,6 +80,13 @@ final class ResultEndpoints {
                 new RecordSearch(review)
                     .lookUp(query.request().required("id"), query.window(MAX_ROWS)))
         .takes("id");
+  }
+
+  private Response newestResults() throws InterruptedException {
+    return Response.json(
+        Json.object()
+            .putPOJO("interim", reviews.newestInterim().orElse(null))
+            .putPOJO("latest_run", reviews.latestRun().orElse(null)));
   }
 
   private Route list(Router router, String path, View view) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.Node;
@@ -70,19 +71,22 @@ final class Reviews {
 
   /** Empty also if the base is no longer kept, or the result is too incomplete to lack a pair. */
   Optional<PinnedResult> comparableBaseOf(Review review) throws InterruptedException {
-    try {
-      return review.interim() == null ? baseOf(review) : Optional.empty();
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    return review.interim() == null
+        ? ifFound(() -> baseOf(review)).flatMap(base -> base)
+        : Optional.empty();
+  }
+
+  Optional<Long> latestRun() throws InterruptedException {
+    return ifFound(() -> node.openResult(OptionalLong.empty()).report().run());
   }
 
   Optional<InterimLabel> newestInterim() throws InterruptedException {
+    return ifFound(() -> InterimLabel.of(openInterim(NEWEST).facts()));
+  }
+
+  private static <T> Optional<T> ifFound(Parallel.Single<T> opening) throws InterruptedException {
     try {
-      return Optional.of(InterimLabel.of(openInterim(NEWEST).facts()));
+      return Optional.of(opening.run());
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.NOT_FOUND) {
         return Optional.empty();

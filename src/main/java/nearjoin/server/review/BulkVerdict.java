@@ -1,6 +1,8 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Verdict;
@@ -11,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one verdict for a selection did.
  *
+ * @param beyondScope how many selected clusters the user may not judge as a whole
  * @param nextFrom the cluster at which to go on, if the limit was reached
  */
-public record BulkVerdict(long saved, @Nullable Integer nextFrom) {
+public record BulkVerdict(
+    long saved,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long beyondScope,
+    @Nullable Integer nextFrom) {
 
   /** What to give. It has a finding, an assignee or both. */
   public record Given(
@@ -31,18 +37,26 @@ public record BulkVerdict(long saved, @Nullable Integer nextFrom) {
     ClusterSet chosen = selection.clusters(review);
     int start = NumberColumn.firstAtLeast(from, chosen.count(), chosen::number);
     int end = (int) Math.min(chosen.count(), start + limit);
+    LongAdder beyondScope = new LongAdder();
     Stream<int[]> subjects =
         IntStream.range(start, end)
             .mapToObj(
                 at ->
                     new VerdictSubject(review, review.clusters().get(chosen.number(at)).records()))
-            .filter(VerdictSubject::isWhollyVisible)
-            .map(VerdictSubject::records);
+            .mapMulti(
+                (subject, taken) -> {
+                  if (subject.isWhollyVisible()) {
+                    taken.accept(subject.records());
+                  } else {
+                    beyondScope.increment();
+                  }
+                });
     Verdict verdict =
         VerdictSubject.signed(
             review, given.finding, Objects.requireNonNullElse(given.note, ""), given.assignee);
     return new BulkVerdict(
         review.verdicts().putAll(subjects, verdict, seen),
+        beyondScope.sum(),
         end < chosen.count() ? chosen.number(end) : null);
   }
 }

@@ -842,14 +842,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/interim:
     get:
-      summary: Whether there is an interim result, and what it lacks
+      summary: Whether there is an interim result, what it lacks, and the latest complete run
       x-access: READ_FINDINGS
       responses:
         "200":
-          description: The field is null if there is none.
+          description: Each field is null if there is none.
           content:
             application/json:
-              schema: {type: object, properties: {interim: {type: [object, "null"], properties: {id: {type: string}, run: {type: integer}, pairs: {type: integer}, made_at: {type: string, format: date-time}, lacking_offices: {type: array, items: {type: string}}, lacking_cells: {type: object, description: "Each cell's owner.", additionalProperties: {type: string}}}}}}
+              schema: {type: object, properties: {latest_run: {type: [integer, "null"]}, interim: {type: [object, "null"], properties: {id: {type: string}, run: {type: integer}, pairs: {type: integer}, made_at: {type: string, format: date-time}, lacking_offices: {type: array, items: {type: string}}, lacking_cells: {type: object, description: "Each cell's owner.", additionalProperties: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/summary:
     get:
@@ -1074,7 +1074,7 @@ paths:
           description: They are saved.
           content:
             application/json:
-              schema: {type: object, properties: {saved: {type: integer}, next_from: {type: [integer, "null"]}}}
+              schema: {type: object, properties: {saved: {type: integer}, beyond_scope: {type: integer, description: "Clusters left out, if any, since a limited auditor may not judge them whole."}, next_from: {type: [integer, "null"]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/assignments:
     put:

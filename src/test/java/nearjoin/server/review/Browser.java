@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import nearjoin.server.node.TestCluster;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -66,6 +68,13 @@ final class Browser implements AutoCloseable {
     return driver.findElement(By.cssSelector(selector));
   }
 
+  /** Finds and clicks in one step, for a link or button that the page may replace at any time. */
+  void activate(String selector) throws Exception {
+    String script = "const it = document.querySelector(arguments[0]); it?.click(); return !!it";
+    TestCluster.await(
+        selector + " appears", () -> Boolean.TRUE.equals(driver.executeScript(script, selector)));
+  }
+
   /** Two clicks on one spot, with time for a save between them. */
   void doubleClickSlowly(String selector) throws Exception {
     new Actions(driver)
@@ -80,21 +89,32 @@ final class Browser implements AutoCloseable {
     new Actions(driver).sendKeys(keys).perform();
   }
 
-  /** Holds back the page's next write until {@link #failHeldWrite}. */
-  void holdNextWrite() {
-    driver.executeScript(
-        """
-        const real = fetch;
-        window.fetch = (url, options) =>
-          options.method === "GET" ? real(url, options) : new Promise((_, reject) => {
-            window.fetch = real;
-            window.failHeldWrite = reject;
-          });
-        """);
+  void pressWithShift(String keys) {
+    new Actions(driver).keyDown(Keys.SHIFT).sendKeys(keys).keyUp(Keys.SHIFT).perform();
   }
 
-  void failHeldWrite() {
-    driver.executeScript("failHeldWrite(new TypeError())");
+  void back() {
+    driver.navigate().back();
+  }
+
+  void resize(int width, int height) {
+    driver.manage().window().setSize(new Dimension(width, height));
+  }
+
+  /** Whether the middle of an element is in the window, and not covered. */
+  boolean isInView(String selector) throws Exception {
+    return Boolean.TRUE.equals(
+        driver.executeScript(
+            """
+            const { left, top, width, height } = arguments[0].getBoundingClientRect();
+            return arguments[0].contains(document.elementFromPoint(left + width / 2, top + height / 2));
+            """,
+            find(selector)));
+  }
+
+  /** Takes over the link of the page that is loaded now. */
+  SlowLink slowLink() {
+    return new SlowLink(driver);
   }
 
   /** As when the user comes back to the tab. */

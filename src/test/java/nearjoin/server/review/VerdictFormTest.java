@@ -63,6 +63,7 @@ class VerdictFormTest {
     assertThat(history(2)).hasSize(2);
 
     browser.find("#pair-unsure").click();
+    browser.find("#pair-replace").click();
     browser.find("#pair-save").click();
     TestCluster.await("the warning goes", () -> browser.texts("#unsaved .notice").isEmpty());
     assertThat(cluster.get("verdicts?run=1&cluster=2").at("/verdict/finding").asText())
@@ -71,12 +72,13 @@ class VerdictFormTest {
 
   private void aSaveThatFailsAfterMovingOnIsShown() throws Exception {
     open(3);
-    browser.holdNextWrite();
+    SlowLink link = browser.slowLink();
+    link.holdCalls("PUT");
     browser.find("#pair-distinct").click();
     browser.find("#pair-note").sendKeys("cousins", Keys.ENTER);
     open(4);
-    browser.failHeldWrite();
-    browser.awaitText("#unsaved", "A verdict is not saved");
+    link.breakOff();
+    browser.awaitText("#unsaved", "A verdict may not be saved");
 
     browser.find("#unsaved a").click();
     browser.awaitText("#pair-verdict", "Not saved yet");

@@ -29,6 +29,15 @@ export function hasStatus(error, status) {
 }
 
 /**
+ * Whether a write that failed so may have been carried out all the same.
+ *
+ * @param {unknown} error
+ */
+export function mayHaveTakenEffect(error) {
+  return !(error instanceof ApiError) || error.status === 0 || error.status >= 500;
+}
+
+/**
  * Leaves out what is empty.
  *
  * @param {Query} query
@@ -39,7 +48,8 @@ export function encode(query) {
 }
 
 /**
- * A call that the auditor waits for. The page shows that it is waiting.
+ * A call that the auditor waits for. The page shows that it is waiting. A 404 raises the event
+ * `missing`, since the whole result may be gone.
  *
  * @param {string} method
  * @param {string} resource the path under /v1
@@ -50,6 +60,11 @@ export async function call(method, resource, query, body) {
   document.body.classList.toggle("awaiting", ++awaited > 0);
   try {
     return await send(method, resource, query, body);
+  } catch (error) {
+    if (hasStatus(error, 404)) {
+      dispatchEvent(new Event("missing"));
+    }
+    throw error;
   } finally {
     document.body.classList.toggle("awaiting", --awaited > 0);
   }

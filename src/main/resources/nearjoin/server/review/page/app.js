@@ -1,6 +1,6 @@
 /** Signs the user in, pins a result, and shows the view that the address names. */
 
-import { get, hasStatus } from "./api.js";
+import { get, hasStatus, poll } from "./api.js";
 import { banner } from "./banner.js";
 import { chartsView } from "./charts.js";
 import { clustersView, showClusters } from "./clusters.js";
@@ -9,14 +9,23 @@ import { el, failure, fill, notice, part, span } from "./dom.js";
 import { exportsView } from "./exports.js";
 import { findingsView } from "./findings.js";
 import { listenForKeys } from "./keys.js";
-import { news, refreshNews } from "./news.js";
-import { amend, linkTo, place, source } from "./place.js";
-import { credential, signIn, signOut } from "./session.js";
+import { news, refreshClerksNews, refreshNews } from "./news.js";
+import { START_OVER, amend, linkTo, place, source } from "./place.js";
+import {
+  claimAddress,
+  credential,
+  dropForeignAddress,
+  session,
+  signIn,
+  signOut,
+} from "./session.js";
 import { signInForm } from "./sign-in.js";
 
+/** @import { Child } from "./dom.js" */
 /** @import { Me, Summary } from "./types.js" */
 
 const NEWS_INTERVAL_MILLIS = 15_000;
+const NO_RUN = "No run is complete yet. This page will open the first one.";
 
 /** @type {Record<string, [string, (summary: Summary, me: Me) => Node]>} */
 const VIEWS = {
@@ -36,6 +45,7 @@ let me;
 let pinned;
 
 async function show() {
+  dropForeignAddress();
   const given = place().credential;
   if (given) {
     amend({ credential: undefined });
@@ -50,45 +60,96 @@ async function show() {
     if (me.role === "writer" || me.role === "monitor") {
       return signOut("That credential is not an auditor's or a clerk's.");
     }
+    claimAddress();
     if (me.role === "clerk") {
-      return fill(view, findingsView(me, []));
+      return await showFindings(me);
     }
     /** @type {Summary} */
     const summary = pinned && isNamed(pinned) ? pinned : await summarise();
-    if (address === location.hash) {
+    if (address !== location.hash) {
+      return;
+    }
+    if ((source().digest ?? summary.digest) === summary.digest) {
       showResult(summary, me);
+    } else {
+      showRenumbered();
     }
   } catch (error) {
-    showFailure(error);
+    if (address === location.hash) {
+      showFailure(error);
+    }
   }
+}
+
+/**
+ * A clerk may not read a run's summary, but stays on one run all the same.
+ *
+ * @param {Me} clerk
+ */
+async function showFindings(clerk) {
+  if (!namesResult()) {
+    const { latest_run } = await get("interim");
+    if (!namesResult()) {
+      amend({ run: latest_run ?? undefined });
+    }
+  }
+  fill(part("banner"), news);
+  fill(view, namesResult() ? findingsView(clerk, []) : notice(NO_RUN));
+  refreshClerksNews();
+}
+
+function namesResult() {
+  return Boolean(source().run || source().interim);
 }
 
 /** @returns {Promise<Summary>} */
 async function summarise() {
-  const [summary, { auditors }] = await Promise.all([get("summary", source()), get("auditors")]);
+  const [summary, { auditors }] = await Promise.all([
+    get("summary", currentSource()),
+    get("auditors"),
+  ]);
   return { ...summary, auditors };
+}
+
+/** The result that the address names, whatever erasures have made of it. */
+function currentSource() {
+  return { ...source(), digest: undefined };
+}
+
+/** Finds out whether the result on show was replaced, or is no longer kept. */
+async function checkPinned() {
+  const checked = pinned;
+  const outdated =
+    checked &&
+    (await poll("summary", currentSource()).then(
+      (now) => now.digest !== checked.digest,
+      (error) => hasStatus(error, 404),
+    ));
+  if (outdated && checked === pinned) {
+    pinned = undefined;
+    show();
+  }
 }
 
 async function identify() {
   /** @type {Me} */
   const found = await get("me");
+  Object.assign(session, { name: found.name, role: found.role });
   const limit = found.offices.length > 0 ? ` for ${found.offices.join(", ")}` : "";
-  const leave = () => {
-    history.replaceState(null, "", location.pathname);
-    signOut();
-  };
   fill(
     part("user"),
     span("muted", span("id", found.name), ` · ${found.role}${limit}`),
-    el("button", { onclick: leave }, "Sign out"),
+    el("button", { onclick: () => signOut() }, "Sign out"),
   );
   return found;
 }
 
 /** @param {Summary} summary */
 function isNamed(summary) {
-  const { run, interim } = source();
-  return summary.interim ? summary.interim.id === interim : String(summary.run) === run;
+  const { run, interim, digest = summary.digest } = source();
+  return summary.interim
+    ? summary.interim.id === interim
+    : String(summary.run) === run && summary.digest === digest;
 }
 
 /**
@@ -97,7 +158,11 @@ function isNamed(summary) {
  */
 function showResult(summary, user) {
   // From here on the address names the result, so paging stays on it when a newer one is published.
-  amend({ run: summary.interim ? undefined : summary.run, interim: summary.interim?.id });
+  amend({
+    run: summary.interim ? undefined : summary.run,
+    interim: summary.interim?.id,
+    digest: summary.digest,
+  });
   if (summary !== pinned) {
     pinned = summary;
     document.title = summary.interim ? "INCOMPLETE · nearjoin review" : "nearjoin review";
@@ -124,34 +189,49 @@ function showResult(summary, user) {
   }
 }
 
+function showRenumbered() {
+  showInstead(
+    notice(
+      `An erasure has changed run ${source().run}, so its clusters have other numbers now. `,
+      el("a", { href: linkTo({ ...START_OVER, digest: undefined }) }, "Open it again"),
+    ),
+  );
+}
+
 /** @param {unknown} error */
 function showFailure(error) {
-  const { run, interim } = source();
+  showInstead(
+    hasStatus(error, 404) && !namesResult() ? notice(NO_RUN) : failure(error),
+    namesResult() && el("a", { href: "#" }, "Open the latest complete run"),
+  );
+}
+
+/** @param {Child[]} content what stands in the place of a result */
+function showInstead(...content) {
   pinned = undefined;
   fill(part("tabs"));
   fill(part("banner"), news);
-  fill(
-    view,
-    hasStatus(error, 404) && !run && !interim
-      ? notice("No run is complete yet. This page will open the first one.")
-      : failure(error),
-    (run || interim) && el("a", { href: "#" }, "Open the latest complete run"),
-  );
-  refreshNews();
+  fill(view, ...content);
+  if (me && me.role !== "clerk") {
+    refreshNews();
+  }
 }
 
 function refresh() {
-  if (document.hidden || credential() === null || me?.role === "clerk") {
+  if (document.hidden || credential() === null) {
     return;
   }
   if (pinned) {
     refreshNews(pinned);
+  } else if (me?.role === "clerk" && namesResult()) {
+    refreshClerksNews();
   } else {
     show();
   }
 }
 
 addEventListener("hashchange", show);
+addEventListener("missing", checkPinned);
 document.addEventListener("visibilitychange", refresh);
 setInterval(refresh, NEWS_INTERVAL_MILLIS);
 listenForKeys();

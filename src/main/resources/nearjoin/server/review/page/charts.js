@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { chart, total } from "./bars.js";
 import { div, el, eventually, fill, span } from "./dom.js";
 import { bytes, count, score, share, time } from "./format.js";
-import { START_OVER, linkTo, source } from "./place.js";
+import { linkToClusters, source } from "./place.js";
 import { lowestPercent } from "./rules.js";
 
 /** @import { Query, Run, Summary } from "./types.js" */
@@ -36,7 +36,7 @@ export function chartsView(summary) {
  * @param {Query} filter
  */
 function clustersLink(label, filter) {
-  return el("a", { href: linkTo({ ...START_OVER, view: undefined, ...filter }) }, label);
+  return el("a", { href: linkToClusters(filter) }, label);
 }
 
 /** @param {Summary} summary */

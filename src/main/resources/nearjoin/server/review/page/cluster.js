@@ -1,23 +1,52 @@
 /** One cluster: its records, the chosen record's partners, and the chosen pair. */
 
 import { call, get } from "./api.js";
+import { newBadge } from "./badges.js";
 import { comparison } from "./comparison.js";
 import { div, el, eventually, failure, fill, keepingFocus, menu, notice, span } from "./dom.js";
+import { refreshForms } from "./drafts.js";
 import { exportButton } from "./exports.js";
 import { count, counted, score } from "./format.js";
 import { LIST_SIZE, memberList, partnerList } from "./members.js";
-import { pairFilters, place, source } from "./place.js";
+import { linkTo, pairFilters, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
-import { badges, verdictForm } from "./verdict.js";
+import { verdictForm } from "./verdict.js";
 
 /** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query } from "./types.js" */
 /** @import { Child } from "./dom.js" */
-/** @typedef {{cluster: number, card: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
+/** @typedef {{cluster: number, large: boolean, card: HTMLElement, pair: Query, onPairVerdict: () => void}} OpenCluster */
+
+const LEAST_PIXELS_IN_VIEW = 50;
 
 export const clusterPane = el("section", { id: "cluster", ariaLabel: "Open cluster" });
 
 /** @type {OpenCluster | undefined} */
 let shown;
+
+/** The address for which it is on show. The next is set well before its pair arrives. */
+let shownAt = "";
+
+/** The open cluster, if its pair has arrived and is the one that the address names. */
+export function pairOnShow() {
+  const arrived = !clusterPane.inert && clusterPane.querySelector("#pair-verdict");
+  return arrived && shownAt === location.hash ? shown : undefined;
+}
+
+/** Scrolls to the two records if none of their text is in view. Returns whether it did. */
+export function revealRecords() {
+  const table = clusterPane.querySelector("table");
+  const form = clusterPane.querySelector("#pair-verdict");
+  if (!table?.tHead || !form) {
+    return false;
+  }
+  const { top, bottom } = table.tBodies[0].getBoundingClientRect();
+  const cover = Math.min(innerHeight, form.getBoundingClientRect().top);
+  const before = scrollY;
+  if (bottom < LEAST_PIXELS_IN_VIEW || Math.min(bottom, top + LEAST_PIXELS_IN_VIEW) > cover + 1) {
+    table.tHead.scrollIntoView({ block: "center" });
+  }
+  return scrollY !== before;
+}
 
 /** @param {ClusterRow} cluster */
 export function describeCluster({ records, offices, lowest_percent, highest_percent }) {
@@ -34,6 +63,10 @@ export function describeCluster({ records, offices, lowest_percent, highest_perc
 export async function showCluster(auditors, onVerdict) {
   const address = location.hash;
   const cluster = Number(place().cluster);
+  if (place().past) {
+    clusterPane.inert = false;
+    return closeCluster(pastNotice());
+  }
   // On a slow link the last cluster stays on show for a while, and must not be judged by mistake.
   clusterPane.inert = cluster !== shown?.cluster;
   const loaded = cluster ? await load(cluster, auditors, onVerdict).catch(failure) : undefined;
@@ -43,9 +76,19 @@ export async function showCluster(auditors, onVerdict) {
   clusterPane.inert = false;
   if (loaded && "card" in loaded) {
     display(loaded);
+    shownAt = address;
   } else {
     closeCluster(loaded);
   }
+}
+
+function pastNotice() {
+  return notice(
+    place().past === "last"
+      ? "Saved. That was the last cluster of this list. "
+      : "Saved, but the node did not say what comes next. ",
+    el("a", { href: linkTo({ past: undefined }) }, "Show it again"),
+  );
 }
 
 /** @param {Child} [reason] */
@@ -63,9 +106,10 @@ function display(next) {
   const last = shown;
   if (last && JSON.stringify(last.pair) === JSON.stringify(next.pair)) {
     keepingFocus(() => last.card.replaceWith(next.card));
+    refreshForms();
   } else {
     const sides = comparison(next.pair, () => shown?.onPairVerdict());
-    fill(clusterPane, next.card, eventually("card comparison", sides));
+    fill(clusterPane, next.card, eventually("card comparison", sides, revealRecords));
   }
   shown = next;
 }
@@ -128,7 +172,7 @@ async function load(cluster, auditors, onVerdict) {
     large && div("lists", div("members", ...memberList(detail, pair)), partnerBox),
     large && verdictForm("cluster", { ...result, cluster }, summary, onVerdict),
   );
-  return { cluster, card, pair: { ...result, ...pair, rule: summary.rule }, onPairVerdict };
+  return { cluster, large, card, pair: { ...result, ...pair, rule: summary.rule }, onPairVerdict };
 }
 
 /**
@@ -143,7 +187,7 @@ function heading(summary, assignee) {
       {},
       `Cluster ${count(summary.cluster)}`,
       ruleBadge(summary.rule),
-      ...badges(summary.fresh, null, "new or changed"),
+      newBadge(summary.fresh, "new or changed"),
     ),
     span("muted", `${describeCluster(summary)} · ${counted(summary.pairs, "pair")}`),
     assignee,

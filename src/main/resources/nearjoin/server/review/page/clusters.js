@@ -1,6 +1,7 @@
 /** The main view: filters and a list of clusters, beside the cluster that is open. */
 
 import { get } from "./api.js";
+import { newBadge, verdictBadge } from "./badges.js";
 import { bulkButton } from "./bulk.js";
 import { closeCluster, clusterPane, describeCluster, showCluster } from "./cluster.js";
 import { div, el, failure, fill, pager, rowLink, span } from "./dom.js";
@@ -8,9 +9,8 @@ import { filterBar } from "./filters.js";
 import { counted } from "./format.js";
 import { NO_RECORD, START_OVER, amend, filters, linkTo, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
-import { badges } from "./verdict.js";
 
-/** @import { ClusterRow, Me, Page, RecordRow, Summary } from "./types.js" */
+/** @import { ClusterList, Me, Page, RecordRow, Summary } from "./types.js" */
 /** @import { Child } from "./dom.js" */
 /** @typedef {{first: number, content: Child[]}} Listing */
 
@@ -32,6 +32,9 @@ let shown;
 
 /** What the filter bar was last built for. Building it again would lose a half-typed id. */
 let controlsKey = "";
+
+/** Counts the lists that were asked for, so that a slow answer cannot replace a later one. */
+let listings = 0;
 
 /**
  * @param {Summary} summary
@@ -58,32 +61,18 @@ export async function showClusters(summary, me) {
   }
 }
 
-/**
- * Opens the selected cluster after or before the open one, and turns the page if need be.
- *
- * @param {1 | -1} direction
- */
-export async function stepCluster(direction) {
-  const address = location.hash;
-  const open = Number(place().cluster ?? 0);
-  const query = { ...source(), ...filters(), limit: 1, from: direction > 0 ? open + 1 : open };
-  /** @type {Page<ClusterRow>} */
-  const page = await get("clusters", query);
-  const cluster = direction > 0 ? page.items[0]?.cluster : page.previous_from;
-  if (cluster && address === location.hash) {
-    const from = document.getElementById(`cluster-${cluster}`) ? place().from : cluster;
-    location.hash = linkTo({ ...START_OVER, cluster, from });
-  }
-}
-
 /** Resolves to the number of the first cluster listed, or 0. */
 async function showList() {
+  const ticket = ++listings;
   const asked = JSON.stringify([source(), filters(), place().find, place().from]);
   const { first, content } = await (place().find ? lookUp() : clusters()).catch((error) => ({
     first: 0,
     content: [failure(error)],
   }));
-  if (asked === JSON.stringify([source(), filters(), place().find, place().from])) {
+  if (
+    ticket === listings &&
+    asked === JSON.stringify([source(), filters(), place().find, place().from])
+  ) {
     fill(list, ...content);
   }
   return first;
@@ -91,7 +80,7 @@ async function showList() {
 
 /** @returns {Promise<Listing>} */
 async function clusters() {
-  /** @type {Page<ClusterRow>} */
+  /** @type {ClusterList} */
   const page = await get("clusters", {
     ...source(),
     ...filters(),
@@ -108,7 +97,8 @@ async function clusters() {
         "title",
         span("id", row.first.id),
         ruleBadge(row.rule),
-        ...badges(row.fresh, row.verdict, "new or changed"),
+        newBadge(row.fresh, "new or changed"),
+        verdictBadge(row),
       ),
       div("muted", describeCluster(row), row.assignee && ` · for ${row.assignee}`),
     ),
@@ -120,7 +110,7 @@ async function clusters() {
   const heading = div(
     "heading",
     el("h2", {}, counted(page.total, "cluster")),
-    page.total > 0 && bulkButton(page.total, shown?.auditors ?? [], onJudged),
+    page.total > 0 && bulkButton(page, shown?.auditors ?? [], onJudged),
   );
   return { first, content: [heading, ...rows, pager(page, PAGE_SIZE, "from")] };
 }
@@ -142,7 +132,7 @@ async function lookUp() {
       `found-${row.office}${row.rule ? `-${row.cluster}` : ""}`,
       link(row),
       row.office === office_a && row.cluster === Number(cluster),
-      div("title", span("id", row.id), ruleBadge(row.rule), ...badges(row.fresh, null)),
+      div("title", span("id", row.id), ruleBadge(row.rule), newBadge(row.fresh)),
       div("muted", `${row.office} · ${counted(row.partners, "partner")}`),
     ),
   );

@@ -15,15 +15,20 @@ export function compareView({ cutoff }) {
       menu(`${side}-office`, offices, at[`${side}_office`], () => {}),
       { required: true },
     ),
-    id: el("input", { id: `${side}-id`, value: at[`${side}_id`] ?? "", required: true }),
+    id: el("input", {
+      id: `${side}-id`,
+      value: at[`${side}_id`] ?? "",
+      required: true,
+      autocomplete: "off",
+    }),
   }));
   const [one, other] = sides;
   const onsubmit = submitting(() => {
     location.hash = linkTo({
       one_office: one.office.value,
-      one_id: one.id.value.trim(),
+      one_id: one.id.value,
       other_office: other.office.value,
-      other_id: other.id.value.trim(),
+      other_id: other.id.value,
       under: undefined,
     });
   });

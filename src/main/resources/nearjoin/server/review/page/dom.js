@@ -35,6 +35,24 @@ export function fill(parent, ...children) {
 }
 
 /**
+ * Unchanged notices stay, or a screen reader would repeat them and a click could miss its link.
+ *
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function fillIfChanged(parent, ...children) {
+  const fresh = div("", ...children);
+  if (wording(fresh) !== wording(parent)) {
+    fill(parent, ...fresh.childNodes);
+  }
+}
+
+/** @param {Element} box its words, and where its links lead */
+function wording(box) {
+  return box.textContent + [...box.querySelectorAll("a")].map((link) => link.hash).join();
+}
+
+/**
  * If the change removes the focused element, the focus goes to its successor with the same id.
  *
  * @param {() => void} change
@@ -69,7 +87,16 @@ export function menu(id, choices, chosen, onChange) {
       : [...choices, [chosen, chosen]];
   const select = el("select", { id }, ...all.map(([value, text]) => el("option", { value }, text)));
   select.value = chosen ?? "";
-  select.onchange = () => onChange(select.value);
+  // A menu with the focus takes the page's keys for choices. Only arrow keys need it to stay.
+  let byKeys = false;
+  select.onkeydown = () => (byKeys = true);
+  select.onpointerdown = () => (byKeys = false);
+  select.onchange = () => {
+    if (!byKeys) {
+      select.blur();
+    }
+    onChange(select.value);
+  };
   return select;
 }
 
@@ -120,18 +147,22 @@ export function failure(error) {
  *
  * @param {string} className
  * @param {Promise<Child[]>} content
+ * @param {() => unknown} [onShown]
  */
-export function eventually(className, content) {
+export function eventually(className, content, onShown) {
   const box = div(className, el("p", { className: "waiting" }, "Loading…"));
   content.then(
-    (children) => fill(box, ...children),
+    (children) => {
+      fill(box, ...children);
+      onShown?.();
+    },
     (error) => fill(box, failure(error)),
   );
   return box;
 }
 
 /**
- * A row of a list that leads somewhere.
+ * A row of a list that leads somewhere. A click on the open row reads it again.
  *
  * @param {string} id
  * @param {string} href
@@ -139,7 +170,12 @@ export function eventually(className, content) {
  * @param {Child[]} children
  */
 export function rowLink(id, href, chosen, ...children) {
-  return el("a", { id, className: "row", href, ariaCurrent: String(chosen) }, ...children);
+  const onclick = () => {
+    if (href === location.hash) {
+      dispatchEvent(new HashChangeEvent("hashchange"));
+    }
+  };
+  return el("a", { id, className: "row", href, onclick, ariaCurrent: String(chosen) }, ...children);
 }
 
 /**

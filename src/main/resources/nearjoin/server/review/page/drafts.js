@@ -1,38 +1,54 @@
 /** Verdicts that were entered and are not saved, so that looking elsewhere loses nothing. */
 
-import { div, el, fill, part } from "./dom.js";
+import { div, el, fillIfChanged, part } from "./dom.js";
 import { credential } from "./session.js";
+
+/** @import { Verdict } from "./types.js" */
 
 /**
  * @typedef {object} Draft
  * @property {string | undefined} finding
  * @property {string} note
- * @property {number} revision of the verdict that the auditor saw
- * @property {{message: string, address: string}} [failed] why saving it failed, and where it was
+ * @property {Verdict | null} seen the verdict that stood when the auditor began
+ * @property {string} address where it was entered
+ * @property {HTMLElement} form the last one that showed it
+ * @property {boolean} [saving]
+ * @property {string} [failure] what came of the last try to save it
  */
 
 /** @type {Map<string, Draft>} */
 export const drafts = new Map();
 
-/** Lists the failed saves above every view: the auditor may have moved on before one failed. */
-export function showFailedSaves() {
-  const notices = [...drafts].map(([key, { failed }]) => {
+/** Has the forms on show read their drafts and their verdicts again. */
+export function refreshForms() {
+  document.querySelectorAll(".verdict").forEach((form) => form.dispatchEvent(new Event("refresh")));
+}
+
+/** Lists above every view the drafts that failed to save, and those that were left behind. */
+export function showUnsaved() {
+  const notices = [...drafts].map(([key, { failure, saving, form, address, finding, note }]) => {
     const onclick = () => {
       drafts.delete(key);
-      showFailedSaves();
+      showUnsaved();
+      refreshForms();
     };
+    const entered = [finding, note && `“${note}”`].filter(Boolean).join(", ");
+    const left = !form.isConnected && !saving && `What you entered is not saved: ${entered}.`;
+    const message = failure ?? left;
     return (
-      failed &&
+      message &&
       div(
         "notice failed",
-        el("span", { role: "alert" }, `A verdict is not saved. ${failed.message} `),
-        el("a", { href: failed.address }, "Go to it"),
+        el("span", { role: "alert" }, `${message} `),
+        el("a", { href: address }, "Go to it"),
         el("button", { onclick }, "Discard"),
       )
     );
   });
-  fill(part("unsaved"), ...notices);
+  fillIfChanged(part("unsaved"), ...notices);
 }
+
+new MutationObserver(showUnsaved).observe(part("view"), { childList: true, subtree: true });
 
 addEventListener("beforeunload", (event) => {
   if (drafts.size > 0 && credential() !== null) {

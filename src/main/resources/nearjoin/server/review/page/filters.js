@@ -24,6 +24,7 @@ export function filterBar(summary, me) {
     id: "find",
     type: "search",
     value: find ?? "",
+    autocomplete: "off",
     placeholder: "Exact id",
   });
   /** @param {string[]} names */

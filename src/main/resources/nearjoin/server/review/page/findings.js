@@ -3,10 +3,9 @@
 import { get } from "./api.js";
 import { incomplete } from "./banner.js";
 import { comparison } from "./comparison.js";
-import { div, el, eventually, failure, fill, menu, pager, rowLink, span } from "./dom.js";
+import { div, el, eventually, fill, menu, pager, rowLink, span } from "./dom.js";
 import { exportButton } from "./exports.js";
 import { counted, time } from "./format.js";
-import { interimOffer } from "./news.js";
 import { linkTo, place, source } from "./place.js";
 import { ruleBadge } from "./rules.js";
 
@@ -23,7 +22,10 @@ const STATES = [
  * @param {string[]} allOffices
  */
 export function findingsView(me, allOffices) {
-  const { state, office, findings_from } = place();
+  const { state, findings_from } = place();
+  // The filter of clusters may name an office whose findings are not this user's to see.
+  const office =
+    me.offices.length > 0 ? me.offices.find((it) => it === place().office) : place().office;
   const offices = (me.offices.length > 0 ? me.offices : allOffices).map((name) => [name, name]);
   /** @type {(parameter: string) => (value: string) => void} */
   const choose = (parameter) => (value) => {
@@ -40,12 +42,10 @@ export function findingsView(me, allOffices) {
   // A clerk has no banner.
   const about = div("");
   if (me.role === "clerk") {
-    page
-      .catch(() => undefined)
-      .then(async (it) =>
-        fill(about, it?.interim && incomplete(it.interim), await interimOffer(it?.interim)),
-      )
-      .catch((error) => fill(about, failure(error)));
+    page.then(
+      ({ interim }) => fill(about, interim && incomplete(interim)),
+      () => fill(about, el("a", { href: "#" }, "Open the latest complete run")),
+    );
   }
   return div(
     "",

@@ -3,6 +3,7 @@
 import { call, get } from "./api.js";
 import { div, el, eventually, failure, fill } from "./dom.js";
 import { time } from "./format.js";
+import { session } from "./session.js";
 
 /** @import { Change, Query } from "./types.js" */
 
@@ -28,17 +29,30 @@ async function lines(subject) {
   const { history } = await get("verdicts", subject);
   const changes = history
     .filter(({ kind }) => kind !== "carried")
-    .map(({ kind, at, by, verdict }) => {
-      const what = [
-        WITHOUT_VERDICT[kind] ?? verdict?.finding ?? "no verdict",
-        verdict?.note && `“${verdict.note}”`,
-        verdict?.assignee && `for ${verdict.assignee}`,
-      ];
-      return div("", [time(at), by, what.filter(Boolean).join(", ")].filter(Boolean).join(" · "));
+    .map((change) => {
+      const { at, by, run, rule } = change;
+      const under = rule && rule !== subject.rule && `under ${rule}`;
+      return div(
+        "",
+        [time(at), `run ${run}`, under, by, describe(change)].filter(Boolean).join(" · "),
+      );
     });
-  const erasable =
-    history.some(({ verdict }) => verdict?.note) && (await get("me")).role === "admin";
-  return [...changes, erasable && eraser(subject)];
+  const erasable = history.some(({ verdict }) => verdict?.note) && session.role === "admin";
+  return [...changes, changes.length === 0 && "Nothing yet.", erasable && eraser(subject)];
+}
+
+/** @param {Change} change */
+function describe({ kind, verdict }) {
+  if (kind === "assigned") {
+    return verdict?.assignee ? `assigned to ${verdict.assignee}` : "no longer assigned";
+  }
+  // Releases up to 0.4.0 stored an assignment as a verdict.
+  const words = [
+    verdict?.finding ?? "no verdict",
+    verdict?.note && `“${verdict.note}”`,
+    verdict?.assignee && `for ${verdict.assignee}`,
+  ];
+  return WITHOUT_VERDICT[kind] ?? words.filter(Boolean).join(", ");
 }
 
 /** @param {Query} subject */

@@ -1,7 +1,8 @@
 /** Single keys that step through the clusters and judge them. */
 
-import { stepCluster } from "./clusters.js";
+import { pairOnShow, revealRecords } from "./cluster.js";
 import { judge } from "./verdict.js";
+import { afterCluster, afterPair, beforeCluster, pastCluster } from "./walk.js";
 
 /** @type {Record<string, string>} */
 const FINDING_OF_KEY = { d: "duplicate", x: "distinct", u: "unsure" };
@@ -13,17 +14,22 @@ export function listenForKeys() {
   addEventListener("keydown", async (event) => {
     const typing =
       event.target instanceof Element &&
-      event.target.closest("input:not([type=radio]), select, dialog");
+      event.target.closest("input:not([type=radio], [type=checkbox]), select");
     const modified = event.ctrlKey || event.metaKey || event.altKey;
     if (event.key === "Escape" && typing instanceof HTMLElement) {
       typing.blur();
     }
-    if (working || typing || modified || event.repeat || !document.getElementById("clusters")) {
+    const listed = document.getElementById("clusters") && !document.querySelector("dialog[open]");
+    if (working || typing || modified || event.repeat || !listed) {
       return;
     }
     working = true;
+    const address = location.hash;
     try {
-      await act(event.key.toLowerCase(), event.shiftKey);
+      const next = await act(event.key.toLowerCase(), event.shiftKey);
+      if (next && address === location.hash) {
+        location.hash = next;
+      }
     } catch {
       // The list fails in the same way, and says why.
       dispatchEvent(new HashChangeEvent("hashchange"));
@@ -34,24 +40,29 @@ export function listenForKeys() {
 }
 
 /**
+ * Resolves to the address at which to go on, if any.
+ *
  * @param {string} key
  * @param {boolean} wholeCluster
  */
 async function act(key, wholeCluster) {
   if (key === "n" || key === "p") {
-    return stepCluster(key === "n" ? 1 : -1);
+    return key === "n" ? afterCluster() : beforeCluster();
   }
-  const large = document.getElementById("cluster-verdict") !== null;
+  const open = key in FINDING_OF_KEY ? pairOnShow() : undefined;
+  // A key that had to bring the records into view was pressed before they were read.
+  if (!open || revealRecords()) {
+    return undefined;
+  }
   const address = location.hash;
-  const saved =
-    key in FINDING_OF_KEY &&
-    (await judge(large && wholeCluster ? "cluster" : "pair", FINDING_OF_KEY[key]));
+  const saved = await judge(open.large && wholeCluster ? "cluster" : "pair", FINDING_OF_KEY[key]);
   if (!saved || address !== location.hash) {
-    return;
+    return undefined;
   }
-  if (large && !wholeCluster) {
-    const next = document.querySelector(".partners .row[aria-current=true] + .row");
-    return next instanceof HTMLElement ? next.click() : undefined;
+  try {
+    const nextPair = open.large && !wholeCluster ? await afterPair(open.pair) : undefined;
+    return nextPair ?? (await afterCluster()) ?? pastCluster("last");
+  } catch {
+    return pastCluster("failed");
   }
-  return stepCluster(1);
 }

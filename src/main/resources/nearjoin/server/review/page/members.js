@@ -1,9 +1,9 @@
 /** The two lists of a large cluster: its records, and the chosen record's partners. */
 
+import { newBadge, verdictBadge } from "./badges.js";
 import { el, menu, pager, rowLink, span, submitting } from "./dom.js";
 import { count, counted } from "./format.js";
 import { NO_PARTNER, linkTo, place } from "./place.js";
-import { badges } from "./verdict.js";
 
 /** @import { ClusterDetail, Page, PartnerRow, Query, RecordRow } from "./types.js" */
 
@@ -21,7 +21,7 @@ export function memberList({ summary, members }, pair) {
       linkTo({ ...NO_PARTNER, cluster, office_a: row.office, id_a: row.id }),
       row.office === pair.office_a && row.id === pair.id_a,
       ...recordCells(row),
-      ...badges(row.fresh, null),
+      newBadge(row.fresh),
       span("figure muted", counted(row.partners, "partner")),
     ),
   );
@@ -35,6 +35,7 @@ export function memberList({ summary, members }, pair) {
     id: "member-id",
     type: "search",
     value: place().member_id ?? "",
+    autocomplete: "off",
     placeholder: "Jump to an id",
     ariaLabel: "Jump to an id",
   });
@@ -64,13 +65,13 @@ export function memberList({ summary, members }, pair) {
  * @param {Query} pair
  */
 export function partnerList(cluster, partners, pair) {
-  const rows = partners.items.map(({ record, jaccard, verdict }, at) =>
+  const rows = partners.items.map(({ record, jaccard, ...judged }, at) =>
     rowLink(
       `partner-${at}`,
       linkTo({ ...pair, cluster, office_b: record.office, id_b: record.id }),
       record.office === pair.office_b && record.id === pair.id_b,
       ...recordCells(record),
-      ...badges(false, verdict),
+      verdictBadge(judged),
       span("figure", jaccard.toFixed(4)),
     ),
   );

@@ -2,9 +2,11 @@
 
 import { poll } from "./api.js";
 import { listing } from "./banner.js";
-import { div, el, failure, fill, notice } from "./dom.js";
+import { div, el, failure, fillIfChanged, notice } from "./dom.js";
 import { counted, time } from "./format.js";
+import { source } from "./place.js";
 
+/** @import { Child } from "./dom.js" */
 /** @import { Interim, Run, Summary } from "./types.js" */
 
 const RECENT_RUNS = 50;
@@ -15,19 +17,44 @@ export const news = div("news");
 let refreshes = 0;
 
 /** @param {Summary} [shown] */
-export async function refreshNews(shown) {
+export function refreshNews(shown) {
+  return publish(newsSince(shown).catch((error) => [shown && failure(error)]));
+}
+
+/** A clerk may not list the runs, so hears only of results. */
+export function refreshClerksNews() {
+  return publish(resultsOnOffer().catch((error) => [failure(error)]));
+}
+
+/** @param {Promise<Child[]>} coming */
+async function publish(coming) {
   const ticket = ++refreshes;
-  const notices = await newsSince(shown).catch((error) => [shown && failure(error)]);
-  const fresh = div("news", ...notices);
-  // Unchanged notices stay, or a screen reader would repeat them and a click could miss its link.
-  if (ticket === refreshes && text(fresh) !== text(news)) {
-    fill(news, ...fresh.childNodes);
+  const notices = await coming;
+  if (ticket === refreshes) {
+    fillIfChanged(news, ...notices);
   }
 }
 
-/** @param {Element} box its words, and where its links lead */
-function text(box) {
-  return box.textContent + [...box.querySelectorAll("a")].map((link) => link.hash).join();
+async function resultsOnOffer() {
+  const shown = source();
+  /** @type {{interim: Interim | null, latest_run: number | null}} */
+  const { interim, latest_run } = await poll("interim");
+  const ended = shown.interim && !interim;
+  const other = shown.run && latest_run !== null && latest_run !== Number(shown.run);
+  const standing = Number(latest_run) > Number(shown.run) ? "newer" : "the latest";
+  return [
+    ended && notice("This interim result has ended. ", link("#", "Open the latest complete run")),
+    other && notice(`Run ${latest_run} is ${standing}. `, link(`#run=${latest_run}`, "Open it")),
+    interimOffer(interim, shown.interim),
+  ];
+}
+
+/**
+ * @param {string} href
+ * @param {string} label
+ */
+function link(href, label) {
+  return el("a", { href }, label);
 }
 
 /** @param {Summary} [shown] */
@@ -44,21 +71,22 @@ async function newsSince(shown) {
     complete &&
       notice(
         `Run ${complete.run} is ${shown?.interim ? "complete" : "newer"}. `,
-        el("a", { href: `#run=${complete.run}` }, "Open it"),
+        link(`#run=${complete.run}`, "Open it"),
       ),
     failed && failure(`The newer run ${failed.run} failed: ${failed.failure}`),
     open && underWay(await poll(`runs/${open.run}`)),
-    later.length > 0 && (await interimOffer(shown?.interim)),
+    later.length > 0 && interimOffer((await poll("interim")).interim, shown?.interim?.id),
   ];
 }
 
-/** @param {Interim} [shown] */
-export async function interimOffer(shown) {
-  /** @type {{interim: Interim | null}} */
-  const { interim } = await poll("interim");
+/**
+ * @param {Interim | null} interim the newest
+ * @param {string | undefined} shown the id of the one on show
+ */
+function interimOffer(interim, shown) {
   return (
     interim &&
-    interim.id !== shown?.id &&
+    interim.id !== shown &&
     notice(
       `${shown ? "A newer" : "An"} interim result of run ${interim.run} has ${counted(interim.pairs, "pair")} so far. It is incomplete. `,
       el("a", { id: "open-interim", href: `#interim=${interim.id}` }, "Open it"),

@@ -20,7 +20,7 @@ export function linkTo(changes) {
  * @param {Query} changes
  */
 export function amend(changes) {
-  history.replaceState(null, "", linkTo(changes));
+  history.replaceState(history.state, "", linkTo(changes));
 }
 
 /** The changes that drop the chosen partner. */
@@ -31,6 +31,7 @@ export const NO_RECORD = {
   ...NO_PARTNER,
   office_a: undefined,
   id_a: undefined,
+  past: undefined,
   members_from: undefined,
   member_office: undefined,
   member_id: undefined,
@@ -39,10 +40,19 @@ export const NO_RECORD = {
 /** The changes that go back to the top of the list of clusters. */
 export const START_OVER = { ...NO_RECORD, cluster: undefined, from: undefined, find: undefined };
 
-/** The result on show, as the API names it. */
+/** The result on show, as the API names it. The digest fixes what a cluster's number means. */
 export function source() {
-  const { run, interim } = place();
-  return { run, interim };
+  const { run, interim, digest } = place();
+  return { run, interim, digest };
+}
+
+/**
+ * Leads to the clusters that pass this filter, and no other filter that is in force.
+ *
+ * @param {Query} filter
+ */
+export function linkToClusters(filter) {
+  return `#${encode({ ...source(), ...filter })}`;
 }
 
 /** The filters that single pairs pass or fail. */

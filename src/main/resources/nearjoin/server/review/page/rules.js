@@ -2,7 +2,8 @@
 
 import { div, el, span } from "./dom.js";
 import { counted } from "./format.js";
-import { START_OVER, linkTo } from "./place.js";
+import { linkTo, linkToClusters } from "./place.js";
+import { session } from "./session.js";
 
 /** @import { Comparison, Rule, Summary } from "./types.js" */
 
@@ -30,7 +31,7 @@ export function ruleList(summary) {
   const lines = summary.rules?.map((rule) =>
     div(
       "",
-      el("a", { href: linkTo({ ...START_OVER, view: undefined, rule: rule.name }) }, rule.name),
+      el("a", { href: linkToClusters({ rule: rule.name }) }, rule.name),
       ` ${counted(summary.pairs_by_rule?.[rule.name] ?? 0, "pair")} `,
       span("muted", `· ${describe(rule, summary)}`),
     ),
@@ -59,7 +60,8 @@ function describe({ threshold, tokeniser, fields, where, except }, defaults) {
 }
 
 /**
- * The two records under the rules that are not on show. Each name opens them under that rule.
+ * The two records under the rules that are not on show. Each name opens them under that rule,
+ * except for a clerk, who has no Compare.
  *
  * @param {Comparison} comparison
  */
@@ -77,7 +79,9 @@ export function otherRules({ rule: shown, rules, sides: [one, other] }) {
       div(
         "",
         "Under ",
-        el("a", { href: linkTo({ ...records, under: rule }) }, rule),
+        session.role === "clerk"
+          ? rule
+          : el("a", { href: linkTo({ ...records, under: rule }) }, rule),
         why_not ? `: no pair. ${why_not}` : `: a pair, at ${jaccard?.toFixed(4)}.`,
       ),
     );

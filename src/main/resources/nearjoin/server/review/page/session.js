@@ -2,6 +2,10 @@
 
 const CREDENTIAL = "nearjoin-credential";
 const REFUSAL = "nearjoin-refusal";
+const VISIT = "nearjoin-visit";
+
+/** The user, once the node has said who that is. */
+export const session = { name: "", role: "" };
 
 export function credential() {
   return sessionStorage.getItem(CREDENTIAL);
@@ -16,6 +20,7 @@ export function credential() {
 export function signIn(secret) {
   const replacing = credential() !== null;
   sessionStorage.setItem(CREDENTIAL, secret);
+  sessionStorage.setItem(VISIT, String(Math.random()));
   if (replacing) {
     location.reload();
   } else {
@@ -30,9 +35,30 @@ export function signOut(refusal = "") {
     return;
   }
   sessionStorage.removeItem(CREDENTIAL);
+  sessionStorage.removeItem(VISIT);
   sessionStorage.setItem(REFUSAL, refusal);
   location.reload();
 }
+
+/** Marks the tab's present history entry as this user's, for its address may name records. */
+export function claimAddress() {
+  history.replaceState(sessionStorage.getItem(VISIT), "");
+}
+
+/** Empties the address if it is from before the last sign-in or sign-out, as after Back. */
+export function dropForeignAddress() {
+  if (history.state !== null && history.state !== sessionStorage.getItem(VISIT)) {
+    history.replaceState(null, "", location.pathname);
+  }
+}
+
+// Back can also bring a whole page out of the browser's cache, with all that it showed.
+addEventListener("pageshow", (event) => {
+  if (event.persisted) {
+    document.body.replaceChildren();
+    location.reload();
+  }
+});
 
 /** Why the last credential was dropped. It is told once. */
 export function takeRefusal() {

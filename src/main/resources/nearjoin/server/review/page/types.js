@@ -17,6 +17,7 @@
 /**
  * @typedef {object} RunDetails
  * @property {Interim} [interim]
+ * @property {string} [digest] of a complete run's result
  * @property {number[]} kept_runs
  * @property {string[]} auditors
  * @property {string} threshold
@@ -72,8 +73,9 @@
  */
 
 /** @typedef {{finding: string, note: string, by: string, at: string, run: number}} Verdict */
-/** @typedef {{verdict: Verdict | null, revision: number}} Standing */
-/** @typedef {{kind: string, at: string, by: string, verdict: (Verdict & {assignee?: string}) | null}} Change */
+/** @typedef {{verdict: Verdict | null, pending?: boolean}} Judged pending if a verdict may yet be carried to it */
+/** @typedef {Judged & {revision: number}} Standing */
+/** @typedef {{kind: string, at: string, by: string, run: number, rule?: string, verdict: (Verdict & {assignee?: string}) | null}} Change */
 
 /**
  * @typedef {object} Finding
@@ -114,6 +116,8 @@
  * @property {string | null} assignee
  */
 
+/** @typedef {Page<ClusterRow> & {revision: number}} ClusterList */
+
 /**
  * @typedef {object} ClusterDetail
  * @property {ClusterRow} summary
@@ -122,7 +126,7 @@
  * @property {boolean} fits whether the suggested pair passes the filters
  */
 
-/** @typedef {{record: RecordRow, jaccard: number, verdict: Verdict | null}} PartnerRow */
+/** @typedef {Judged & {record: RecordRow, jaccard: number}} PartnerRow */
 /** @typedef {{text: string, differs: boolean, moved: boolean}} Part */
 /** @typedef {{name: string, counted: boolean, parts: Part[]}} Field */
 /** @typedef {{office: string, id: string, fields: Field[], notice: string | null}} Side */

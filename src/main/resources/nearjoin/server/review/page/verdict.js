@@ -1,30 +1,18 @@
-/** Giving, changing and withdrawing a verdict. Each write names the revision that was on show. */
+/** The form that gives, changes and withdraws a verdict. */
 
-import { call, get, hasStatus } from "./api.js";
 import { div, el, fill, span, submitting } from "./dom.js";
-import { drafts, showFailedSaves } from "./drafts.js";
+import { refreshForms, showUnsaved } from "./drafts.js";
 import { time } from "./format.js";
 import { historyOf } from "./history.js";
+import { Judgement } from "./judgement.js";
 
-/** @import { Query, Standing, Verdict } from "./types.js" */
+/** @import { Query, Standing } from "./types.js" */
 
 export const FINDINGS = { duplicate: "Duplicate", distinct: "Distinct", unsure: "Unsure" };
 const MAX_NOTE_CHARACTERS = 1000;
 
 /** @type {WeakMap<Element, (finding: string) => Promise<boolean>>} */
 const savers = new WeakMap();
-
-/**
- * @param {boolean} fresh
- * @param {Verdict | null} verdict
- * @param {string} freshLabel
- */
-export function badges(fresh, verdict, freshLabel = "new") {
-  return [
-    fresh && span("badge new", freshLabel),
-    verdict && span(`badge ${verdict.finding}`, verdict.finding),
-  ];
-}
 
 /** @param {string} noun */
 export function noteInput(noun) {
@@ -45,7 +33,7 @@ export function noteInput(noun) {
  */
 export async function judge(noun, finding) {
   const form = document.getElementById(`${noun}-verdict`);
-  return form !== null && !form.closest("[inert]") && (await savers.get(form)?.(finding));
+  return form !== null && (await savers.get(form)?.(finding));
 }
 
 /**
@@ -55,9 +43,7 @@ export async function judge(noun, finding) {
  * @param {() => void} onSaved
  */
 export function verdictForm(noun, subject, loaded, onSaved) {
-  const key = JSON.stringify(subject);
-  let standing = loaded;
-  let saving = false;
+  const judgement = new Judgement(subject, loaded);
   const note = noteInput(noun);
   const radios = Object.keys(FINDINGS).map((value) =>
     el("input", { id: `${noun}-${value}`, type: "radio", name: "finding", value, required: true }),
@@ -68,79 +54,64 @@ export function verdictForm(noun, subject, loaded, onSaved) {
     { id: `${noun}-withdraw`, type: "button", onclick: () => send(false) },
     "Withdraw",
   );
-  const status = div("status muted");
+  // A box saves nothing by itself, so no repeated click or key can replace a colleague's verdict.
+  const replace = el("input", { id: `${noun}-replace`, type: "checkbox" });
+  const consent = el("label", { className: "replace" }, replace, "Replace");
+  const status = span("");
+  const history = span("");
+  /** @type {number | undefined} */
+  let shownRevision;
 
   const render = () => {
-    const { verdict, revision } = standing;
-    const draft = drafts.get(key);
-    const shown = draft ?? verdict;
+    const { draft, own, rival, standing } = judgement;
+    if (standing.revision !== shownRevision) {
+      shownRevision = standing.revision;
+      replace.checked = false;
+      fill(history, standing.revision > 0 && historyOf(subject));
+    }
+    // A colleague's words stay out of the fields, or they would be saved under another name.
+    const shown = draft ?? own;
     note.value = shown?.note ?? "";
     radios.forEach((radio) => (radio.checked = radio.value === shown?.finding));
-    withdraw.disabled = verdict === null;
-    const saved = verdict && `Saved by ${verdict.by} on ${time(verdict.at)}, in run ${verdict.run}`;
+    withdraw.disabled = standing.verdict === null && !standing.pending;
+    consent.hidden = rival === undefined;
     fill(
       status,
-      saving ? "Saving… " : draft && "Not saved yet. ",
-      saved &&
-        (draft
-          ? `${saved}: ${verdict.finding}${verdict.note && `, “${verdict.note}”`}. `
-          : `${saved}. `),
-      revision > 0 && historyOf(subject),
+      draft && (draft.saving ? "Saving… " : "Not saved yet. "),
+      describe(standing, shown === own && own !== null),
     );
   };
   const keepDraft = () => {
     const finding = radios.find((radio) => radio.checked)?.value;
-    const draft = { revision: standing.revision, ...drafts.get(key), finding, note: note.value };
-    drafts.set(key, draft);
-    return draft;
+    return judgement.enter({ finding, note: note.value, form });
   };
 
   /** @param {boolean} giving false to withdraw */
   const send = async (giving) => {
-    if (saving) {
+    if (judgement.draft?.saving) {
       return false;
     }
-    const draft = keepDraft();
-    const { finding, revision } = draft;
-    const address = location.hash;
-    saving = true;
+    const saving = judgement.save(keepDraft(), giving, replace.checked);
     render();
-    try {
-      const body = giving ? { finding, note: draft.note } : undefined;
-      standing = await call(giving ? "PUT" : "DELETE", "verdicts", { ...subject, revision }, body);
-      const typedSince = drafts.get(key);
-      drafts.delete(key);
-      if (typedSince && typedSince !== draft) {
-        drafts.set(key, { ...typedSince, revision: standing.revision, failed: undefined });
-      }
-      return true;
-    } catch (error) {
-      let message = error instanceof Error ? error.message : String(error);
-      if (hasStatus(error, 409)) {
-        standing = await get("verdicts", subject).catch(() => standing);
-        message = `${describeRival(standing.verdict)} Save again to replace that.`;
-      }
-      const seen = hasStatus(error, 409) ? standing.revision : revision;
-      drafts.set(key, {
-        ...(drafts.get(key) ?? draft),
-        revision: seen,
-        failed: { message, address },
-      });
-      return false;
-    } finally {
-      saving = false;
-      render();
-      showFailedSaves();
-      onSaved();
+    const saved = await saving;
+    render();
+    showUnsaved();
+    if (!form.isConnected) {
+      refreshForms();
     }
+    onSaved();
+    return saved;
   };
 
-  const oninput = () => {
-    keepDraft();
-    render();
+  const oninput = (/** @type {Event} */ event) => {
+    if (event.target !== replace) {
+      keepDraft();
+      render();
+    }
   };
   // A save with nothing changed, as by a double click, would only add to the history.
-  const onsubmit = submitting(() => drafts.has(key) && send(true));
+  const onsubmit = submitting(() => judgement.draft && send(true));
+  /** @type {HTMLElement} */
   const form = el(
     "form",
     { id: `${noun}-verdict`, className: "verdict", onsubmit, oninput },
@@ -149,19 +120,34 @@ export function verdictForm(noun, subject, loaded, onSaved) {
     note,
     el("button", { id: `${noun}-save`, className: "primary" }, "Save"),
     withdraw,
-    status,
+    div("status muted", consent, status, history),
   );
-  savers.set(form, (finding) => {
+  form.addEventListener("refresh", () => {
+    render();
+    judgement.reread().then(render);
+  });
+  savers.set(form, async (finding) => {
+    if (judgement.draft?.saving) {
+      return false;
+    }
     radios.forEach((radio) => (radio.checked = radio.value === finding));
     return send(true);
   });
+  if (judgement.draft) {
+    judgement.draft.form = form;
+  }
   render();
   return form;
 }
 
-/** @param {Verdict | null} verdict */
-function describeRival(verdict) {
-  return verdict
-    ? `${verdict.by} has marked it ${verdict.finding} meanwhile${verdict.note && `: “${verdict.note}”`}.`
-    : "Someone has withdrawn its verdict, or assigned it, meanwhile.";
+/**
+ * @param {Standing} standing
+ * @param {boolean} inFields whether the form's fields show the verdict
+ */
+function describe({ verdict, pending }, inFields) {
+  if (!verdict) {
+    return pending && "Its verdict is not known yet: an office has still to confirm its records. ";
+  }
+  const words = inFields ? "" : `: ${verdict.finding}${verdict.note && `, “${verdict.note}”`}`;
+  return `Saved by ${verdict.by} on ${time(verdict.at)}, in run ${verdict.run}${words}. `;
 }

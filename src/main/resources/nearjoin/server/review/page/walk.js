@@ -1,0 +1,124 @@
+/** Where the keys lead: through a cluster's pairs, and from one cluster to the next. */
+
+import { get } from "./api.js";
+import { LIST_SIZE } from "./members.js";
+import { START_OVER, filters, linkTo, place, source } from "./place.js";
+
+/** @import { ClusterDetail, ClusterRow, Page, PartnerRow, Query, RecordRow } from "./types.js" */
+
+/** How many records or partners are fetched at once in the search for an open pair. */
+const STRIDE = 200;
+
+/** The address of the selected cluster after the open one, if there is one. */
+export async function afterCluster() {
+  const page = await clustersFrom(Number(place().cluster ?? 0) + 1);
+  return linkToCluster(page.items[0]?.cluster);
+}
+
+export async function beforeCluster() {
+  const { cluster, past } = place();
+  return past
+    ? linkTo({ past: undefined })
+    : linkToCluster((await clustersFrom(Number(cluster ?? 0))).previous_from);
+}
+
+/**
+ * An address with no pair on show, so that a further key cannot replace the verdict just given.
+ *
+ * @param {"last" | "failed"} why
+ */
+export function pastCluster(why) {
+  return linkTo({ past: why });
+}
+
+/**
+ * The address of the open cluster's next pair that has no verdict: among the same record's later
+ * partners, or else among those of the other records.
+ *
+ * @param {Query} pair the one on show
+ */
+export async function afterPair(pair) {
+  const start = { office: String(pair.office_a), id: String(pair.id_a) };
+  const partner = { office: String(pair.office_b), id: String(pair.id_b) };
+  const own = await openPairOf(start, pair.rule, partner);
+  if (own) {
+    return linkTo(own);
+  }
+  const { cluster, members_from = 0, member_office, member_id } = place();
+  for (let offset = Number(members_from), total = Infinity; offset < total; offset += STRIDE) {
+    const query = { ...source(), member_office, member_id, offset, limit: STRIDE };
+    /** @type {ClusterDetail} */
+    const { members } = await get(`clusters/${cluster}`, query);
+    total = members.total;
+    for (const [at, member] of members.items.entries()) {
+      const found = !isSame(member, start) && (await openPairOf(member, pair.rule));
+      if (found) {
+        return linkTo({ ...found, members_from: pageOf(offset + at) });
+      }
+    }
+  }
+  return undefined;
+}
+
+/** @typedef {Pick<RecordRow, "office" | "id">} Name */
+
+/**
+ * @param {Name} record
+ * @param {Query[string]} rule
+ * @param {Name} [after] only partners that are listed after this one count
+ * @returns {Promise<Query | undefined>}
+ */
+async function openPairOf({ office, id }, rule, after) {
+  let ahead = after;
+  for (let offset = 0, total = Infinity; offset < total; offset += STRIDE) {
+    /** @type {Page<PartnerRow>} */
+    const page = await get("partners", { ...source(), office, id, rule, offset, limit: STRIDE });
+    total = page.total;
+    for (const [at, { record, verdict, pending }] of page.items.entries()) {
+      if (ahead) {
+        ahead = isSame(record, ahead) ? undefined : ahead;
+      } else if (!verdict && !pending) {
+        const partners_from = pageOf(offset + at);
+        return {
+          office_a: office,
+          id_a: id,
+          office_b: record.office,
+          id_b: record.id,
+          partners_from,
+        };
+      }
+    }
+  }
+  return undefined;
+}
+
+/**
+ * @param {Name} one
+ * @param {Name} other
+ */
+function isSame(one, other) {
+  return one.office === other.office && one.id === other.id;
+}
+
+/** @param {number} place in a list of records or partners */
+function pageOf(place) {
+  return place - (place % LIST_SIZE) || undefined;
+}
+
+/**
+ * @param {number} from
+ * @returns {Promise<Page<ClusterRow>>}
+ */
+function clustersFrom(from) {
+  return get("clusters", { ...source(), ...filters(), limit: 1, from });
+}
+
+/**
+ * Turns the list's page if need be.
+ *
+ * @param {number | undefined} cluster
+ */
+function linkToCluster(cluster) {
+  const from = document.getElementById(`cluster-${cluster}`) ? place().from : cluster;
+  return cluster ? linkTo({ ...START_OVER, cluster, from }) : undefined;
+}
