@@ -53,7 +53,7 @@ class ReadingCommandsTest {
     Cli.Outcome saved = pairsIntoFile();
     assertThat(ids(saved.out()))
         .containsAll(PLAIN)
-        .containsAll(FORMULAS.stream().map(id -> "'" + id).toList());
+        .containsAll(FORMULAS.stream().map(id -> "'" + id.replace(" =", " '=")).toList());
     assertThat(saved.err()).contains("--format csv");
     assertThat(pairsIntoFile("--format=csv").out()).isEqualTo(exact);
   }

@@ -3,7 +3,6 @@ package nearjoin.results.query;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
 import nearjoin.results.Score;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
@@ -27,15 +26,6 @@ public enum PairFormat {
   private static final CSVFormat QUOTE_ALL =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
 
-  /**
-   * Starts like a formula, with full-width signs too. After a sign other than {@code =}, a name or
-   * a number alone can call nothing, and real ids such as {@code -Xk2_9} look so. Apostrophes in
-   * front count, so that no two ids become one.
-   */
-  private static final Pattern FORMULA =
-      Pattern.compile(
-          "'*[\\s\\p{Z}\\p{Cf}]*([=\uFF1D]|[-+@\uFF0B\uFF0D\uFF20](?![\\p{L}\\p{N}_.-]*$))");
-
   private final String mediaType;
   private final String extension;
 
@@ -56,10 +46,12 @@ public enum PairFormat {
   public String cell(String text) {
     return switch (this) {
       case CSV -> csvCell(CSVFormat.RFC4180, text);
-      case GUARDED ->
-          FORMULA.matcher(text).lookingAt() ? csvCell(QUOTE_ALL, "'" + text) : CSV.cell(text);
+      case GUARDED -> {
+        String guarded = FormulaGuard.sparingly(text);
+        yield guarded.equals(text) ? CSV.cell(text) : csvCell(QUOTE_ALL, guarded);
+      }
       case JSONL -> new String(JsonStringEncoder.getInstance().quoteAsString(text));
-      case SPREADSHEET -> csvCell(QUOTE_ALL, startsPlainly(text) ? text : "'" + text);
+      case SPREADSHEET -> csvCell(QUOTE_ALL, FormulaGuard.thoroughly(text));
     };
   }
 
@@ -70,7 +62,9 @@ public enum PairFormat {
       return false;
     }
     for (int at = from; at < to; at++) {
-      if (Byte.toUnsignedInt(text[at]) <= ',' || text[at] == '\\') {
+      if (Byte.toUnsignedInt(text[at]) <= ','
+          || text[at] == '\\'
+          || (this == GUARDED && FormulaGuard.isSeparatingMark(text[at]))) {
         return false;
       }
     }
@@ -112,11 +106,6 @@ public enum PairFormat {
       return rule == null ? "}\n" : ",\"rule\":\"" + cell(rule) + "\"}\n";
     }
     return rule == null ? "\n" : "," + cell(rule) + "\n";
-  }
-
-  /** Naming what is safe covers the blanks and full-width signs that lists of dangers forget. */
-  private static boolean startsPlainly(String text) {
-    return text.isEmpty() || Character.isLetterOrDigit(text.codePointAt(0));
   }
 
   private static String csvCell(CSVFormat format, String text) {

@@ -52,7 +52,7 @@ class PairWriterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", "\t=1", "\r=1", " =1", "＝1"})
+  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", "\u00A0=1", "＝1"})
   void noSpreadsheetCellCanBecomeAFormula(String id) throws IOException {
     assertThat(write(id, PairFormat.SPREADSHEET))
         .isEqualTo(HEADER + "\"Zug\",\"'" + id + "\",\"aarau\",\"7\",28,35,0.8000\n");

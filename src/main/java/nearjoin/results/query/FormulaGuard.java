@@ -1,0 +1,60 @@
+package nearjoin.results.query;
+
+import java.util.regex.Pattern;
+
+/**
+ * Keeps a spreadsheet from running text as a formula, by an apostrophe before each place where one
+ * could begin. Quotes do not help: a spreadsheet that splits lines at another separator than the
+ * comma cuts right through them. Apostrophes that are there already count, so that no two texts
+ * become one.
+ */
+final class FormulaGuard {
+  /** The marks at which a spreadsheet may split, besides spaces and control characters. */
+  private static final String MARKS = ",;:|";
+
+  private static final String SEPARATOR = "[" + MARKS + " \\p{Cntrl}]";
+
+  /** What a spreadsheet may drop from the start of a cell. */
+  private static final String PADDING = "['\"\\s\\p{Z}\\p{Cf}]";
+
+  private static final String EQUALS = "[=\uFF1D]";
+  private static final String OTHER_SIGN = "[-+@\uFF0B\uFF0D\uFF20]";
+
+  /** After a sign other than {@code =}, a name or a number alone can call nothing. */
+  private static final String NAME = "[\\p{L}\\p{N}_.-]*+";
+
+  /** Real ids such as {@code -Xk2_9} are left alone. */
+  private static final Pattern AT_START =
+      Pattern.compile("%s*+(%s|%s(?!%s$))".formatted(PADDING, EQUALS, OTHER_SIGN, NAME));
+
+  /**
+   * A whole stretch of separators and padding that has a separator and ends at a sign. Prose such
+   * as {@code Smith - Jones} is left alone.
+   */
+  private static final Pattern WITHIN =
+      Pattern.compile(
+          "(?<![%1$s%2$s])(?! %4$s%5$s( |\\z))[%2$s&&[^%1$s]]*+%1$s[%1$s%2$s]*+(?=%3$s|%4$s)"
+              .formatted(SEPARATOR, PADDING, EQUALS, OTHER_SIGN, NAME));
+
+  private FormulaGuard() {}
+
+  /** Changes only text that could be run. What it changes starts with an apostrophe. */
+  static String sparingly(String text) {
+    String guarded = within(text);
+    return AT_START.matcher(text).lookingAt() || !guarded.equals(text) ? "'" + guarded : text;
+  }
+
+  /** Naming what is safe covers the blanks and full-width signs that lists of dangers forget. */
+  static String thoroughly(String text) {
+    boolean plain = text.isEmpty() || Character.isLetterOrDigit(text.codePointAt(0));
+    return plain ? within(text) : "'" + within(text);
+  }
+
+  static boolean isSeparatingMark(byte character) {
+    return MARKS.indexOf(character) >= 0;
+  }
+
+  private static String within(String text) {
+    return WITHIN.matcher(text).replaceAll("$0'");
+  }
+}
