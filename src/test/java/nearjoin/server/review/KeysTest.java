@@ -77,8 +77,12 @@ class KeysTest extends PageScenario {
       assertThat(link.writes()).isEqualTo(writes + at);
     }
     for (Set<String> pair : seen) {
-      String subject = "verdicts?run=1&office_a=%s&id_a=%s&office_b=%s&id_b=%s";
-      assertThat(history(subject.formatted((Object[]) String.join(" ", pair).split(" "))))
+      String names = String.join(" ", pair);
+      assertThat(
+              history(
+                  names.replaceAll(
+                      "(.+) (.+) (.+) (.+)",
+                      "verdicts?run=1&office_a=$1&id_a=$2&office_b=$3&id_b=$4")))
           .containsExactly("distinct");
     }
   }
