@@ -93,6 +93,14 @@ final class Browser implements AutoCloseable {
     new Actions(driver).keyDown(Keys.SHIFT).sendKeys(keys).keyUp(Keys.SHIFT).perform();
   }
 
+  /** Sets the address and presses a key, before the page has heard of the new address. */
+  void pressOnLeavingFor(String hash, String key) {
+    driver.executeScript(
+        "location.hash = arguments[0]; dispatchEvent(new KeyboardEvent('keydown', {key: arguments[1]}))",
+        hash,
+        key);
+  }
+
   void back() {
     driver.navigate().back();
   }

@@ -44,6 +44,11 @@ class KeysTest extends PageScenario {
       link.release();
     }
     awaitPair("i");
+    browser.pressOnLeavingFor("run=1&kind=sale&cluster=" + numberOf("e"), "x");
+    assertThat(link.writes()).isEqualTo(4);
+    awaitPair("e");
+    go("run=1&verdict=none&kind=sale");
+    awaitPair("i");
     browser.press("d");
     browser.awaitText("#cluster", "That was the last cluster");
     browser.press("x");
