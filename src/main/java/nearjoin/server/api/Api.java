@@ -36,7 +36,8 @@ public final class Api {
   }
 
   public static Router routes(Node node, NodeConfig config) {
-    AuditTrail trail = new AuditTrail(config.data().resolve("trail"));
+    AuditTrail trail =
+        new AuditTrail(config.data().resolve("trail"), config.mirror().resolve("trail"));
     Router router = new Router(trail::add);
     new TrailEndpoint(trail).addTo(router);
     new CredentialEndpoints(node.credentials()).addTo(router);

@@ -26,22 +26,35 @@ final class HeldVersions {
 
   static Response differingFrom(Request request, RecordStore store) throws IOException {
     Map<String, String> digests = request.json(Question.class, MAX_QUESTION_BYTES).digests();
-    return Response.stream(Response.JSON, out -> write(digests, store, out));
+    return Response.stream(Response.JSON, out -> write(digests, store, request, out));
   }
 
-  private static void write(Map<String, String> digests, RecordStore store, OutputStream out)
+  /** Records are read twice, since all of them together may not fit the heap. */
+  private static void write(
+      Map<String, String> digests, RecordStore store, Request request, OutputStream out)
       throws IOException {
-    JsonGenerator json = Json.MAPPER.createGenerator(out);
     List<String> absent = new ArrayList<>();
+    List<String> differing = new ArrayList<>();
+    digests.forEach(
+        (id, digest) -> {
+          Version held = store.get(id).orElse(null);
+          if (held == null) {
+            absent.add(id);
+          } else if (!HexFormat.of().toHexDigits(Fields.digest(held.fields())).equals(digest)) {
+            differing.add(id);
+          }
+        });
+    if (!differing.isEmpty()) {
+      request.noteRead(Map.of(request.path("office"), differing));
+    }
+    JsonGenerator json = Json.MAPPER.createGenerator(out);
     json.writeStartObject();
     json.writeArrayFieldStart("records");
-    for (Map.Entry<String, String> asked : digests.entrySet()) {
-      Version held = store.get(asked.getKey()).orElse(null);
+    for (String id : differing) {
+      Version held = store.get(id).orElse(null);
       if (held == null) {
-        absent.add(asked.getKey());
-      } else if (!HexFormat.of()
-          .toHexDigits(Fields.digest(held.fields()))
-          .equals(asked.getValue())) {
+        absent.add(id);
+      } else {
         json.writeRawValue(new String(new ValidRecord(held.id(), held.fields()).toJson(), UTF_8));
       }
     }

@@ -2,97 +2,183 @@ package nearjoin.server.trail;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
-/** A node's trail: one file of JSON Lines for each day (UTC). They are only ever appended to. */
+/**
+ * A node's trail, on both its disks. An entry counts once either has it, and the trail is all that
+ * they have together. What one lacks is copied from the other at the start, and when it works
+ * again.
+ */
 public final class AuditTrail {
   private static final System.Logger LOG = System.getLogger(AuditTrail.class.getName());
-  private static final String SUFFIX = ".jsonl";
+  private static final int LINES_IN_A_REPAIR = 100;
 
-  private final Path folder;
+  private final TrailCopy first;
+  private final TrailCopy second;
+  private boolean oneFailed;
 
   /** Takes entries one by one. */
   public interface Reader {
     void accept(TrailEntry entry) throws IOException;
   }
 
-  public AuditTrail(Path folder) {
-    this.folder = folder;
+  public AuditTrail(Path folder, Path mirror) {
+    first = new TrailCopy(folder);
+    second = new TrailCopy(mirror);
+    repair();
+  }
+
+  /** Returns once the entry is synced. Throws {@code DISK_FAILED} if neither disk takes it. */
+  public synchronized void add(TrailEntry entry) {
+    List<String> line = List.of(new String(Json.bytes(entry), UTF_8));
+    List<Exception> failures = new ArrayList<>();
+    for (TrailCopy copy : List.of(first, second)) {
+      try {
+        copy.append(dayOf(entry.at()), line);
+      } catch (IOException | NearjoinException e) {
+        failures.add(e);
+      }
+    }
+    boolean failedBefore = oneFailed;
+    oneFailed = !failures.isEmpty();
+    if (oneFailed && !failedBefore) {
+      LOG.log(Level.WARNING, "A copy of the audit trail cannot be written: " + failures);
+    } else if (failedBefore && !oneFailed) {
+      repair();
+    }
+    if (failures.size() == 2) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED,
+          "Neither disk of this node takes an entry of the audit trail, so the call is refused: "
+              + failures.getFirst().getMessage(),
+          failures.getFirst());
+    }
   }
 
   /**
-   * Returns once the entry is synced. If the disk is full, it goes to the node's log instead: an
-   * operator must still be able to mend the cluster.
+   * Day by day. A change's answer stands in for the entry that announced it, and changes without an
+   * answer come last.
    */
-  public synchronized void add(TrailEntry entry) {
-    // The line break comes first, so that a line which a power cut tore spoils no later one.
-    String line = "\n" + new String(Json.bytes(entry), UTF_8);
-    try {
-      Files.createDirectories(
-          folder,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      Files.writeString(
-          fileOf(entry.at()),
-          line,
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND,
-          StandardOpenOption.DSYNC);
-    } catch (IOException e) {
-      LOG.log(Level.WARNING, "The audit trail cannot be written (" + e + "). Its entry:" + line);
-    }
-  }
-
-  /** In the order of writing. */
   public void readSince(Instant since, Reader reader) throws IOException {
-    for (Path file : filesFrom(fileOf(since))) {
-      try (BufferedReader lines =
-          new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
-        for (String line; (line = lines.readLine()) != null; ) {
-          TrailEntry entry = line.isEmpty() ? null : parse(line, file);
-          if (entry != null && !entry.at().isBefore(since)) {
+    Map<String, TrailEntry> unanswered = new LinkedHashMap<>();
+    Set<String> answeredEarly = new HashSet<>();
+    TrailCopy.Lines lines =
+        line -> {
+          TrailEntry entry = parse(line);
+          if (entry == null || entry.at().isBefore(since)) {
+            return;
+          } else if (entry.change() != null && entry.status() == null) {
+            unanswered.put(entry.change(), entry);
+          } else {
+            // An announcement that only the second copy has is read after its answer.
+            if (entry.change() != null && unanswered.remove(entry.change()) == null) {
+              answeredEarly.add(entry.change());
+            }
             reader.accept(entry);
           }
+        };
+    for (String day : days().tailSet(dayOf(since))) {
+      readBoth(day, first, lines, second, lines);
+    }
+    unanswered.keySet().removeAll(answeredEarly);
+    for (TrailEntry entry : unanswered.values()) {
+      reader.accept(entry);
+    }
+  }
+
+  private void repair() {
+    try {
+      for (String day : days()) {
+        if (first.bytesOf(day) != second.bytesOf(day)) {
+          copyMissing(day, first, second);
+          copyMissing(day, second, first);
         }
       }
+    } catch (IOException | NearjoinException e) {
+      LOG.log(Level.WARNING, "The two copies of the audit trail cannot be made equal: " + e);
     }
   }
 
-  private List<Path> filesFrom(Path first) throws IOException {
-    if (Files.notExists(folder)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(folder)) {
-      return files
-          .filter(file -> file.toString().endsWith(SUFFIX) && file.compareTo(first) >= 0)
-          .sorted()
-          .toList();
+  private static void copyMissing(String day, TrailCopy from, TrailCopy to) throws IOException {
+    List<String> missing = new ArrayList<>();
+    readBoth(
+        day,
+        to,
+        _ -> {},
+        from,
+        line -> {
+          missing.add(line);
+          if (missing.size() == LINES_IN_A_REPAIR) {
+            to.append(day, missing);
+            missing.clear();
+          }
+        });
+    if (!missing.isEmpty()) {
+      to.append(day, missing);
     }
   }
 
-  private Path fileOf(Instant time) {
-    return folder.resolve(LocalDate.ofInstant(time, ZoneOffset.UTC) + SUFFIX);
+  /**
+   * Reads all lines of one copy, and then those that only the other has. Equal lines are counted.
+   */
+  private static void readBoth(
+      String day, TrailCopy one, TrailCopy.Lines all, TrailCopy other, TrailCopy.Lines rest)
+      throws IOException {
+    LongIntHashMap counts = new LongIntHashMap();
+    one.read(
+        day,
+        line -> {
+          counts.addTo(hash(line), 1);
+          all.accept(line);
+        });
+    other.read(
+        day,
+        line -> {
+          if (counts.addTo(hash(line), -1) < 0) {
+            rest.accept(line);
+          }
+        });
   }
 
-  private static @Nullable TrailEntry parse(String line, Path file) {
+  private SortedSet<String> days() throws IOException {
+    SortedSet<String> days = new TreeSet<>(first.days());
+    days.addAll(second.days());
+    return days;
+  }
+
+  private static long hash(String line) {
+    return Hashing.xxh3_64().hashCharsToLong(line);
+  }
+
+  private static String dayOf(Instant time) {
+    return LocalDate.ofInstant(time, ZoneOffset.UTC).toString();
+  }
+
+  private static @Nullable TrailEntry parse(String line) {
     try {
       return Json.MAPPER.readValue(line, TrailEntry.class);
     } catch (JsonProcessingException e) {
-      LOG.log(Level.WARNING, "{0} has a torn line, which is left out.", file);
+      LOG.log(Level.WARNING, "The audit trail has a torn line, which is left out.");
       return null;
     }
   }

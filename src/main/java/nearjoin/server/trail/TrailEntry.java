@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param by the name of the caller's credential
  * @param from the address that the call came from
  * @param call the method, path and query
- * @param status the answer's HTTP status, for a change or a refusal
+ * @param status the answer's HTTP status, for a change or a refusal. A change without one was
+ *     begun, and may have taken effect
  * @param body what a change asked for
  * @param read the ids of the records that were shown, by office
+ * @param change a random name, shared by the entries from before a change and after it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TrailEntry(
@@ -27,19 +30,26 @@ public record TrailEntry(
     String call,
     @Nullable Integer status,
     @Nullable JsonNode body,
-    @Nullable Map<String, List<String>> read) {
+    @Nullable Map<String, List<String>> read,
+    @Nullable String change) {
 
   public static TrailEntry of(String by, String from, String call) {
-    return new TrailEntry(now(), by, from, call, null, null, null);
+    return new TrailEntry(now(), by, from, call, null, null, null, null);
+  }
+
+  /** The entry from before a change. */
+  public TrailEntry announcing(@Nullable JsonNode requestBody) {
+    return new TrailEntry(
+        now(), by, from, call, null, requestBody, null, UUID.randomUUID().toString());
   }
 
   public TrailEntry answered(int answerStatus, @Nullable JsonNode requestBody) {
-    return new TrailEntry(now(), by, from, call, answerStatus, requestBody, null);
+    return new TrailEntry(now(), by, from, call, answerStatus, requestBody, null, change);
   }
 
   /** An office without ids stands for all its records, as in a backup. */
   public TrailEntry reading(Map<String, List<String>> idsByOffice) {
-    return new TrailEntry(now(), by, from, call, null, null, idsByOffice);
+    return new TrailEntry(now(), by, from, call, null, null, idsByOffice, null);
   }
 
   /** The entry as far as it concerns one office's records, or one of them. */
@@ -49,7 +59,8 @@ public record TrailEntry(
       return Optional.empty();
     }
     List<String> kept = id.map(List::of).orElse(ids);
-    return Optional.of(new TrailEntry(at, by, from, call, status, body, Map.of(office, kept)));
+    return Optional.of(
+        new TrailEntry(at, by, from, call, status, body, Map.of(office, kept), change));
   }
 
   private static Instant now() {

@@ -1,0 +1,79 @@
+package nearjoin.server.trail;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.PrivateFiles;
+
+/** The trail on one disk: a file of JSON Lines for each day, which is only ever appended to. */
+record TrailCopy(Path folder) {
+  private static final String SUFFIX = ".jsonl";
+
+  /** Takes lines one by one. */
+  interface Lines {
+    void accept(String line) throws IOException;
+  }
+
+  /** Such as {@code 2027-01-31}, in no order. */
+  List<String> days() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.endsWith(SUFFIX))
+          .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+          .toList();
+    }
+  }
+
+  long bytesOf(String day) throws IOException {
+    return Files.isRegularFile(fileOf(day)) ? Files.size(fileOf(day)) : 0;
+  }
+
+  /** Returns once the lines are synced. */
+  void append(String day, List<String> lines) throws IOException {
+    boolean isNew = bytesOf(day) == 0;
+    if (isNew) {
+      PrivateFiles.protectFolder(folder);
+    }
+    // The line break comes first, so that a line which a power cut tore spoils no later one.
+    Files.writeString(
+        fileOf(day),
+        "\n" + String.join("\n", lines),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND,
+        StandardOpenOption.DSYNC);
+    if (isNew) {
+      Disk.REAL.syncFolder(folder);
+    }
+  }
+
+  void read(String day, Lines reader) throws IOException {
+    if (bytesOf(day) == 0) {
+      return;
+    }
+    // Unlike Files.newBufferedReader, this reads on past a character that was torn.
+    try (BufferedReader lines =
+        new BufferedReader(new InputStreamReader(Files.newInputStream(fileOf(day)), UTF_8))) {
+      for (String line; (line = lines.readLine()) != null; ) {
+        if (!line.isEmpty()) {
+          reader.accept(line);
+        }
+      }
+    }
+  }
+
+  private Path fileOf(String day) {
+    return folder.resolve(day + SUFFIX);
+  }
+}

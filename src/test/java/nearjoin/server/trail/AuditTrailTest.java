@@ -1,0 +1,106 @@
+package nearjoin.server.trail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditTrailTest {
+  @TempDir Path folder;
+  private Path data;
+  private Path mirror;
+  private AuditTrail trail;
+
+  @BeforeEach
+  void open() {
+    data = folder.resolve("data");
+    mirror = folder.resolve("mirror");
+    trail = new AuditTrail(data, mirror);
+  }
+
+  @Test
+  void itOutlivesTheLossOfEachDiskInTurn() throws IOException {
+    TrailEntry twice = refusal("one");
+    List.of(twice, twice, refusal("two")).forEach(trail::add);
+    for (Path lost : List.of(data, mirror)) {
+      Files.move(lost, away(lost));
+      assertThat(calls()).containsExactly("one", "one", "two");
+      open();
+      assertThat(calls()).containsExactly("one", "one", "two");
+    }
+  }
+
+  @Test
+  void oneDiskIsEnoughAndTheOtherCatchesUp() throws IOException {
+    trail.add(refusal("both"));
+    for (Path failing : List.of(data, mirror)) {
+      breakDown(failing);
+      trail.add(refusal("without " + failing.getFileName()));
+      mend(failing);
+    }
+    assertThat(calls()).containsExactlyInAnyOrder("both", "without data", "without mirror");
+    trail.add(refusal("again"));
+    for (Path failing : List.of(data, mirror)) {
+      breakDown(failing);
+      assertThat(calls()).hasSize(4);
+      mend(failing);
+    }
+  }
+
+  @Test
+  void anEntryThatNoDiskTakesIsAnError() throws IOException {
+    trail.add(refusal("before"));
+    breakDown(data);
+    breakDown(mirror);
+    assertThatThrownBy(() -> trail.add(refusal("lost"))).hasMessageContaining("Neither disk");
+  }
+
+  @Test
+  void aChangeIsListedOnceWithOrWithoutItsAnswer() throws IOException {
+    trail.add(TrailEntry.of("root", "here", "cut short").announcing(null));
+    TrailEntry finished = TrailEntry.of("root", "here", "finished").announcing(null);
+    breakDown(data);
+    trail.add(finished);
+    mend(data);
+    trail.add(finished.answered(200, null));
+    assertThat(entries())
+        .extracting(entry -> entry.call() + " " + entry.status())
+        .containsExactly("finished 200", "cut short null");
+  }
+
+  private void breakDown(Path copy) throws IOException {
+    Files.move(copy, away(copy));
+    Files.createFile(copy);
+  }
+
+  private void mend(Path copy) throws IOException {
+    Files.delete(copy);
+    Files.move(away(copy), copy);
+  }
+
+  private Path away(Path copy) {
+    return folder.resolve("away-" + copy.getFileName());
+  }
+
+  private static TrailEntry refusal(String call) {
+    return TrailEntry.of("ada", "here", call).answered(403, null);
+  }
+
+  private List<String> calls() throws IOException {
+    return entries().stream().map(TrailEntry::call).toList();
+  }
+
+  private List<TrailEntry> entries() throws IOException {
+    List<TrailEntry> entries = new ArrayList<>();
+    trail.readSince(Instant.EPOCH, entries::add);
+    return entries;
+  }
+}
