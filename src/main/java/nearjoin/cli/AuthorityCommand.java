@@ -1,9 +1,10 @@
 package nearjoin.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
+import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -129,7 +131,7 @@ final class AuthorityCommand {
       Authority authority = Authority.open(folder);
       X509Certificate certificate = authority.issue(OfficeName.check(office), hosts, life(), out);
       for (Path root : List.of(authority.nodesRoot(), authority.httpsRoot())) {
-        Files.copy(root, out.resolve(root.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        PrivateFiles.write(out.resolve(root.getFileName()), Files.readString(root));
       }
       print(terminal, "issued", List.of(Issued.of(certificate)));
     }
@@ -178,28 +180,30 @@ final class AuthorityCommand {
 
     @Override
     void execute(Terminal terminal) throws IOException, InterruptedException {
-      List<Issued> chosen = chosen();
-      if (chosen.isEmpty()) {
-        throw new NearjoinException(
-            ErrorCode.NOT_FOUND,
-            "No such certificate was issued. See: nearjoin authority list " + folder);
-      }
+      Authority authority = Authority.open(folder);
+      List<X509Certificate> chosen = chosen(authority);
       Set<String> notTold = new TreeSet<>();
       try (ClusterClient client = cluster.client()) {
-        // Whoever has the key may renew its certificate meanwhile.
-        for (List<Issued> done = List.of(); !done.equals(chosen); chosen = chosen()) {
-          for (Issued one : chosen) {
-            client
-                .voters()
-                .send("POST", Target.of("revocations"), Json.object().put("serial", one.serial()))
-                .path("not_told")
-                .forEach(member -> notTold.add(member.asText()));
-          }
-          done = chosen;
+        if (chosen.isEmpty() && (serial != null || !isMember(client))) {
+          throw new NearjoinException(
+              ErrorCode.NOT_FOUND,
+              "No such certificate was issued. See: nearjoin authority list " + folder);
+        }
+        // By serial too, which is all that nodes of release 0.4.0 act on.
+        for (X509Certificate one : chosen) {
+          revoke(client, Json.object().put("serial", Certificates.serial(one)), notTold);
+        }
+        // A restored folder may not know all certificates, and any may be renewed meanwhile.
+        ObjectNode rest = Json.object().put("office", office);
+        if (serial == null) {
+          rest.put("generation", authority.generation(OfficeName.check(office)));
+          authority.noteGeneration(
+              office, revoke(client, rest, notTold).path("generation").asInt());
+        } else {
+          revoke(client, rest.put("key_sha256", Certificates.keyHash(chosen.getFirst())), notTold);
         }
       }
-
-      print(terminal, "revoked", chosen);
+      print(terminal, "revoked", chosen.stream().map(Issued::of).toList());
       notTold.remove(office);
       if (!notTold.isEmpty()) {
         terminal.progress(
@@ -209,10 +213,23 @@ final class AuthorityCommand {
       }
     }
 
+    private boolean isMember(ClusterClient client) throws InterruptedException {
+      return client.voters().get(Target.of("members")).findValuesAsText("office").contains(office);
+    }
+
+    /** Each answer names all the members that are still to be told. */
+    private static JsonNode revoke(ClusterClient client, ObjectNode what, Set<String> notTold)
+        throws InterruptedException {
+      JsonNode answer = client.voters().send("POST", Target.of("revocations"), what);
+      notTold.clear();
+      answer.path("not_told").forEach(member -> notTold.add(member.asText()));
+      return answer;
+    }
+
     /** A renewed certificate has the key of the one before, so they go together. */
-    private List<Issued> chosen() throws IOException {
+    private List<X509Certificate> chosen(Authority authority) throws IOException {
       List<X509Certificate> own =
-          Authority.open(folder).issued().stream()
+          authority.issued().stream()
               .filter(one -> Certificates.office(one).equals(office))
               .toList();
       List<PublicKey> keys =
@@ -220,7 +237,7 @@ final class AuthorityCommand {
               .filter(one -> serial == null || Certificates.serial(one).equalsIgnoreCase(serial))
               .map(X509Certificate::getPublicKey)
               .toList();
-      return own.stream().filter(one -> keys.contains(one.getPublicKey())).map(Issued::of).toList();
+      return own.stream().filter(one -> keys.contains(one.getPublicKey())).toList();
     }
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;
@@ -72,6 +73,27 @@ final class EnrolCommand extends Subcommand {
     OfficeFolder.Machine machine =
         new OfficeFolder.Machine(data, mirror, rateCap == null ? null : Rate.parse(rateCap));
     OfficeFolder office = new OfficeFolder(folder);
+    Optional<NodeConfig> earlier = office.filledBy(token);
+    NodeConfig config =
+        earlier.isPresent() ? earlier.get() : enrol(terminal, token, office, machine);
+    ConfigCheck check = ConfigCheck.of(config);
+    json.print(
+        terminal,
+        check,
+        () -> {
+          ConfigCommand.print(terminal, check);
+          terminal.line(
+              "%s is enrolled, and runs wait for it. Its node starts from %s."
+                  .formatted(token.office(), office.configFile()));
+        });
+    if (!check.problems().isEmpty()) {
+      exitWith(ExitCode.BAD_INPUT);
+    }
+  }
+
+  private static NodeConfig enrol(
+      Terminal terminal, EnrolmentToken token, OfficeFolder office, OfficeFolder.Machine machine)
+      throws IOException, InterruptedException {
     OfficeFolder.Keys keys = office.keysFor(token);
     JsonNode answer;
     try (ClusterClient client =
@@ -87,21 +109,7 @@ final class EnrolCommand extends Subcommand {
                   Target.of("members", token.office(), "enrolment"),
                   new EnrolmentRequest(keys.node().request(), keys.https().request()));
     }
-    NodeConfig config =
-        office.fill(
-            token.office(), keys, Json.MAPPER.treeToValue(answer, EnrolmentAnswer.class), machine);
-    ConfigCheck check = ConfigCheck.of(config);
-    json.print(
-        terminal,
-        check,
-        () -> {
-          ConfigCommand.print(terminal, check);
-          terminal.line(
-              "%s is enrolled, and runs wait for it. Its node starts from %s."
-                  .formatted(token.office(), office.configFile()));
-        });
-    if (!check.problems().isEmpty()) {
-      exitWith(ExitCode.BAD_INPUT);
-    }
+    return office.fill(
+        token.office(), keys, Json.MAPPER.treeToValue(answer, EnrolmentAnswer.class), machine);
   }
 }

@@ -23,11 +23,13 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.config.enrolment.EnrolmentToken;
 import nearjoin.config.enrolment.OfficeFolder;
+import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.KeyFiles;
+import nearjoin.net.pki.Revocations;
 import nearjoin.net.pki.TlsContexts;
 import nearjoin.net.transport.Address;
 import nearjoin.records.tokens.MatchSettings;
@@ -50,10 +52,11 @@ class EnrolmentTest {
   private static List<BootstrapConfig.Member> places;
 
   private static Authority authority;
+  private static Node voter;
 
   @BeforeAll
   static void startNorth() throws Exception {
-    LocalCluster spare = LocalCluster.create(folder.resolve("spare"), LocalPlan.of(6));
+    LocalCluster spare = LocalCluster.create(folder.resolve("spare"), LocalPlan.of(9));
     NodeConfig any = NodeConfig.read(spare.configFile(spare.offices().getFirst()));
     places = BootstrapConfig.read(any.founding()).members();
     authority = Authority.create(folder.resolve("authority"));
@@ -85,6 +88,7 @@ class EnrolmentTest {
             null,
             null,
             any.timeouts()));
+    voter = (Node) RUNNING.getLast();
   }
 
   @AfterAll
@@ -147,7 +151,7 @@ class EnrolmentTest {
     NodeConfig south = NodeConfig.read(folder.resolve("south/node.json"));
     authority.issue(
         "south",
-        List.of("localhost", "south.example"),
+        List.of("LOCALHOST", "south.example"),
         Duration.ofDays(80),
         folder.resolve("south"));
     start(south);
@@ -160,7 +164,7 @@ class EnrolmentTest {
                 .toInstant()
                 .isAfter(inAYear));
     assertThat(shownBy(2).getNotAfter()).isAfter(inAYear);
-    assertThat(Certificates.hosts(shownBy(2))).containsExactly("localhost", "south.example");
+    assertThat(Certificates.hosts(shownBy(2))).containsExactly("LOCALHOST", "south.example");
   }
 
   @Test
@@ -204,6 +208,93 @@ class EnrolmentTest {
     String key = Files.readString(own.resolve("https.key"));
     enrol(invite("zug", 5), "zug").succeeded();
     assertThat(own.resolve("https.key")).hasContent(key);
+  }
+
+  @Test
+  void aTokenEndsWithALaterActAgainstItsOfficeOrItsMaker() throws Exception {
+    Path beforeJoining = invite("chur", 6);
+    admin("office", "join", "chur", "--address=" + places.get(6).address(), "--api=" + api(6))
+        .succeeded();
+    admin("office", "retire", "chur").succeeded();
+    assertRefused(beforeJoining, "chur was retired");
+
+    enrol(invite("chur", 6), "chur").succeeded();
+    Path beforeRevocation = invite("chur", 6);
+    admin("authority", "revoke", authority.folder(), "chur").succeeded();
+    assertRefused(beforeRevocation, "was revoked");
+
+    Path beforeMove = invite("chur", 6);
+    admin("office", "join", "chur", "--address=localhost:1", "--api=" + api(6)).succeeded();
+    assertRefused(beforeMove, "other addresses");
+
+    Path secret = save(admin("credential", "add", "eve", "--role=admin").succeeded().out());
+    Path ofEve =
+        save(
+            Cli.run(
+                    "office",
+                    "invite",
+                    "chur",
+                    "--url=" + api(0),
+                    "--credential-file=" + secret,
+                    "--ca=" + authority.httpsRoot())
+                .succeeded()
+                .out());
+    assertThat(admin("credential", "revoke", "eve").err()).contains("no longer has eve");
+    assertRefused(ofEve, "eve was revoked");
+
+    Path beforeRetirement = invite("chur", 6);
+    admin("office", "retire", "chur").succeeded();
+    assertRefused(beforeRetirement, "chur was retired");
+    assertThat(admin("office", "list").succeeded().out()).doesNotContain("chur");
+  }
+
+  @Test
+  void aRestoredAuthorityNeitherRevivesATokenNorMissesAKey() throws Exception {
+    Path token = invite("sion", 7);
+    Path backup = folder.resolve("backup");
+    Folders.replace(backup, authority.folder());
+    enrol(token, "sion").succeeded();
+    Folders.replace(authority.folder(), backup);
+    assertRefused(token, "has been used");
+
+    admin("authority", "revoke", authority.folder(), "sion").succeeded();
+
+    Revocations revoked = voter.control().revocations();
+    assertThat(revoked.cover(Certificates.read(folder.resolve("sion/node.pem")))).isTrue();
+    enrol(invite("sion", 7), "sion").succeeded();
+    assertThat(revoked.cover(Certificates.read(folder.resolve("sion/node.pem")))).isFalse();
+    Path offline = folder.resolve("sion-offline");
+    assertThat(revoked.cover(authority.issue("sion", List.of(), Duration.ofDays(1), offline)))
+        .isFalse();
+    assertThat(admin("authority", "revoke", authority.folder(), "sino").exitCode())
+        .isEqualTo(ExitCode.NOT_FOUND);
+  }
+
+  @Test
+  void anEnrolmentThatFailedItsLastCheckCanBeRepeated() throws Exception {
+    Path token = invite("thun", 8);
+    Path mirror =
+        Files.createFile(Files.createDirectories(folder.resolve("thun")).resolve("mirror"));
+    assertThat(enrol(token, "thun").exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    String certificate = Files.readString(folder.resolve("thun/node.pem"));
+    Files.delete(mirror);
+
+    enrol(token, "thun").succeeded();
+
+    assertThat(folder.resolve("thun/node.pem")).hasContent(certificate);
+  }
+
+  @Test
+  void noMemberGetsAnApiThatSecretsWouldReachInTheClear() {
+    assertThat(
+            admin(
+                    "office",
+                    "join",
+                    "open",
+                    "--address=open.invalid:1",
+                    "--api=http://open.invalid:2")
+                .err())
+        .contains("https://HOST:PORT");
   }
 
   private static void assertRefused(Path token, String cause) {

@@ -371,6 +371,9 @@ public final class LogState {
       throw new NearjoinException(
           ErrorCode.NOT_ALLOWED, office + " is a voter. Replace it as a voter, then retire it.");
     }
+    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
+      members.noteRetired(office, atMillis);
+    }
     announce(roster.without(office));
     roster = roster.at(members.clusterVersion(roster));
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);

@@ -20,6 +20,14 @@ public final class MemberNotes {
   @JsonProperty("urgentRosterVersion")
   private long urgentRosterVersion;
 
+  /** Since cluster version 2. It ends the tokens that were made before. */
+  @JsonProperty("retiredAtMillis")
+  private final SortedMap<String, Long> retiredAtMillis = new TreeMap<>();
+
+  public Optional<Long> retiredAtMillis(String office) {
+    return Optional.ofNullable(retiredAtMillis.get(office));
+  }
+
   /** The one with which the office last checked in. */
   public Optional<Release> release(String office) {
     return Optional.ofNullable(releases.get(office));
@@ -28,6 +36,10 @@ public final class MemberNotes {
   /** The members that may not know yet of a revocation, a retirement or a voter's new address. */
   public Set<String> notTold() {
     return new TreeSet<>(notTold);
+  }
+
+  void noteRetired(String office, long atMillis) {
+    retiredAtMillis.put(office, atMillis);
   }
 
   void note(String office, Release release) {

@@ -15,7 +15,7 @@ import nearjoin.common.error.NearjoinException;
  * Who belongs to the cluster. Every node keeps a copy, which is sent again only after a change.
  *
  * @param version 0 for the founding members, whom every node knows from its configuration
- * @param revoked the serial numbers of refused certificates
+ * @param revoked the entries of {@link nearjoin.net.pki.Revocations}
  * @param clusterVersion the highest {@link Release#version} that every member has had
  */
 public record Roster(

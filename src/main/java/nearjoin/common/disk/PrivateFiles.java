@@ -1,6 +1,7 @@
 package nearjoin.common.disk;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,8 +19,16 @@ public final class PrivateFiles {
 
   private PrivateFiles() {}
 
-  /** Replaces the file at once, and durably. Its content is never visible to other users. */
+  /**
+   * Replaces the file at once, and durably. Its content is never visible to other users. It keeps
+   * its owner, so that a change made as root does not shut out the node that reads it.
+   */
   public static void write(Path file, String content) {
+    write(file, content, file);
+  }
+
+  /** The same, with the owner of another file if that exists. */
+  public static void write(Path file, String content, Path ownedLike) {
     try {
       Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
       Files.createDirectories(folder);
@@ -27,6 +36,13 @@ public final class PrivateFiles {
           Files.createTempFile(
               folder, ".", ".pending", PosixFilePermissions.asFileAttribute(OWNER_ONLY));
       Files.writeString(pending, content, StandardOpenOption.SYNC);
+      try {
+        if (Files.exists(ownedLike) && !Files.getOwner(ownedLike).equals(Files.getOwner(pending))) {
+          Files.setOwner(pending, Files.getOwner(ownedLike));
+        }
+      } catch (FileSystemException _) {
+        // Only root may give a file away. Any other user replaces it as their own.
+      }
       Disk.REAL.rename(pending, file);
       Disk.REAL.syncFolder(folder);
     } catch (IOException e) {

@@ -78,6 +78,29 @@ public final class CredentialFile implements Credentials {
     return current().stream().map(HashedCredential::credential).toList();
   }
 
+  /** Why the file's credentials do not work, if they do not. */
+  public Optional<String> problem() {
+    try {
+      var _ = current();
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(
+          "Its credentials in %s cannot be read: %s. Give the node's user that file."
+              .formatted(file, e));
+    } catch (NearjoinException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** None while there is a {@link #problem}. */
+  List<HashedCredential> readable() {
+    try {
+      return current();
+    } catch (IOException | NearjoinException _) {
+      return List.of();
+    }
+  }
+
   private synchronized List<HashedCredential> current() throws IOException {
     BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
     List<Object> stamp = List.of(String.valueOf(now.fileKey()), now.lastModifiedTime(), now.size());

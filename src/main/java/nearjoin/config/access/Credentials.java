@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** Knows who holds a secret. */
 public interface Credentials {
@@ -25,30 +27,48 @@ public interface Credentials {
   /** All that are known here just now. */
   List<Credential> holders() throws IOException;
 
-  /** Asks {@code second} only about secrets that {@code first} does not know. */
-  record Either(Credentials first, Credentials second) implements Credentials {
+  /**
+   * Asks {@code second} only about secrets that {@code first} does not know. A file that cannot be
+   * read so shuts out only its own holders.
+   */
+  record Either(CredentialFile first, Credentials second) implements Credentials {
     @Override
     public Optional<Credential> holderOf(String secret) throws IOException, InterruptedException {
-      Optional<Credential> holder = first.holderOf(secret);
-      return holder.isPresent() ? holder : second.holderOf(secret);
+      Optional<Credential> holder = inFile(secret);
+      if (holder.isEmpty()) {
+        holder = second.holderOf(secret);
+      }
+      if (holder.isEmpty() && first.problem().isPresent()) {
+        throw new NearjoinException(
+            ErrorCode.NOT_READY,
+            "The cluster does not know the credential, and this node cannot read its own file of them. Its status says why.");
+      }
+      return holder;
     }
 
     @Override
     public Optional<Credential> confirmedHolderOf(String secret)
         throws IOException, InterruptedException {
-      Optional<Credential> holder = first.confirmedHolderOf(secret);
+      Optional<Credential> holder = inFile(secret);
       return holder.isPresent() ? holder : second.confirmedHolderOf(secret);
     }
 
     @Override
     public Optional<Credential> knownHolderOf(String secret) throws IOException {
-      Optional<Credential> holder = first.knownHolderOf(secret);
+      Optional<Credential> holder = inFile(secret);
       return holder.isPresent() ? holder : second.knownHolderOf(secret);
     }
 
     @Override
     public List<Credential> holders() throws IOException {
-      return Stream.concat(first.holders().stream(), second.holders().stream()).toList();
+      return Stream.concat(
+              first.readable().stream().map(HashedCredential::credential),
+              second.holders().stream())
+          .toList();
+    }
+
+    private Optional<Credential> inFile(String secret) {
+      return HashedCredential.holderOf(secret, first.readable());
     }
   }
 }

@@ -3,6 +3,7 @@ package nearjoin.config.enrolment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The folder of an office's keys and configuration, as enrolment fills it. */
 public record OfficeFolder(Path folder) {
   private static final String PENDING = "enrolment.pending";
+  private static final String DONE = "enrolment.done";
   private static final String CREDENTIALS = "credentials.json";
   private static final int HTTPS_PORT = 443;
   private static final int HTTP_PORT = 80;
@@ -31,6 +33,18 @@ public record OfficeFolder(Path folder) {
 
   /** What only the office can know of its machine. */
   public record Machine(Path data, Path mirror, @Nullable Rate rateCap) {}
+
+  /** The token that has filled the folder. */
+  private record Done(String tokenHash) {}
+
+  /** The configuration, if this token has filled the folder already. */
+  public Optional<NodeConfig> filledBy(EnrolmentToken token) {
+    return Optional.of(folder.resolve(DONE))
+        .filter(Files::exists)
+        .map(file -> ConfigFile.read(file, Done.class))
+        .filter(done -> done.tokenHash().equals(HashedCredential.hash(token.secret())))
+        .map(_ -> NodeConfig.read(configFile()));
+  }
 
   /**
    * New keys, or those of an earlier try with this token. They are saved before it is used, since
@@ -64,7 +78,9 @@ public record OfficeFolder(Path folder) {
             : configure(office, answer, machine);
     if (!Certificates.isIssued(Certificates.parse(answer.node()), config.authority())) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT, configFile() + " belongs to another cluster. Use an empty folder.");
+          ErrorCode.BAD_INPUT,
+          "%s belongs to another cluster. Move %s into an empty folder, and repeat the command for that."
+              .formatted(configFile(), folder.resolve(PENDING)));
     }
     Path httpsRoot = KeyFiles.in(folder, Authority.HTTPS_ROOT).certificate();
     PrivateFiles.write(httpsRoot, answer.httpsCa());
@@ -73,6 +89,7 @@ public record OfficeFolder(Path folder) {
     if (https != null && answer.https() != null && !isFromElsewhere(https, httpsRoot)) {
       write(https, keys.https(), answer.https());
     }
+    ConfigFile.write(folder.resolve(DONE), new Done(keys.tokenHash()));
     Files.delete(folder.resolve(PENDING));
     return config;
   }

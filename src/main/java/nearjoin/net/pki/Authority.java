@@ -9,7 +9,9 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -72,6 +74,7 @@ public final class Authority {
    * @return the node's certificate
    */
   public X509Certificate issue(String office, List<String> hosts, Duration life, Path to) {
+    int generation = generation(office);
     if (!hosts.isEmpty()) {
       KeyPair keys = Issuer.newServerKeys();
       Issuer.write(
@@ -79,17 +82,40 @@ public final class Authority {
           KeyFiles.in(to, KeyFiles.HTTPS));
     }
     KeyPair keys = Issuer.newNodeKeys();
-    X509Certificate node = certifyNode(office, keys.getPublic(), life);
+    X509Certificate node = certifyNode(office, generation, keys.getPublic(), life);
     Issuer.write(Identity.of(node, keys), KeyFiles.in(to, KeyFiles.NODE));
     return node;
   }
 
   /** For a key that the office made itself. */
-  public X509Certificate certifyNode(String office, PublicKey key, Duration life) {
-    X509Certificate node = Issuer.node(nodesRoot, office, key, life);
-    PrivateFiles.write(
-        issuedFolder().resolve(Certificates.serial(node) + ".pem"), Issuer.pem(node));
+  public X509Certificate certifyNode(String office, int generation, PublicKey key, Duration life) {
+    X509Certificate node = Issuer.node(nodesRoot, office, generation, key, life);
+    keep(issuedFile(Certificates.serial(node)), Issuer.pem(node));
     return node;
+  }
+
+  /** The office's {@link Revocations#generation}, as far as this folder knows. */
+  public int generation(String office) {
+    Path file = generationFile(office);
+    try {
+      return Files.exists(file) ? Integer.parseInt(Files.readString(file).strip()) : 0;
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(file, e);
+    } catch (NumberFormatException e) {
+      throw new NearjoinException(
+          ErrorCode.DAMAGED, file + " is damaged. Delete it, and revoke the office again.", e);
+    }
+  }
+
+  public void noteGeneration(String office, int generation) {
+    keep(generationFile(office), generation + "\n");
+  }
+
+  /** The office of the certificate with this serial, if the folder has it. */
+  public Optional<String> officeOf(String serial) {
+    return Optional.of(issuedFile(serial))
+        .filter(Files::isReadable)
+        .map(file -> Certificates.office(Certificates.read(file)));
   }
 
   /** Replaces the keys and certificates in an office's folder with new ones for the same names. */
@@ -97,12 +123,20 @@ public final class Authority {
     Path node = KeyFiles.in(officeFolder, KeyFiles.NODE).certificate();
     Path https = KeyFiles.in(officeFolder, KeyFiles.HTTPS).certificate();
     Certificates.checkIssued(node, nodesRoot());
+    // The API's certificate may be from the office's own provider, who then renews it.
     List<String> hosts =
-        Files.exists(https) ? Certificates.hosts(Certificates.read(https)) : List.of();
-    return issue(Certificates.office(Certificates.read(node)), hosts, life, officeFolder);
+        Files.exists(https) && isOwnServer(Certificates.read(https))
+            ? Certificates.hosts(Certificates.read(https))
+            : List.of();
+    X509Certificate old = Certificates.read(node);
+    String office = Certificates.office(old);
+    if (Certificates.generation(old) > generation(office)) {
+      noteGeneration(office, Certificates.generation(old));
+    }
+    return issue(office, hosts, life, officeFolder);
   }
 
-  /** Every node certificate issued, by office, oldest first. */
+  /** Every node certificate issued, by office and expiry. */
   public List<X509Certificate> issued() throws IOException {
     if (Files.notExists(issuedFolder())) {
       return List.of();
@@ -113,7 +147,7 @@ public final class Authority {
           .map(Certificates::read)
           .sorted(
               Comparator.comparing(Certificates::office)
-                  .thenComparing(X509Certificate::getNotBefore))
+                  .thenComparing(X509Certificate::getNotAfter))
           .toList();
     }
   }
@@ -131,6 +165,24 @@ public final class Authority {
         .filter(limits -> !limits.with(hosts).equals(limits))
         .ifPresent(limits -> Issuer.write(Issuer.limited(root, limits.with(hosts)), files));
     return server;
+  }
+
+  /** By its name, since the HTTPS root that signed it may have been deleted, to be made anew. */
+  private static boolean isOwnServer(X509Certificate server) {
+    return Certificates.office(server).equals(Issuer.SERVER_NAME);
+  }
+
+  /** The node that signs must be able to read what a command of root's leaves here. */
+  private void keep(Path file, String content) {
+    PrivateFiles.write(file, content, KeyFiles.in(folder, NODES_ROOT).key());
+  }
+
+  private Path issuedFile(String serial) {
+    return issuedFolder().resolve(serial + ".pem");
+  }
+
+  private Path generationFile(String office) {
+    return issuedFolder().resolve(office + ".generation");
   }
 
   private Path issuedFolder() {

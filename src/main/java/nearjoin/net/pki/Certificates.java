@@ -16,6 +16,8 @@ import java.util.List;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.util.IPAddress;
 
 /** Reads certificates, and what nearjoin puts in them. */
 public final class Certificates {
@@ -33,6 +35,28 @@ public final class Certificates {
   /** The name by which a certificate is revoked: lower-case hex, with no leading zeros. */
   public static String serial(X509Certificate certificate) {
     return certificate.getSerialNumber().toString(16);
+  }
+
+  /** How often its office had been revoked when it was issued. See {@link Revocations}. */
+  public static int generation(X509Certificate certificate) {
+    return certificate.getSerialNumber().shiftRight(Issuer.RANDOM_SERIAL_BITS).intValue();
+  }
+
+  /** Whether two spellings name one host, as IPv6's short and long forms do. */
+  public static boolean isSameHost(String one, String other) {
+    return (IPAddress.isValid(one) && IPAddress.isValid(other))
+        ? new GeneralName(GeneralName.iPAddress, one)
+            .equals(new GeneralName(GeneralName.iPAddress, other))
+        : one.equalsIgnoreCase(other);
+  }
+
+  public static boolean isCurrent(X509Certificate certificate) {
+    try {
+      certificate.checkValidity();
+      return true;
+    } catch (CertificateException _) {
+      return false;
+    }
   }
 
   /** The host names and IP addresses that a server certificate is good for. */

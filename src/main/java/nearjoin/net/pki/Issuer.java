@@ -52,6 +52,28 @@ final class Issuer {
   /** A certificate is valid at once, even where the clock is behind. */
   private static final Duration BACKDATING = Duration.ofDays(1);
 
+  static final String SERVER_NAME = "nearjoin API";
+
+  /** The bits above these hold a node certificate's generation. */
+  static final int RANDOM_SERIAL_BITS = 63;
+
+  /** From when until when a certificate holds. */
+  private record Validity(Instant start, Instant end) {
+    static Validity fromNow(Duration life) {
+      Instant now = Instant.now();
+      return new Validity(now.minus(BACKDATING), now.plus(life));
+    }
+
+    static Validity of(X509Certificate certificate) {
+      return new Validity(
+          certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant());
+    }
+
+    Validity startingNoLaterThan(Validity other) {
+      return other.start.isBefore(start) ? new Validity(other.start, end) : this;
+    }
+  }
+
   private interface Extensions {
     void addTo(X509v3CertificateBuilder certificate, PublicKey key)
         throws IOException, GeneralSecurityException;
@@ -61,13 +83,14 @@ final class Issuer {
 
   /** Its name travels four times in a handshake, so it is short. */
   static Identity nodesRoot(Duration life) {
-    return root("nj", newNodeKeys(), life, Issuer::addRootExtensions);
+    return root("nj", newNodeKeys(), Validity.fromNow(life), Issuer::addRootExtensions);
   }
 
   /** Its name is unique, so that a browser can trust several clusters. */
   static Identity httpsRoot(Duration life) {
     String name = "nearjoin HTTPS " + newSerial().toString(16);
-    return root(name, newServerKeys(), life, httpsRootExtensions(NameLimits.NO_HOST));
+    return root(
+        name, newServerKeys(), Validity.fromNow(life), httpsRootExtensions(NameLimits.NO_HOST));
   }
 
   /** The same root with other limits. What it has signed stays good, since name and key stay. */
@@ -76,13 +99,20 @@ final class Issuer {
     return root(
         Certificates.office(before),
         new KeyPair(before.getPublicKey(), root.key()),
-        Duration.between(Instant.now(), before.getNotAfter().toInstant()),
+        Validity.of(before),
         httpsRootExtensions(limits));
   }
 
-  /** No extensions: its root signs nothing else, and without them it can sign nothing itself. */
-  static X509Certificate node(Identity root, String office, PublicKey key, Duration life) {
-    return sign(subjectOf(root), root.key(), office, key, life, (_, _) -> {});
+  /**
+   * No extensions: its root signs nothing else, and without them it can sign nothing itself. It
+   * starts with the root, so that a clock which is ahead cannot make one that holds only later.
+   */
+  static X509Certificate node(
+      Identity root, String office, int generation, PublicKey key, Duration life) {
+    BigInteger serial =
+        BigInteger.valueOf(generation).shiftLeft(RANDOM_SERIAL_BITS).or(newSerial());
+    Validity validity = Validity.fromNow(life).startingNoLaterThan(Validity.of(root.certificate()));
+    return sign(subjectOf(root), root.key(), office, key, serial, validity, (_, _) -> {});
   }
 
   static KeyPair newNodeKeys() {
@@ -99,9 +129,10 @@ final class Issuer {
     return sign(
         subjectOf(root),
         root.key(),
-        "nearjoin API",
+        SERVER_NAME,
         key,
-        life,
+        newSerial(),
+        Validity.fromNow(life),
         (certificate, _) ->
             certificate
                 .addExtension(subjectAlternativeName, false, names)
@@ -134,9 +165,18 @@ final class Issuer {
     return text.toString();
   }
 
-  private static Identity root(String name, KeyPair keys, Duration life, Extensions extensions) {
+  private static Identity root(
+      String name, KeyPair keys, Validity validity, Extensions extensions) {
     return Identity.of(
-        sign(subject(name), keys.getPrivate(), name, keys.getPublic(), life, extensions), keys);
+        sign(
+            subject(name),
+            keys.getPrivate(),
+            name,
+            keys.getPublic(),
+            newSerial(),
+            validity,
+            extensions),
+        keys);
   }
 
   private static X500Name subject(String name) {
@@ -148,16 +188,16 @@ final class Issuer {
       PrivateKey signingKey,
       String name,
       PublicKey key,
-      Duration life,
+      BigInteger serial,
+      Validity validity,
       Extensions extensions) {
     try {
-      Instant now = Instant.now();
       X509v3CertificateBuilder builder =
           new JcaX509v3CertificateBuilder(
               signer,
-              newSerial(),
-              Date.from(now.minus(BACKDATING)),
-              Date.from(now.plus(life)),
+              serial,
+              Date.from(validity.start()),
+              Date.from(validity.end()),
               subject(name),
               key);
       extensions.addTo(builder, key);
@@ -203,7 +243,8 @@ final class Issuer {
   }
 
   private static BigInteger newSerial() {
-    return new BigInteger(62, new SecureRandom()).setBit(62);
+    return new BigInteger(RANDOM_SERIAL_BITS - 1, new SecureRandom())
+        .setBit(RANDOM_SERIAL_BITS - 1);
   }
 
   private static X500Name subjectOf(Identity identity) {

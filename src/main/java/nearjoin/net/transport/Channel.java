@@ -22,7 +22,7 @@ final class Channel {
   private final DataInputStream in;
   private final OutputStream out;
   private final String peer;
-  private final String serial;
+  private final X509Certificate certificate;
   private final Instant expiry;
   private final @Nullable Address dialled;
   private final Traffic traffic;
@@ -48,7 +48,7 @@ final class Channel {
     this.in = new DataInputStream(secure.getInputStream());
     this.out = secure.getOutputStream();
     this.peer = Certificates.office(certificate);
-    this.serial = Certificates.serial(certificate);
+    this.certificate = certificate;
     this.expiry = certificate.getNotAfter().toInstant();
     this.dialled = dialled;
     this.ticketDue = dialled != null;
@@ -60,8 +60,8 @@ final class Channel {
     return peer;
   }
 
-  String serial() {
-    return serial;
+  X509Certificate certificate() {
+    return certificate;
   }
 
   /** A connection may outlive the certificate that opened it. */

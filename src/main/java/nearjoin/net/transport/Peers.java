@@ -1,5 +1,6 @@
 package nearjoin.net.transport;
 
+import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import nearjoin.net.pki.Revocations;
 
 /**
  * What a node knows of the others: where they listen, and which certificates are revoked. It is fed
@@ -14,7 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class Peers {
   private final Map<String, Address> addresses = new ConcurrentHashMap<>();
-  private final Set<String> revokedSerials = ConcurrentHashMap.newKeySet();
+  private final Set<String> revoked = ConcurrentHashMap.newKeySet();
   private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
 
   public void put(String office, Address address) {
@@ -25,15 +27,19 @@ public final class Peers {
     return Optional.ofNullable(addresses.get(office));
   }
 
-  /** Refuses these certificates from now on, and closes the connections that rest on them. */
-  public void revoke(Collection<String> serials) {
-    if (revokedSerials.addAll(serials)) {
+  /** Takes entries of {@link Revocations}, and closes the connections that they cover. */
+  public void revoke(Collection<String> entries) {
+    if (revoked.addAll(entries)) {
       revocationListeners.forEach(Runnable::run);
     }
   }
 
-  public boolean isRevoked(String serial) {
-    return revokedSerials.contains(serial);
+  public boolean isRevoked(String entry) {
+    return revoked.contains(entry);
+  }
+
+  boolean isRevoked(X509Certificate certificate) {
+    return new Revocations(revoked).cover(certificate);
   }
 
   void onRevocation(Runnable listener) {

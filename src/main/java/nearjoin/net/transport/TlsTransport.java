@@ -2,6 +2,7 @@ package nearjoin.net.transport;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -256,10 +257,14 @@ public final class TlsTransport implements Transport, AutoCloseable {
   }
 
   private void closeIfUnwanted(Connection connection) {
+    X509Certificate certificate = connection.channel().certificate();
     if (closed) {
       connection.close("this node is stopping");
-    } else if (peers.isRevoked(connection.channel().serial())) {
-      connection.close("its certificate " + connection.channel().serial() + " is revoked");
+    } else if (peers.isRevoked(certificate)) {
+      connection.close("its certificate " + Certificates.serial(certificate) + " is revoked");
+    } else if (connection.channel().isExpired()) {
+      // The JDK does not look at the dates again when it resumes a session.
+      connection.close("its certificate has expired");
     }
   }
 

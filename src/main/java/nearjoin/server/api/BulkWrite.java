@@ -28,7 +28,7 @@ final class BulkWrite {
   /** Where the lines go. */
   interface Saver {
     /** {@code last} says that no more of the request will be read. */
-    List<Receipt> save(List<Change> changes, boolean last);
+    List<Receipt> save(List<Change> changes, boolean last) throws InterruptedException;
 
     /** The {@link Mark} after all that is saved, for a client that sent one. */
     default Optional<String> mark() {
@@ -58,7 +58,12 @@ final class BulkWrite {
       LineBatch batch = LineBatch.read(lines, parse);
       while (!batch.last()) {
         LineBatch full = batch;
-        Future<?> saving = background.submit(() -> save(full));
+        Future<?> saving =
+            background.submit(
+                () -> {
+                  save(full);
+                  return null;
+                });
         batch = LineBatch.read(lines, parse);
         saving.get();
       }
@@ -74,7 +79,7 @@ final class BulkWrite {
     }
   }
 
-  private void save(LineBatch batch) {
+  private void save(LineBatch batch) throws InterruptedException {
     if (!batch.changes().isEmpty()) {
       List<Receipt> receipts = saver.save(batch.changes(), batch.last());
       for (int i = 0; i < receipts.size(); i++) {

@@ -1,7 +1,6 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,26 +61,41 @@ final class Dispatch {
 
   private Response callWithCredential(Route route, Map<String, String> variables, Exchange exchange)
       throws IOException, InterruptedException {
-    Credential caller = callerOf(exchange).orElse(null);
+    String secret = secretOf(exchange).orElse("");
+    Credential caller = secret.isEmpty() ? null : credentials.holderOf(secret).orElse(null);
     if (caller == null) {
       return unauthenticated(
           "This node does not know the credential. Send 'Authorization: Bearer SECRET'.");
-    } else if (caller.expiry().filter(Instant.now()::isAfter).isPresent()) {
-      return unauthenticated(
-          "The credential %s expired at %s.".formatted(caller.name(), caller.expiry().get()));
+    }
+    Permit permit = new Permit(credentials, secret, caller);
+    Optional<String> ended = permit.whyEnded();
+    if (ended.isPresent()) {
+      return unauthenticated(ended.get());
     }
     boolean changes = !route.method().equals("GET");
     boolean writes = changes && route.access() == Access.WRITE_RECORDS;
     exchange.admit(writes ? RequestSlots.Kind.WRITES : RequestSlots.Kind.CALLS);
-    Request request = new Request(exchange, variables, caller, trail);
+    Request request = new Request(exchange, variables, permit, trail);
     if (!route.access().admits(caller, variables.get("office"))) {
       request.noteAnswer(HttpStatus.FORBIDDEN_403);
       return forbidden(caller, route, variables.getOrDefault("office", ""));
     }
     route.requireKnown(exchange.query().keySet());
-    return changes && route.access() == Access.ADMIN
-        ? noted(route.handler(), request)
-        : route.handler().handle(request);
+    if (!changes) {
+      // A voter that was cut off may have caught up while the read waited for a quorum.
+      return permit.guard(route.handler().handle(request));
+    }
+    Router.Handler handler =
+        writes || !route.needsQuorum() ? route.handler() : confirmed(route.handler(), permit);
+    return route.access() == Access.ADMIN ? noted(handler, request) : handler.handle(request);
+  }
+
+  /** A copy of the credentials may have missed a revocation, and so authorises no change. */
+  private static Router.Handler confirmed(Router.Handler handler, Permit permit) {
+    return request -> {
+      Optional<String> ended = permit.confirm();
+      return ended.isPresent() ? unauthenticated(ended.get()) : handler.handle(request);
+    };
   }
 
   /** A change that fails is noted too, since it may still take effect. */
@@ -98,12 +112,6 @@ final class Dispatch {
     } finally {
       request.noteAnswer(status);
     }
-  }
-
-  private Optional<Credential> callerOf(Exchange exchange)
-      throws IOException, InterruptedException {
-    Optional<String> secret = secretOf(exchange);
-    return secret.isEmpty() ? Optional.empty() : credentials.holderOf(secret.get());
   }
 
   static Optional<String> secretOf(Exchange exchange) {

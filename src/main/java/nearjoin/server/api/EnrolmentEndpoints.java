@@ -35,7 +35,7 @@ record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolment) {
       @Nullable Long lifetimeSeconds) {}
 
   void addTo(Router router) {
-    router.post("/v1/members/{office}/invitation", Access.ADMIN, this::invite);
+    router.post("/v1/members/{office}/invitation", Access.ADMIN, this::invite).withoutQuorum();
     router.post("/v1/members/{office}/enrolment", Access.PUBLIC, this::enrol);
     router.post("/v1/offices/{office}/renew-certificates", Access.ADMIN, this::renew);
   }
@@ -50,7 +50,7 @@ record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolment) {
     }
     String token =
         enrolment.invite(
-            office, joining(office, invite), Duration.ofSeconds(seconds), request.caller().name());
+            office, joining(office, invite), Duration.ofSeconds(seconds), request.caller());
     return Response.json(
         Map.of(
             "token",
@@ -78,6 +78,7 @@ record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolment) {
     String office = request.path("office");
     String secret = request.secret();
     String by = "%s, invited by %s".formatted(office, enrolment.inviter(office, secret));
+    request.admit();
     try {
       EnrolmentAnswer answer =
           enrolment.redeem(office, secret, request.json(EnrolmentRequest.class));

@@ -43,7 +43,11 @@ final class ExportEndpoints {
 
   void addTo(Router router) {
     Router.Handler offer =
-        request -> Response.json(Map.of("url", "/v1/exports/" + downloads.offer(file(request))));
+        request ->
+            Response.json(
+                Map.of(
+                    "url",
+                    "/v1/exports/" + downloads.offer(request.permit().guard(file(request)))));
     for (Route route :
         List.of(
             router.get(

@@ -17,6 +17,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "source");
 
   private final Request request;
+  private final RecordEndpoints.CheckedStore gate;
   private final RecordStore store;
   private final SourceRegister sources;
   private final OptionalLong token;
@@ -24,9 +25,15 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final long source;
   private final RetryFence.Attempt attempt;
 
-  GuardedWrite(Request request, RecordStore store, SourceRegister sources, RetryFence retries) {
+  GuardedWrite(
+      Request request,
+      RecordEndpoints.CheckedStore gate,
+      SourceRegister sources,
+      RetryFence retries)
+      throws InterruptedException {
     this.request = request;
-    this.store = store;
+    this.gate = gate;
+    store = gate.get();
     this.sources = sources;
     token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
     after = request.number("after").orElse(Long.MAX_VALUE);
@@ -37,7 +44,10 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   /** Without a token, a closed connection is the only sign that the client has given up. */
   @Override
-  public List<Receipt> save(List<Change> changes, boolean last) {
+  public List<Receipt> save(List<Change> changes, boolean last) throws InterruptedException {
+    // Since the last batch, the office may have been retired, or its writer revoked.
+    var _ = gate.get();
+    request.permit().require();
     boolean watched = last && token.isEmpty();
     WriteGuard guard =
         new WriteGuard(token, () -> watched && request.clientHasLeft(), after, source, others());

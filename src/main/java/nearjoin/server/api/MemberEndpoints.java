@@ -1,10 +1,15 @@
 package nearjoin.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import nearjoin.cluster.log.Member;
+import nearjoin.common.json.Json;
 import nearjoin.config.OfficeName;
+import nearjoin.net.pki.Revocations;
 import nearjoin.net.transport.Address;
 import nearjoin.server.node.Control;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +22,11 @@ final class MemberEndpoints {
 
   private record Replacement(String leaving, String joining) {}
 
-  private record Revocation(String serial) {}
+  private record Revocation(
+      @Nullable String serial,
+      @Nullable String office,
+      @Nullable String keySha256,
+      @Nullable Integer generation) {}
 
   private final String self;
   private final Control control;
@@ -33,7 +42,9 @@ final class MemberEndpoints {
     router.delete("/v1/members/{office}", Access.ADMIN, this::retire);
     router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);
     router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter);
-    router.post("/v1/offices/{office}/trust-voter", Access.ADMIN, this::trustThisVoter);
+    router
+        .post("/v1/offices/{office}/trust-voter", Access.ADMIN, this::trustThisVoter)
+        .withoutQuorum();
     router.post("/v1/revocations", Access.ADMIN, this::revoke);
   }
 
@@ -44,6 +55,7 @@ final class MemberEndpoints {
   private Response join(Request request) throws IOException, InterruptedException {
     Joining joining = request.json(Joining.class);
     String office = OfficeName.check(request.path("office"));
+    Address.requireSafeApi(joining.api);
     control.putMember(
         new Member(
             office,
@@ -82,8 +94,29 @@ final class MemberEndpoints {
   }
 
   private Response revoke(Request request) throws IOException, InterruptedException {
-    Revocation revocation = request.json(Revocation.class);
+    Revocation asked = request.json(Revocation.class);
+    ObjectNode answer = Json.object();
+    List<String> entries;
+    if (asked.serial != null
+        && asked.office == null
+        && asked.keySha256 == null
+        && asked.generation == null) {
+      entries = List.of(Revocations.ofSerial(asked.serial));
+      answer.put("serial", asked.serial);
+    } else if (asked.serial != null
+        || asked.office == null
+        || (asked.keySha256 != null && asked.generation != null)) {
+      throw Request.badInput(
+          "Give 'serial'; or 'office', with 'key_sha256' or 'generation' at most.");
+    } else if (asked.keySha256 != null) {
+      entries = List.of(Revocations.ofKey(OfficeName.check(asked.office), asked.keySha256));
+    } else {
+      int current = control.revocations().generation(OfficeName.check(asked.office));
+      int last = Math.max(current, Objects.requireNonNullElse(asked.generation, 0));
+      entries = Revocations.ofGenerations(asked.office, last).subList(current, last + 1);
+      answer.put("generation", last + 1);
+    }
     return Response.json(
-        Map.of("serial", revocation.serial, "not_told", control.revoke(revocation.serial)));
+        answer.putPOJO("not_told", control.revoke(entries.toArray(String[]::new))));
   }
 }

@@ -171,7 +171,7 @@ final class RecordEndpoints {
 
   private Response single(Request request, Change change) throws InterruptedException {
     Receipt receipt;
-    try (GuardedWrite write = new GuardedWrite(request, storeFor(request), sources, fence)) {
+    try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
       receipt = write.save(List.of(change), true).getFirst();
     }
     if (receipt.left()) {
@@ -189,7 +189,7 @@ final class RecordEndpoints {
   private Response bulk(Request request, Function<byte[], Change> parse)
       throws IOException, InterruptedException {
     RecordStore store = storeFor(request);
-    try (GuardedWrite write = new GuardedWrite(request, store, sources, fence)) {
+    try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
       return new BulkWrite(request.body(), parse, write, store.position().sequence()).run();
     }
   }

@@ -26,7 +26,7 @@ public final class Request {
   private final Exchange exchange;
   private final Map<String, String> variables;
   private final Map<String, String> query;
-  private final @Nullable Credential caller;
+  private final @Nullable Permit permit;
   private final Consumer<TrailEntry> trail;
   private final Function<String, TrailEntry> entry;
   private @Nullable JsonNode jsonBody;
@@ -34,7 +34,7 @@ public final class Request {
   Request(
       Exchange exchange,
       Map<String, String> variables,
-      @Nullable Credential caller,
+      @Nullable Permit permit,
       Consumer<TrailEntry> trail) {
     this.trail = trail;
     // A download is written after its request has ended, when the exchange is no longer readable.
@@ -44,7 +44,7 @@ public final class Request {
     this.exchange = exchange;
     this.variables = variables;
     this.query = exchange.query();
-    this.caller = caller;
+    this.permit = permit;
   }
 
   /** The decoded value of a variable in the route's path. */
@@ -145,12 +145,21 @@ public final class Request {
 
   /** Who calls. A public route has no caller. */
   public Credential caller() {
-    return Objects.requireNonNull(caller, "a public route has no caller");
+    return permit().holder();
+  }
+
+  Permit permit() {
+    return Objects.requireNonNull(permit, "a public route has no caller");
+  }
+
+  /** For a public route whose caller has shown a secret of another kind: it gets time to finish. */
+  void admit() {
+    exchange.admit(RequestSlots.Kind.CALLS);
   }
 
   /** The body as a stream. It throws if the client breaks off, so a cut line is never seen. */
   public InputStream body() {
-    return exchange.body();
+    return permit == null ? exchange.body() : permit.guard(exchange.body());
   }
 
   /** Whether the client has closed its side. Ask only once no more of the body will be read. */

@@ -16,6 +16,7 @@ public final class Route {
   private final Access access;
   private final Router.Handler handler;
   private final SortedSet<String> parameters = new TreeSet<>();
+  private boolean needsQuorum = true;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -31,6 +32,16 @@ public final class Route {
   public Route takes(String... names) {
     parameters.addAll(List.of(names));
     return this;
+  }
+
+  /** For a change that brings a quorum back, and so cannot have its caller confirmed by one. */
+  Route withoutQuorum() {
+    needsQuorum = false;
+    return this;
+  }
+
+  boolean needsQuorum() {
+    return needsQuorum;
   }
 
   Route takes(List<String> names) {

@@ -5,12 +5,15 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.NodeConfig;
+import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
 import nearjoin.server.enrolment.SigningCalls.OfficeCertificates;
 import nearjoin.server.node.Node;
@@ -26,6 +29,9 @@ public final class CertificateRenewer implements AutoCloseable {
   private static final Duration NOTICE = Duration.ofDays(90);
 
   private static final Duration LONGEST_PAUSE = Duration.ofDays(1);
+
+  /** A look reads two files. It is soon enough after a wrong clock has been put right. */
+  private static final Duration BETWEEN_LOOKS = Duration.ofMinutes(1);
 
   private final Thread thread;
 
@@ -46,6 +52,10 @@ public final class CertificateRenewer implements AutoCloseable {
             server == null ? null : Certificates.pem(Certificates.read(server)));
     OfficeCertificates renewed =
         SigningCalls.askSigner(node.peering(), SigningCalls.RENEW, present, config.timeouts());
+    Stream.of(renewed.node(), renewed.https())
+        .filter(Objects::nonNull)
+        .map(Certificates::parse)
+        .forEach(CertificateRenewer::requireCurrent);
     // The node's own goes last, since its age says whether a renewal is due.
     if (server != null && renewed.https() != null) {
       replace(server, renewed.https());
@@ -56,6 +66,15 @@ public final class CertificateRenewer implements AutoCloseable {
   @Override
   public void close() {
     BackgroundTask.stop(thread);
+  }
+
+  private static void requireCurrent(X509Certificate renewed) {
+    if (!Certificates.isCurrent(renewed)) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "The authority made a certificate that holds from %s to %s, so the present ones stay. Check the clocks of its voter and this node."
+              .formatted(renewed.getNotBefore().toInstant(), renewed.getNotAfter().toInstant()));
+    }
   }
 
   private static X509Certificate replace(Path file, String pem) {
@@ -74,7 +93,7 @@ public final class CertificateRenewer implements AutoCloseable {
         try {
           renewIfDue(node, config);
           failures = 0;
-          Thread.sleep(LONGEST_PAUSE);
+          Thread.sleep(BETWEEN_LOOKS);
         } catch (NearjoinException e) {
           LOG.log(Level.WARNING, "The certificates are not renewed yet: " + e.getMessage());
           Thread.sleep(e.code().mayPass() ? retries.pause(failures++) : LONGEST_PAUSE);
@@ -87,12 +106,22 @@ public final class CertificateRenewer implements AutoCloseable {
 
   private static void renewIfDue(Node node, NodeConfig config) throws InterruptedException {
     Instant end = Certificates.read(config.identity().certificate()).getNotAfter().toInstant();
-    if (end.isBefore(Instant.now().plus(NOTICE))) {
+    if (end.isBefore(Instant.now().plus(NOTICE)) || wasSignedAhead(config)) {
       LOG.log(
           Level.INFO,
           "The certificates are renewed until "
               + renewNow(node, config).getNotAfter().toInstant()
               + ".");
     }
+  }
+
+  /** The authority's own voter cannot see that its clock is ahead until that is put right. */
+  private static boolean wasSignedAhead(NodeConfig config) {
+    if (config.https() == null || config.authorityFolder() == null) {
+      return false;
+    }
+    X509Certificate server = Certificates.read(config.https().certificate());
+    return server.getNotBefore().toInstant().isAfter(Instant.now())
+        && Certificates.isIssued(server, Authority.open(config.authorityFolder()).httpsRoot());
   }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import nearjoin.cluster.log.Member;
 import nearjoin.config.NodeConfig;
+import nearjoin.config.access.Credential;
 import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import nearjoin.net.pki.Authority;
@@ -38,12 +39,17 @@ public final class Enrolment {
    *
    * @param joining what makes the office a member when it enrols; null if it is one
    */
-  public String invite(String office, @Nullable Member joining, Duration lifetime, String by)
+  public String invite(String office, @Nullable Member joining, Duration lifetime, Credential by)
       throws InterruptedException {
     return SigningCalls.askSigner(
         node.peering(),
         SigningCalls.INVITE,
-        new SigningCalls.Invite(office, joining, lifetime.toSeconds(), by),
+        new SigningCalls.Invite(
+            office,
+            joining,
+            lifetime.toSeconds(),
+            by.name(),
+            node.credentials().holders().contains(by) ? by : null),
         config.timeouts());
   }
 

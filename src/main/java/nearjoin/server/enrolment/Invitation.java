@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Set;
 import nearjoin.cluster.log.Member;
+import nearjoin.config.NodeConfig;
 import nearjoin.config.OfficeName;
+import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.enrolment.EnrolmentRequest;
-import nearjoin.net.pki.Authority;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An admin's leave for one office to get certificates, as the authority's folder keeps it.
+ * An admin's leave for one office to get certificates. It is kept among the node's data, and not in
+ * the authority's folder, where a restored copy would make a used token new.
  *
  * @param joining what makes the office a member; null if it is one already
  * @param used null until the token has been used
@@ -22,7 +25,22 @@ record Invitation(
     String by,
     long expiresAtMillis,
     @Nullable Member joining,
+    Basis basis,
     @Nullable Use used) {
+
+  /**
+   * How things stood when the admin gave leave. A later act against the office or the admin ends
+   * it.
+   *
+   * @param member null if the office was none
+   * @param inviter null if only another node's file has that credential
+   */
+  record Basis(
+      @Nullable Member member,
+      @Nullable Long retiredAtMillis,
+      Set<String> revoked,
+      @Nullable Credential inviter) {}
+
   /**
    * Kept so that an office whose answer was lost gets the same certificates again.
    *
@@ -30,8 +48,8 @@ record Invitation(
    */
   record Use(EnrolmentRequest request, String node, @Nullable String https) {}
 
-  static Path fileOf(Authority authority, String office) {
-    return authority.folder().resolve("invitations").resolve(OfficeName.check(office) + ".json");
+  static Path fileOf(NodeConfig config, String office) {
+    return config.data().resolve("invitations").resolve(OfficeName.check(office) + ".json");
   }
 
   boolean isFor(String secret) {
@@ -40,6 +58,6 @@ record Invitation(
   }
 
   Invitation usedAs(Use use) {
-    return new Invitation(secretHash, by, expiresAtMillis, joining, use);
+    return new Invitation(secretHash, by, expiresAtMillis, joining, basis, use);
   }
 }

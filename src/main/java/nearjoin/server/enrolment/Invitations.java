@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.resultstore.Turns;
 import nearjoin.common.disk.DiskErrors;
@@ -18,6 +20,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ConfigFile;
 import nearjoin.config.NodeConfig;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.Credentials;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
@@ -25,6 +29,7 @@ import nearjoin.config.enrolment.EnrolmentToken;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.KeyRequest;
+import nearjoin.net.pki.Revocations;
 import nearjoin.server.node.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +40,20 @@ final class Invitations {
   private final Authority authority;
   private final Node node;
   private final NodeConfig config;
-  private final Turns turns = new Turns();
+  private final TokenCheck check;
+
+  /** One for each office, so that none waits behind another that needs a quorum. */
+  private final Map<String, Turns> turns = new ConcurrentHashMap<>();
 
   Invitations(Authority authority, Node node, NodeConfig config) {
     this.authority = authority;
     this.node = node;
     this.config = config;
+    check =
+        new TokenCheck(
+            authority,
+            node,
+            new Credentials.Either(new CredentialFile(config.credentials()), node.credentials()));
   }
 
   /** Returns the token. It replaces the office's last one. */
@@ -51,8 +64,14 @@ final class Invitations {
     String secret = HashedCredential.newSecret();
     long expires = Instant.now().plusSeconds(asked.lifetimeSeconds()).toEpochMilli();
     Invitation invitation =
-        new Invitation(HashedCredential.hash(secret), asked.by(), expires, asked.joining(), null);
-    turns.take(() -> save(asked.office(), invitation));
+        new Invitation(
+            HashedCredential.hash(secret),
+            asked.by(),
+            expires,
+            asked.joining(),
+            check.basisFor(asked),
+            null);
+    turnsOf(asked.office()).take(() -> save(asked.office(), invitation));
     String key =
         config.https() == null
             ? null
@@ -69,26 +88,29 @@ final class Invitations {
 
   EnrolmentAnswer redeem(String office, String secret, EnrolmentRequest request)
       throws InterruptedException {
-    return turns.take(
-        () -> {
-          Invitation invitation = find(office, secret).orElseThrow(Invitations::unknownToken);
-          Instant expires = Instant.ofEpochMilli(invitation.expiresAtMillis());
-          Invitation.Use use = invitation.used();
-          if (Instant.now().isAfter(expires)) {
-            throw refusal(
-                "The token expired at "
-                    + expires.truncatedTo(ChronoUnit.SECONDS)
-                    + ". Ask for another.");
-          } else if (use == null) {
-            use = certify(office, invitation.joining(), request);
-            save(office, invitation.usedAs(use));
-          } else if (!use.request().equals(request)) {
-            throw refusal(
-                "The token has been used, with other keys. If that was not this office, have its certificates revoked.");
-          }
-          return answer(
-              Objects.requireNonNullElseGet(invitation.joining(), () -> member(office)), use);
-        });
+    return turnsOf(office)
+        .take(
+            () -> {
+              Invitation invitation = find(office, secret).orElseThrow(Invitations::unknownToken);
+              Instant expires = Instant.ofEpochMilli(invitation.expiresAtMillis());
+              Invitation.Use use = invitation.used();
+              if (Instant.now().isAfter(expires)) {
+                throw refusal(
+                    "The token expired at "
+                        + expires.truncatedTo(ChronoUnit.SECONDS)
+                        + ". Ask for another.");
+              }
+              check.requireOpen(office, invitation);
+              if (use == null) {
+                use = certify(office, invitation.joining(), request);
+                save(office, invitation.usedAs(use));
+              } else if (!use.request().equals(request)) {
+                throw refusal(
+                    "The token has been used, with other keys. If that was not this office, have its certificates revoked.");
+              }
+              return answer(
+                  Objects.requireNonNullElseGet(invitation.joining(), () -> member(office)), use);
+            });
   }
 
   static NearjoinException unknownToken() {
@@ -104,6 +126,8 @@ final class Invitations {
 
   private Invitation.Use certify(String office, @Nullable Member joining, EnrolmentRequest request)
       throws InterruptedException {
+    // First, so that a revocation during the rest covers the new certificate too.
+    int generation = new Revocations(node.peering().roster().get().revoked()).generation(office);
     PublicKey nodeKey = KeyRequest.nodeKeyIn(request.node());
     PublicKey serverKey = KeyRequest.serverKeyIn(request.https());
     String https =
@@ -117,7 +141,9 @@ final class Invitations {
       node.control().putMember(joining);
     }
     return new Invitation.Use(
-        request, Certificates.pem(authority.certifyNode(office, nodeKey, CERTIFICATE_LIFE)), https);
+        request,
+        Certificates.pem(authority.certifyNode(office, generation, nodeKey, CERTIFICATE_LIFE)),
+        https);
   }
 
   private EnrolmentAnswer answer(Member member, Invitation.Use use) {
@@ -144,15 +170,19 @@ final class Invitations {
   }
 
   private Optional<Invitation> find(String office, String secret) {
-    return Optional.of(Invitation.fileOf(authority, office))
+    return Optional.of(Invitation.fileOf(config, office))
         .filter(Files::exists)
         .map(file -> ConfigFile.read(file, Invitation.class))
         .filter(it -> it.isFor(secret));
   }
 
   private Invitation save(String office, Invitation invitation) {
-    ConfigFile.write(Invitation.fileOf(authority, office), invitation);
+    ConfigFile.write(Invitation.fileOf(config, office), invitation);
     return invitation;
+  }
+
+  private Turns turnsOf(String office) {
+    return turns.computeIfAbsent(office, _ -> new Turns());
   }
 
   private static String text(Path file) {

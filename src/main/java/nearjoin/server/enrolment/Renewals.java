@@ -1,6 +1,7 @@
 package nearjoin.server.enrolment;
 
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.Revocations;
 import nearjoin.server.enrolment.SigningCalls.OfficeCertificates;
 import nearjoin.server.trail.TrailEntry;
 
@@ -23,12 +25,13 @@ record Renewals(Authority authority, Supplier<Roster> roster, Consumer<TrailEntr
     X509Certificate old = Certificates.parse(present.node());
     if (!Certificates.isIssued(old, authority.nodesRoot())
         || !Certificates.office(old).equals(office)
-        || members.revoked().contains(Certificates.serial(old))) {
+        || new Revocations(members.revoked()).cover(old)) {
       throw new NearjoinException(
           ErrorCode.NOT_ALLOWED, office + " may not renew that certificate.");
     }
     X509Certificate node =
-        authority.certifyNode(office, old.getPublicKey(), Invitations.CERTIFICATE_LIFE);
+        authority.certifyNode(
+            office, Certificates.generation(old), old.getPublicKey(), Invitations.CERTIFICATE_LIFE);
     trail.accept(
         TrailEntry.of(office, members.member(office).address(), "RENEW certificates")
             .answered(200, Json.object().put("serial", Certificates.serial(node))));
@@ -40,20 +43,20 @@ record Renewals(Authority authority, Supplier<Roster> roster, Consumer<TrailEntr
             .flatMap(
                 server ->
                     Invitations.httpsHost(members.member(office))
-                        .map(host -> renewServer(server, host)));
+                        .map(host -> renewServer(server, host, members)));
     return new OfficeCertificates(Certificates.pem(node), https.orElse(null));
   }
 
-  /**
-   * Anyone can show another office's certificate, so only one for the member's host keeps its
-   * names.
-   */
-  private String renewServer(X509Certificate old, String host) {
-    List<String> names = Certificates.hosts(old);
+  /** Anyone can show another office's certificate, so one that lacks this host loses theirs. */
+  private String renewServer(X509Certificate old, String host, Roster members) {
+    List<String> names = new ArrayList<>(Certificates.hosts(old));
+    if (names.stream().noneMatch(name -> Certificates.isSameHost(name, host))) {
+      members.members().values().stream()
+          .flatMap(member -> Invitations.httpsHost(member).stream())
+          .forEach(taken -> names.removeIf(name -> Certificates.isSameHost(name, taken)));
+      names.add(host);
+    }
     return Certificates.pem(
-        authority.certifyServer(
-            names.contains(host) ? names : List.of(host),
-            old.getPublicKey(),
-            Invitations.CERTIFICATE_LIFE));
+        authority.certifyServer(names, old.getPublicKey(), Invitations.CERTIFICATE_LIFE));
   }
 }

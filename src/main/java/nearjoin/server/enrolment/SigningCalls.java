@@ -6,6 +6,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
+import nearjoin.config.access.Credential;
 import nearjoin.server.node.Peering;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,14 @@ final class SigningCalls {
    * Asks for a token.
    *
    * @param joining null for an office that is a member already
+   * @param inviter null unless the asking voter takes it for one of the cluster's credentials
    */
   record Invite(
       @JsonProperty("office") String office,
       @JsonProperty("joining") @Nullable Member joining,
       @JsonProperty("lifetimeSeconds") long lifetimeSeconds,
-      @JsonProperty("by") String by) {}
+      @JsonProperty("by") String by,
+      @JsonProperty("inviter") @Nullable Credential inviter) {}
 
   /** An office's certificates as PEM: the present ones in a question, and new ones in an answer. */
   record OfficeCertificates(

@@ -7,7 +7,7 @@
  * gave, and makes the office a member. Later the node asks for new certificates over its own mutual
  * TLS, so a retired or revoked office gets none.
  *
- * <p>The authority's keys are not replicated, and an invitation is a file beside them. With a
+ * <p>The authority's keys are not replicated, and an invitation is a file on that voter. With a
  * single writer, a token works once without the run log, and founders can enrol before there is a
  * quorum. While that voter is down, only enrolments and renewals wait.
  */

@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.net.pki.Revocations;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,18 @@ public interface Control {
   /** Lets an office that is behind its logged position go on with the records that it has. */
   AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException;
 
-  /** Refuses a certificate, and returns the members not told yet. The leader keeps trying those. */
-  Set<String> revoke(String serial) throws InterruptedException;
+  /**
+   * Refuses certificates, and returns the members not told yet. The leader keeps trying those.
+   *
+   * @param entries see {@link nearjoin.net.pki.Revocations}
+   */
+  Set<String> revoke(String... entries) throws InterruptedException;
+
+  /** Voters only: what is refused, confirmed with a quorum. */
+  Revocations revocations() throws InterruptedException;
+
+  /** When the office was last retired, as far as this node's own run log shows. */
+  Optional<Long> retiredAtMillis(String office);
 
   /**
    * The operator's way out when the asked voter can neither find a leader nor hear from every other

@@ -42,8 +42,12 @@ final class Membership {
     OfficeName.check(member.office());
     Address.parse(member.address());
     requireShort("An API's address", member.api());
+    Member before = context.log().readConfirmed(LogState::roster).members().get(member.office());
     context.log().submit(new Entry.PutMember(member));
-    delivery.tell(List.of(member.office()));
+    // An owner may be calling the old address just now, in a run that is past its cutoffs.
+    boolean moved = before != null && !before.address().equals(member.address());
+    delivery.tell(
+        moved ? context.log().read(LogState::roster).members().keySet() : List.of(member.office()));
   }
 
   /**
@@ -57,12 +61,10 @@ final class Membership {
   }
 
   /** Returns the members that could not be told. */
-  Set<String> revoke(String serial) throws InterruptedException {
-    if (!serial.matches("[0-9a-f]{1,40}")) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "A serial number is 1 to 40 lower-case hexadecimal digits.");
+  Set<String> revoke(List<String> entries) throws InterruptedException {
+    for (String entry : entries) {
+      context.log().submit(new Entry.Revoke(entry));
     }
-    context.log().submit(new Entry.Revoke(serial));
     delivery.tell(delivery.notTold());
     return delivery.notTold();
   }

@@ -22,6 +22,7 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.net.pki.Revocations;
 import nearjoin.records.store.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -123,8 +124,20 @@ record NodeControl(
   }
 
   @Override
-  public Set<String> revoke(String serial) throws InterruptedException {
-    return voterRole.require().membership().revoke(serial);
+  public Set<String> revoke(String... entries) throws InterruptedException {
+    return voterRole.require().membership().revoke(List.of(entries));
+  }
+
+  @Override
+  public Revocations revocations() throws InterruptedException {
+    return new Revocations(voterRole.require().log().readConfirmed(LogState::roster).revoked());
+  }
+
+  @Override
+  public Optional<Long> retiredAtMillis(String office) {
+    return voterRole
+        .current()
+        .flatMap(voter -> voter.log().read(state -> state.members().retiredAtMillis(office)));
   }
 
   @Override

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
 import java.security.cert.CertPath;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
@@ -15,10 +17,21 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.server.node.TestCluster;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +60,53 @@ class AuthorityTest {
         ErrorCode.BAD_INPUT,
         "not issued by",
         () -> Certificates.checkIssued(https, authority.nodesRoot()));
+  }
+
+  @Test
+  void renewalLeavesAnHttpsKeyFromAnotherProvider() throws Exception {
+    Authority authority = Authority.create(folder.resolve("ca"));
+    Path office = folder.resolve("office");
+    authority.issue("north", List.of("north.example"), YEAR, office);
+    Identity provider = Issuer.httpsRoot(YEAR);
+    KeyPair keys = Issuer.newServerKeys();
+    X509v3CertificateBuilder builder =
+        new JcaX509v3CertificateBuilder(
+            provider.certificate(),
+            BigInteger.ONE,
+            provider.certificate().getNotBefore(),
+            provider.certificate().getNotAfter(),
+            new X500Principal("CN=north.example"),
+            keys.getPublic());
+    builder.addExtension(
+        Extension.subjectAlternativeName,
+        false,
+        new GeneralNames(new GeneralName(GeneralName.dNSName, "north.example")));
+    ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(provider.key());
+    Identity own =
+        Identity.of(new JcaX509CertificateConverter().getCertificate(builder.build(signer)), keys);
+    Issuer.write(own, KeyFiles.in(office, KeyFiles.HTTPS));
+
+    authority.renew(office, YEAR);
+
+    assertThat(Identity.read(KeyFiles.in(office, KeyFiles.HTTPS))).isEqualTo(own);
+  }
+
+  @Test
+  void aNodesCertificateStartsNoLaterThanItsRoot() throws Exception {
+    Authority authority = Authority.create(folder.resolve("ca"));
+    Instant start = Certificates.read(authority.nodesRoot()).getNotBefore().toInstant();
+    Instant nextSecond = Instant.now().plusSeconds(1);
+    TestCluster.await("the clock moves on", () -> Instant.now().isAfter(nextSecond));
+
+    assertThat(authority.issue("north", List.of(), YEAR, folder.resolve("north")).getNotBefore())
+        .isEqualTo(start);
+  }
+
+  @Test
+  void hostsAreComparedAsHostsAndNotAsText() {
+    assertThat(Certificates.isSameHost("::1", "0:0:0:0:0:0:0:1")).isTrue();
+    assertThat(Certificates.isSameHost("North.example", "north.example")).isTrue();
+    assertThat(Certificates.isSameHost("::1", "::2")).isFalse();
   }
 
   @Test

@@ -12,7 +12,7 @@ public final class Forgery {
   /** A chain that leads from another office's name, through the signer, to the authority. */
   public static Identity signedBy(Identity signer, String office) {
     KeyPair keys = Issuer.newNodeKeys();
-    X509Certificate forged = Issuer.node(signer, office, keys.getPublic(), Duration.ofDays(1));
+    X509Certificate forged = Issuer.node(signer, office, 0, keys.getPublic(), Duration.ofDays(1));
     return new Identity(List.of(forged, signer.certificate()), keys.getPrivate());
   }
 }

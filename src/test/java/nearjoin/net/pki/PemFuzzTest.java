@@ -30,7 +30,7 @@ class PemFuzzTest {
   void aCertificateToRenew(@TempDir Path folder) {
     Authority authority = Authority.create(folder.resolve("authority"));
     X509Certificate real =
-        authority.certifyNode("north", Issuer.newNodeKeys().getPublic(), Duration.ofDays(1));
+        authority.certifyNode("north", 0, Issuer.newNodeKeys().getPublic(), Duration.ofDays(1));
     fuzz(
         Certificates.pem(real),
         pem -> {

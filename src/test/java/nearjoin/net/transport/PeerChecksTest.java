@@ -79,6 +79,19 @@ class PeerChecksTest {
     assertThat(callers).containsExactly("south");
   }
 
+  @Test
+  void aResumedSessionDoesNotOutliveItsCertificate() throws Exception {
+    Identity brief = nodes.identity("south", Duration.ofSeconds(5));
+    Node south = listening(nodes.start(brief, null, 1 << 20));
+    // The answer brings the ticket with which the next connection resumes.
+    knock(north, south);
+    Instant expiry = brief.certificate().getNotAfter().toInstant().plusMillis(1);
+    TestCluster.await("it expires", () -> Instant.now().isAfter(expiry));
+
+    assertThatThrownBy(() -> knock(north, south)).isInstanceOf(NearjoinException.class);
+    assertThat(callers).containsExactly("north");
+  }
+
   private void assertRefusedBothWays(Node other) {
     assertThatThrownBy(() -> knock(north, other))
         .isInstanceOf(NearjoinException.class)

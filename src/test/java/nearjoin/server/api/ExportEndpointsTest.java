@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import nearjoin.config.access.CredentialFile;
 import nearjoin.server.node.SideBySide;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
@@ -31,6 +32,14 @@ class ExportEndpointsTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aLinkEndsWithTheCredentialThatMadeIt() throws Exception {
+    String link = cluster.call(cluster.secret, "POST exports", "").path("url").asText();
+    CredentialFile.revoke(cluster.credentials, "ada");
+
+    cluster.assertRefused("nobody", "GET " + link, "", 403, "ada has been revoked");
   }
 
   @Test

@@ -103,6 +103,10 @@ public final class LoneOffice implements AutoCloseable {
     return records;
   }
 
+  void revokeWriter() throws IOException {
+    CredentialFile.revoke(secretFile.resolveSibling("credentials.json"), "clerk");
+  }
+
   public long sequence() {
     return store.position().sequence();
   }

@@ -16,6 +16,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.net.pki.Revocations;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
@@ -159,7 +160,7 @@ class OutsidersTest {
     try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
       cluster.stop("c");
       cluster.isolate("d");
-      assertFails(ErrorCode.BAD_INPUT, "hexadecimal", () -> cluster.control("a").revoke("BAD"));
+      assertFails(ErrorCode.BAD_INPUT, "hexadecimal", () -> Revocations.ofSerial("BAD"));
       cluster.control("a").revoke("bad");
       assertThat(refusing(cluster, "bad")).containsExactly("a", "b");
 

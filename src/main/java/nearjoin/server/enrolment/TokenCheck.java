@@ -1,0 +1,114 @@
+package nearjoin.server.enrolment;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Credentials;
+import nearjoin.net.pki.Authority;
+import nearjoin.net.pki.Revocations;
+import nearjoin.server.node.Node;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whether anything has happened since an invitation that ends its token. */
+record TokenCheck(Authority authority, Node node, Credentials credentials) {
+  /** An office that is too early is told so, and waits at its own end. */
+  private static final Duration WAIT_FOR_QUORUM = Duration.ofSeconds(4);
+
+  Invitation.Basis basisFor(SigningCalls.Invite asked) {
+    String office = asked.office();
+    Optional<Credential> inviter =
+        Optional.ofNullable(asked.inviter())
+            .or(
+                () ->
+                    holders().stream()
+                        .filter(holder -> holder.name().equals(asked.by()))
+                        .findFirst());
+    return new Invitation.Basis(
+        roster().members().get(office),
+        node.control().retiredAtMillis(office).orElse(null),
+        roster().revoked(),
+        inviter.orElse(null));
+  }
+
+  void requireOpen(String office, Invitation invitation) throws InterruptedException {
+    catchUp(office);
+    Optional<String> end = whatEnded(office, invitation);
+    if (end.isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED, end.get() + " after this token was made. Ask for another.");
+    }
+  }
+
+  /** Founders and voters may be needed for the quorum, so they go by what this node knows. */
+  private void catchUp(String office) throws InterruptedException {
+    Roster known = roster();
+    boolean confirmed =
+        Parallel.askEachUntilQuiet(
+                List.of(node.office()), WAIT_FOR_QUORUM, _ -> node.control().members())
+            .failures()
+            .isEmpty();
+    if (!confirmed
+        && !known.hasVoter(office)
+        && !(known.version() == 0 && known.hasMember(office))) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "The voters have no quorum, and %s can enrol only once they have one.".formatted(office));
+    }
+  }
+
+  private Optional<String> whatEnded(String office, Invitation invitation) {
+    Invitation.Basis then = invitation.basis();
+    Member member = roster().members().get(office);
+    Optional<Long> retired = node.control().retiredAtMillis(office);
+    if ((then.member() != null && member == null)
+        || retired.filter(at -> !at.equals(then.retiredAtMillis())).isPresent()) {
+      return Optional.of(office + " was retired");
+    } else if (member != null
+        && !isAt(member, then.member())
+        && !isAt(member, invitation.joining())) {
+      return Optional.of(office + " was given other addresses");
+    } else if (roster().revoked().stream()
+        .anyMatch(entry -> !then.revoked().contains(entry) && concerns(entry, office))) {
+      return Optional.of("A certificate of " + office + " was revoked");
+    } else if (then.inviter() != null && !stillHolds(then.inviter())) {
+      return Optional.of("The credential " + invitation.by() + " was revoked or expired");
+    }
+    return Optional.empty();
+  }
+
+  private boolean concerns(String revoked, String office) {
+    return Revocations.names(revoked, office)
+        || authority.officeOf(revoked).equals(Optional.of(office));
+  }
+
+  private boolean stillHolds(Credential inviter) {
+    return holders().contains(inviter) && inviter.expiry().filter(Instant.now()::isAfter).isEmpty();
+  }
+
+  private static boolean isAt(Member member, @Nullable Member place) {
+    return place != null
+        && member.address().equals(place.address())
+        && member.api().equals(place.api());
+  }
+
+  private List<Credential> holders() {
+    try {
+      return credentials.holders();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Roster roster() {
+    return node.peering().roster().get();
+  }
+}
