@@ -8,6 +8,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -24,7 +25,10 @@ final class Failures {
     this.terminal = terminal;
   }
 
-  int ofUsage(ParameterException mistake, String[] unusedArguments) {
+  int ofUsage(ParameterException mistake, String[] arguments) {
+    if (wantsJson(arguments)) {
+      return ofArguments(String.valueOf(mistake.getMessage()), arguments);
+    }
     terminal.progress("nearjoin: " + mistake.getMessage());
     UnmatchedArgumentException.printSuggestions(mistake, terminal.err());
     terminal.progress(
@@ -32,13 +36,25 @@ final class Failures {
     return ExitCode.BAD_INPUT;
   }
 
+  int ofArguments(String message, String[] arguments) {
+    return report(new NearjoinException(ErrorCode.BAD_INPUT, message), wantsJson(arguments));
+  }
+
   int ofExecution(Exception thrown, CommandLine command, ParseResult unusedResult) {
     if (thrown instanceof Terminal.OutputClosedException) {
       return ExitCode.OUTPUT_CLOSED;
     }
-    NearjoinException failure = explain(thrown);
+    return report(explain(thrown), command.getParseResult().hasMatchedOption("--json"));
+  }
+
+  /** The parser may have stopped before it came to the option. */
+  private static boolean wantsJson(String[] arguments) {
+    return Stream.of(arguments).takeWhile(it -> !it.equals("--")).anyMatch("--json"::equals);
+  }
+
+  private int report(NearjoinException failure, boolean asJson) {
     String message = String.valueOf(failure.getMessage());
-    if (command.getParseResult().hasMatchedOption("--json")) {
+    if (asJson) {
       ObjectNode json = Json.object();
       json.putObject("error").put("code", failure.code().name()).put("message", message);
       terminal.err().println(json);

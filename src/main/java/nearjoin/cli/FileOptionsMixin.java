@@ -22,7 +22,9 @@ public final class FileOptionsMixin {
   @Option(
       names = "--columns",
       paramLabel = "NAME",
-      split = ",",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
       description = "For CSV without a header: the names of all columns, in order.")
   List<String> columns = List.of();
 

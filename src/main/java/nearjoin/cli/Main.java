@@ -85,9 +85,8 @@ public final class Main {
     Terminal terminal = new Terminal(in, out, err);
     Failures failures = new Failures(terminal);
     if (Arrays.stream(arguments).anyMatch(argument -> argument.indexOf(UNDECODABLE) >= 0)) {
-      terminal.progress(
-          "nearjoin: An argument is not text in this shell's locale. Try LC_ALL=C.UTF-8.");
-      return ExitCode.BAD_INPUT;
+      return failures.ofArguments(
+          "An argument is not text in this shell's locale. Try LC_ALL=C.UTF-8.", arguments);
     }
     CommandLine root = new CommandLine(new Main(terminal));
     commandsFor(arguments).forEach(root::addSubcommand);

@@ -50,6 +50,7 @@ final class PairsCommand extends Subcommand {
 
   @Override
   void execute(Terminal terminal) throws IOException, InterruptedException {
+    NativeCode.prepare();
     // A pipe is read by a program, which needs exact ids. A file may be opened in a spreadsheet.
     boolean guarding = !json && format == null && terminal.outIsFile();
     PairFormat chosen =

@@ -21,7 +21,9 @@ final class RowOptionsMixin {
   @Option(
       names = "--key",
       paramLabel = "NAME",
-      split = ",",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
       description = "Instead of --id-column: the columns that together make the id.")
   List<String> key = List.of();
 
@@ -34,14 +36,18 @@ final class RowOptionsMixin {
   @Option(
       names = "--exclude",
       paramLabel = "NAME",
-      split = ",",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
       description = "Columns to leave out.")
   List<String> excluded = List.of();
 
   @Option(
       names = "--null",
       paramLabel = "WORD",
-      split = ",",
+      split = ListItem.OfCells.SEPARATOR_OF_CELLS,
+      splitSynopsisLabel = ",",
+      converter = ListItem.OfCells.class,
       description = "Cells that mean no value, such as NULL.")
   List<String> nulls = List.of();
 
@@ -54,7 +60,9 @@ final class RowOptionsMixin {
   @Option(
       names = "--date-columns",
       paramLabel = "NAME",
-      split = ",",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
       description = "The columns to which --dates applies. Default: all but the id's.")
   List<String> dateColumns = List.of();
 
@@ -64,7 +72,9 @@ final class RowOptionsMixin {
   @Option(
       names = "--strip-zeros",
       paramLabel = "NAME",
-      split = ",",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
       description = "Columns in which 06520 is 6520.")
   List<String> zerosStripped = List.of();
 

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -118,8 +121,22 @@ public final class Terminal {
     }
   }
 
+  /** Java gives only the system's words for an error, in the user's language, so it makes one. */
+  private static boolean isBrokenPipe(IOException failure) {
+    try {
+      Pipe pipe = Pipe.open();
+      pipe.source().close();
+      try (Pipe.SinkChannel sink = pipe.sink()) {
+        sink.write(ByteBuffer.allocate(1));
+      }
+      return false;
+    } catch (IOException broken) {
+      return Objects.equals(broken.getMessage(), failure.getMessage());
+    }
+  }
+
   private static RuntimeException outputFailure(IOException cause) {
-    return String.valueOf(cause.getMessage()).contains("Broken pipe")
+    return isBrokenPipe(cause)
         ? new OutputClosedException()
         : new NearjoinException(
             ErrorCode.DISK_FAILED, "The output is incomplete: " + cause.getMessage(), cause);

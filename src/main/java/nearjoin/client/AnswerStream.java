@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -32,16 +31,16 @@ final class AnswerStream extends InputStream implements Flow.Subscriber<List<Byt
   private record Failure() implements Event {}
 
   private final String node;
-  private final Duration silence;
+  private final SilenceWatch watch;
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
   private Iterator<ByteBuffer> batch = Collections.emptyIterator();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private boolean ended;
 
-  AnswerStream(String node, Duration silence) {
+  AnswerStream(String node, SilenceWatch watch) {
     this.node = node;
-    this.silence = silence;
+    this.watch = watch;
   }
 
   @Override
@@ -103,19 +102,29 @@ final class AnswerStream extends InputStream implements Flow.Subscriber<List<Byt
 
   private void awaitEvent() throws IOException {
     try {
-      switch (events.poll(silence.toMillis(), TimeUnit.MILLISECONDS)) {
+      switch (nextEvent()) {
         case Data(List<ByteBuffer> buffers) -> {
           batch = buffers.iterator();
           subscription.join().request(1);
         }
         case End() -> ended = true;
         case Failure() -> throw incomplete("broke off");
-        case null -> throw incomplete("fell silent");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+  }
+
+  private Event nextEvent() throws InterruptedException {
+    watch.moved();
+    do {
+      Event event = events.poll(SilenceWatch.TICK.toMillis(), TimeUnit.MILLISECONDS);
+      if (event != null) {
+        return event;
+      }
+    } while (!watch.isOver());
+    throw incomplete("fell silent");
   }
 
   private NearjoinException incomplete(String how) {

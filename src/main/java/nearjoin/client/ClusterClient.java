@@ -3,12 +3,15 @@ package nearjoin.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
@@ -28,6 +31,7 @@ public final class ClusterClient implements AutoCloseable {
   private final List<URI> unnamed = new ArrayList<>();
   private final SortedMap<String, URI> offices = new TreeMap<>();
   private boolean mayAskForMembers;
+  private boolean knowsAllMembers;
 
   /**
    * Connects on first use.
@@ -85,20 +89,25 @@ public final class ClusterClient implements AutoCloseable {
     return new ClusterClient(access.offices(), voters, secret, access.authority(), patience);
   }
 
-  /** The offices whose addresses this client knows, in order. */
+  /** The offices that this client was given, in order. Each of their nodes must answer. */
   public synchronized List<String> offices() throws InterruptedException {
-    while (!unnamed.isEmpty()) {
-      askNextName();
+    for (URI address : List.copyOf(unnamed)) {
+      askName(address, connectionTo(address));
     }
     return List.copyOf(offices.keySet());
   }
 
+  /** Those, and the other members, as far as the nodes that answer at once can tell. */
+  public synchronized List<String> knownOffices() throws InterruptedException {
+    var _ = lookFor(null);
+    return List.copyOf(offices.keySet());
+  }
+
+  /** Needs only some node that knows the office's address, whichever others are down. */
   public synchronized OfficeClient office(String name) throws InterruptedException {
-    while (!offices.containsKey(name) && !unnamed.isEmpty()) {
-      askNextName();
-    }
-    if (!offices.containsKey(name) && mayAskForMembers) {
-      addMembers();
+    Retries retries = new Retries(1, patience);
+    for (var failure = lookFor(name); failure.isPresent(); failure = lookFor(name)) {
+      retries.after(failure.get(), Duration.ZERO);
     }
     URI address = offices.get(name);
     if (address == null) {
@@ -126,19 +135,48 @@ public final class ClusterClient implements AutoCloseable {
     http.close();
   }
 
-  private void askNextName() throws InterruptedException {
-    URI address = unnamed.getFirst();
-    offices.put(connectionTo(address).get(Target.of("node")).path("office").asText(), address);
-    unnamed.removeFirst();
+  /** Asks each node at most once. Returns a failure only if asking again might find the office. */
+  private Optional<NearjoinException> lookFor(@Nullable String office) throws InterruptedException {
+    BooleanSupplier found = () -> office != null && offices.containsKey(office);
+    Patience once = new Patience(patience.silence(), Duration.ZERO, _ -> {});
+    NearjoinException failure = null;
+    for (URI address : List.copyOf(unnamed)) {
+      try {
+        if (!found.getAsBoolean()) {
+          askName(address, connectionTo(address).oneOfSeveral().with(once));
+        }
+      } catch (NearjoinException e) {
+        failure = e;
+      }
+    }
+    if (failure != null && offices.isEmpty()) {
+      return Optional.of(failure);
+    }
+    try {
+      if (!found.getAsBoolean() && mayAskForMembers) {
+        addMembers(voters.with(once));
+      }
+    } catch (NearjoinException e) {
+      failure = e;
+    }
+    return found.getAsBoolean() || knowsAllMembers
+        ? Optional.empty()
+        : Optional.ofNullable(failure);
+  }
+
+  private void askName(URI address, Connection node) throws InterruptedException {
+    offices.put(node.get(Target.of("node")).path("office").asText(), address);
+    unnamed.remove(address);
   }
 
   /** The addresses that the user gave come first: a member's own may not be reachable from here. */
-  private void addMembers() throws InterruptedException {
+  private void addMembers(Connection anyVoter) throws InterruptedException {
     try {
-      for (JsonNode member : voters.get(Target.of("members")).path("members")) {
+      for (JsonNode member : anyVoter.get(Target.of("members")).path("members")) {
         offices.putIfAbsent(
             member.path("office").asText(), URI.create(member.path("api").asText()));
       }
+      knowsAllMembers = true;
     } catch (NearjoinException e) {
       // A writer may not list the members, and knows only the nodes that it was given.
       if (e.code() != ErrorCode.NOT_ALLOWED && e.code() != ErrorCode.NOT_FOUND) {

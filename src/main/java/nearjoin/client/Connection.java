@@ -3,9 +3,9 @@ package nearjoin.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -18,19 +18,35 @@ import nearjoin.common.json.Json;
  * key and a rising attempt number, by which a node recognises repeats. Safe for many threads.
  */
 public final class Connection {
+  /** Reads an answer as it arrives. It is called again if the answer breaks off. */
+  public interface Reader<T> {
+    T read(InputStream body) throws IOException;
+  }
+
   private final Http http;
   private final List<URI> nodes;
   private final Patience patience;
+  private final boolean hasStandIn;
   private volatile int lastToAnswer;
 
   Connection(Http http, List<URI> nodes, Patience patience) {
+    this(http, nodes, patience, nodes.size() > 1);
+  }
+
+  private Connection(Http http, List<URI> nodes, Patience patience, boolean hasStandIn) {
+    this.hasStandIn = hasStandIn;
     this.http = http;
     this.nodes = nodes;
     this.patience = patience;
   }
 
   public Connection with(Patience other) {
-    return new Connection(http, nodes, other);
+    return new Connection(http, nodes, other, hasStandIn);
+  }
+
+  /** For a caller that has other nodes to ask, so that a frozen one is not worth a wait. */
+  Connection oneOfSeveral() {
+    return new Connection(http, nodes, patience, true);
   }
 
   public JsonNode get(Target target) throws InterruptedException {
@@ -53,6 +69,22 @@ public final class Connection {
     }
   }
 
+  /** For an answer that is too large to hold. */
+  public <T> T post(Target target, Object body, Reader<T> reader) throws InterruptedException {
+    return call(
+        "POST",
+        target,
+        Json.bytes(body),
+        UUID.randomUUID().toString(),
+        answer -> {
+          try (answer) {
+            return reader.read(answer);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
   /** The answer exactly as it was sent. */
   public byte[] bytes(Target target) throws InterruptedException {
     return call("GET", target, new byte[0], UUID.randomUUID().toString(), Http::readAll);
@@ -60,25 +92,39 @@ public final class Connection {
 
   /** Retries only until the answer begins. After that, a break is thrown as {@code UNREACHABLE}. */
   public InputStream stream(Target target) throws InterruptedException {
-    return call("GET", target, new byte[0], UUID.randomUUID().toString(), body -> body);
+    return call("GET", target, new byte[0], UUID.randomUUID().toString(), true, body -> body);
   }
 
   private <T> T call(
       String method, Target target, byte[] body, String key, Function<InputStream, T> read)
       throws InterruptedException {
+    return call(method, target, body, key, false, read);
+  }
+
+  private <T> T call(
+      String method,
+      Target target,
+      byte[] body,
+      String key,
+      boolean download,
+      Function<InputStream, T> read)
+      throws InterruptedException {
     Retries retries = new Retries(nodes.size(), patience);
     for (int attempt = 1, node = lastToAnswer; ; attempt++, node = (node + 1) % nodes.size()) {
+      SilenceWatch watch = http.watchOn(nodes.get(node), patience, download);
+      if (hasStandIn) {
+        watch.expectStandIn(body.length);
+      }
       HttpRequest.Builder request =
           HttpRequest.newBuilder(nodes.get(node).resolve(target.toString()))
-              .method(method, BodyPublishers.ofByteArray(body))
               .header("Idempotency-Key", key)
               .header("Nearjoin-Attempt", Integer.toString(attempt));
       try {
-        T answer = read.apply(http.open(request, patience.silence(), nodes.size() > 1));
+        T answer = read.apply(http.open(watch.watch(request, method, body), watch));
         lastToAnswer = node;
         return answer;
       } catch (NearjoinException failure) {
-        retries.after(failure);
+        retries.after(failure, watch.unheardFor());
       }
     }
   }

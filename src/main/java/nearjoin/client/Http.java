@@ -9,8 +9,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Http implements AutoCloseable {
   private static final int MAX_JSON_BYTES = 64 << 20;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration PROBE_TIME = Duration.ofSeconds(3);
 
   private final HttpClient client;
   private final String secret;
@@ -44,22 +46,20 @@ final class Http implements AutoCloseable {
     this.secret = secret;
   }
 
-  /**
-   * The body of a successful answer. An error answer is thrown, with its code and message.
-   *
-   * @param hasStandIn whether another node could answer, so that a frozen one is not worth a wait
-   */
-  InputStream open(HttpRequest.Builder builder, Duration silence, boolean hasStandIn)
-      throws InterruptedException {
-    HttpRequest request =
-        builder.header("Authorization", "Bearer " + secret).timeout(silence).build();
+  SilenceWatch watchOn(URI node, Patience patience, boolean download) {
+    return new SilenceWatch(
+        (call, timeout) -> progressOf(node, call, timeout), System::nanoTime, patience, download);
+  }
+
+  /** The body of a successful answer. An error answer is thrown, with its code and message. */
+  InputStream open(HttpRequest.Builder builder, SilenceWatch watch) throws InterruptedException {
+    HttpRequest request = builder.header("Authorization", "Bearer " + secret).build();
     String node = request.uri().getAuthority();
     try {
       var response =
-          await(
-              client.sendAsync(request, HttpResponse.BodyHandlers.ofPublisher()),
-              hasStandIn ? request.uri() : null);
-      AnswerStream body = new AnswerStream(node, silence);
+          await(client.sendAsync(request, HttpResponse.BodyHandlers.ofPublisher()), watch);
+      watch.answerBegan();
+      AnswerStream body = new AnswerStream(node, watch);
       response.body().subscribe(body);
       if (response.statusCode() >= 300) {
         throw refusal(node, response.statusCode(), readAll(body));
@@ -79,20 +79,29 @@ final class Http implements AutoCloseable {
     }
   }
 
-  /** Tells a slow answer from a frozen node by asking the node something trivial meanwhile. */
-  private <T> T await(Future<T> answer, @Nullable URI nodeToProbe)
+  private CompletableFuture<OptionalLong> progressOf(URI node, String call, Duration timeout) {
+    HttpRequest question =
+        HttpRequest.newBuilder(node.resolve("/ready"))
+            .header("Nearjoin-Progress-Of", call)
+            .timeout(timeout)
+            .build();
+    return client
+        .sendAsync(question, HttpResponse.BodyHandlers.discarding())
+        .thenApply(answer -> answer.headers().firstValueAsLong("Nearjoin-Progress"));
+  }
+
+  private static <T> T await(Future<T> answer, SilenceWatch watch)
       throws IOException, InterruptedException {
     try {
-      while (nodeToProbe != null) {
+      while (true) {
         try {
-          return answer.get(PROBE_TIME.toMillis(), TimeUnit.MILLISECONDS);
+          return answer.get(SilenceWatch.TICK.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
-          client.send(
-              HttpRequest.newBuilder(nodeToProbe.resolve("/ready")).timeout(PROBE_TIME).build(),
-              HttpResponse.BodyHandlers.discarding());
+          if (watch.isOver()) {
+            throw new HttpTimeoutException("it is silent");
+          }
         }
       }
-      return answer.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } finally {
@@ -102,7 +111,12 @@ final class Http implements AutoCloseable {
 
   static byte[] readAll(InputStream body) {
     try (body) {
-      return body.readNBytes(MAX_JSON_BYTES);
+      byte[] all = body.readNBytes(MAX_JSON_BYTES + 1);
+      if (all.length > MAX_JSON_BYTES) {
+        throw new NearjoinException(
+            ErrorCode.OVER_LIMIT, "The answer has over " + MAX_JSON_BYTES + " bytes.");
+      }
+      return all;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

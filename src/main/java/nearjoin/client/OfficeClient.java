@@ -51,14 +51,6 @@ public final class OfficeClient {
    */
   public record Size(long sequence, long records, @Nullable String mark) {}
 
-  /**
-   * What the office holds under some ids.
-   *
-   * @param records those that a write would change
-   * @param absent the ids that have no record
-   */
-  public record Differences(List<JsonNode> records, List<String> absent) {}
-
   /** A live record, with a digest of its fields, and its source's tag or else 0. */
   public record Listed(String id, long digest, long sequence, long sourceTag) {}
 
@@ -155,8 +147,8 @@ public final class OfficeClient {
         position.path("mark").textValue());
   }
 
-  /** Writes nothing. A null record stands for a deletion. */
-  public Differences differences(Map<String, @Nullable ValidRecord> writes)
+  /** Asks what the writes would change, and makes none. A null record stands for a deletion. */
+  public <T> T differences(Map<String, @Nullable ValidRecord> writes, Connection.Reader<T> answer)
       throws InterruptedException {
     var digests = Json.object();
     writes.forEach(
@@ -165,8 +157,7 @@ public final class OfficeClient {
                 id,
                 record == null ? "" : HexFormat.of().toHexDigits(Fields.digest(record.fields()))));
     Target target = Target.of("offices", office, "differences");
-    return Json.MAPPER.convertValue(
-        connection.send("POST", target, Map.of("digests", digests)), Differences.class);
+    return connection.post(target, Map.of("digests", digests), answer);
   }
 
   /** Empty if the office remembers no load of files with this digest. */

@@ -6,8 +6,9 @@ import java.util.function.Consumer;
 /**
  * How long a client waits.
  *
- * @param silence how long one node may stay silent before the next is tried
- * @param total how long after the first failure a call goes on trying; zero tries each node once
+ * @param silence how long an attempt may go without a byte moving, however long it lasts in all
+ * @param total how long after a node first failed or froze a call goes on trying; zero tries each
+ *     node once
  * @param onWait is told once in a call that the call is being retried, and why
  */
 public record Patience(Duration silence, Duration total, Consumer<String> onWait) {

@@ -30,14 +30,18 @@ final class Retries {
     this.patience = patience;
   }
 
-  /** Returns when it is time for the next attempt, or throws. */
-  void after(NearjoinException failure) throws InterruptedException {
+  /**
+   * Returns when it is time for the next attempt, or throws.
+   *
+   * @param unheard how long the node had been silent by then, which counts against the patience
+   */
+  void after(NearjoinException failure, Duration unheard) throws InterruptedException {
     if (!failure.code().mayPass()) {
       throw failure;
     }
     long now = System.nanoTime();
     if (failures == 0) {
-      firstFailureNanos = now;
+      firstFailureNanos = now - unheard.toNanos();
     }
     if (reason == null || weight(failure) > weight(reason)) {
       reason = failure;

@@ -58,6 +58,9 @@ class LoadAmbiguityTest {
           jsonl » {'id':1,'who':'Ann'}                       » --id-column pin » No record has a field 'pin'
           jsonl » {'id':1}¶{'id':2,'pin':'P2'}               » --id-column pin » jsonl:2: The record's id would come from [pin]
           jsonl » {'pin':'P1'}¶{'id':2}                      » --id-column pin --id-column id » jsonl:2: The record's id
+          json  » [{'id':'lot\\ud842'}]                       »                » lone surrogate
+          jsonl » {'id':1,'a':['\\ud842']}                     » --exclude b    » lone surrogate
+          csv   » id,a¶1,0                                   » --null 0,00    » may be one word or several
           jsonl » {'id':1,'lot':7}                           » --key lot,unti » No record has the field 'unti'
           json  » {'id':'export','rows':[{'id':1},{'id':2}]} »                » a list under 'rows'
           json  » {'data':{'items':[{'a':1},{'a':2}]}}       » --row-numbers  » a list under 'data'
@@ -83,6 +86,7 @@ class LoadAmbiguityTest {
           csv   » at,paid¶End of Mill Lane,5           » --row-numbers  » 1={'at':'End of Mill Lane','paid':'5'} » §§
           csv   » name,given¶Sum,Ann                   » --row-numbers  » 1={'name':'Sum','given':'Ann'} » §§
           csv   » name,paid¶Sum,5                      » --row-numbers --all-rows » 1={'name':'Sum','paid':'5'} » §§
+          csv   » id;a;b;c,d¶1;0,00;0;x                » --null -,0\\,00 --exclude c\\,d » 1={'b':'0'} » §§
           csv   » id,state¶7,ID                        »                » 7={'state':'ID'} » §§
           csv   » May,¶id,a¶1,x¶May,¶ID,A¶2,y          »                » 1={'a':'x'}, 2={'a':'y'} » above the header
           csv   » ,who,at¶0,Ann,Ely                    » --row-numbers  » 1={'column 1':'0','who':'Ann','at':'Ely'} » §§

@@ -39,7 +39,7 @@ class LoadCommandTest {
     Cli.Outcome outcome = load("--id-column", "parcel").succeeded();
 
     assertThat(office.records()).isEqualTo(Map.of("007", "{\"Owner\":\"Ada\"}"));
-    assertThat(outcome.out()).contains("2 records (2 new or changed) and 2 deletions");
+    assertThat(outcome.out()).contains("2 records (1 new or changed) and 2 deletions");
     assertThat(outcome.err()).contains("no record was found for 1 of the 2 ids");
   }
 

@@ -8,7 +8,6 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -177,9 +176,10 @@ class LoadFormatsTest {
     assertThat(office.records()).containsKey("2");
 
     loadLater("north.deletes", "1\n");
-    Files.setLastModifiedTime(
-        folder.resolve("north.csv"), FileTime.fromMillis(Long.MAX_VALUE >> 21));
-    assertThat(run(null).succeeded().err()).contains("has undone");
+    Files.writeString(folder.resolve("north.csv"), "id;who\r\n3;Pia\r\n2;Omar\r\n1;Ines Roth\r\n");
+    Files.delete(folder.resolve("north.deletes"));
+    assertThat(run("--id-column pin --id-column id").exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(office.records()).doesNotContainKey("1");
   }
 
   private void loadLater(String name, String text) throws IOException {

@@ -2,6 +2,7 @@ package nearjoin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import nearjoin.common.json.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,20 @@ class MainTest {
     Cli.Outcome outcome = Cli.run("status", "--cluster", folder, "--json");
     assertThat(Json.MAPPER.readTree(outcome.err()).at("/error/code").asText())
         .isEqualTo("NOT_FOUND");
+    Cli.Outcome mistake = Cli.run("run", "--deadline", "soon", "--json");
+    assertThat(Json.MAPPER.readTree(mistake.err()).at("/error/code").asText())
+        .isEqualTo("BAD_INPUT");
+  }
+
+  @Test
+  void librariesAreUnpackedInTheFirstFolderThatCanHoldThem() throws IOException {
+    Path unusable = Files.createFile(folder.resolve("file"));
+    Path cache = folder.resolve("cache");
+    assertThat(NativeCode.firstUsable(List.of(unusable, cache)))
+        .isEqualTo(cache)
+        .isEmptyDirectory();
+    assertThatThrownBy(() -> NativeCode.firstUsable(List.of(unusable)))
+        .hasMessageContaining("java.io.tmpdir");
   }
 
   @Test

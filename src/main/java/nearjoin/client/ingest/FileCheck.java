@@ -3,8 +3,14 @@ package nearjoin.client.ingest;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 
 /** The first pass over an office's files. It counts, and finds faults and repeated ids. */
@@ -27,14 +33,44 @@ final class FileCheck implements OfficeInput.Listener {
   private long deletions;
   private boolean keptOwnIds;
 
-  /** What the pass found. */
+  /**
+   * Of each id that the files name more than once, the number of the record that counts, or 0 if it
+   * is deleted. Only that is sent, so no record is ever written twice, or written and then deleted.
+   */
+  private final Map<String, Long> finalRecords = new HashMap<>();
+
+  /** Sums of hashes, so that the order of rows does not count. */
+  private long recordsDigest;
+
+  private long deletionsDigest;
+  private long withdrawn;
+
+  /**
+   * What the pass found.
+   *
+   * @param withdrawn how many of the deleted ids are among the records too
+   * @param files those that hold any changes, in the order in which they apply
+   */
   record Result(
       long records,
       long deletions,
+      long withdrawn,
       Findings faults,
       Findings notes,
       ValueSurvey survey,
-      boolean keptOwnIds) {}
+      boolean keptOwnIds,
+      List<CheckedFile> files) {}
+
+  /** One file, as an input of its own. */
+  record CheckedFile(OfficeInput input, long contentDigest, Map<String, Long> finalRecords) {
+    PinnedFile pinned() {
+      return input.files().getFirst();
+    }
+
+    void read(ChangeSink sink) throws IOException, InterruptedException {
+      input.read(sink, finalRecords);
+    }
+  }
 
   private FileCheck(OfficeInput input, LongAdder progress) {
     this.input = input;
@@ -46,8 +82,7 @@ final class FileCheck implements OfficeInput.Listener {
   static Result of(OfficeInput input, LongAdder progress) throws IOException, InterruptedException {
     FileCheck check = new FileCheck(input, progress);
     input.visit(check);
-    return new Result(
-        check.records, check.deletions, check.faults, check.notes, check.survey, check.keptOwnIds);
+    return check.result();
   }
 
   @Override
@@ -56,8 +91,12 @@ final class FileCheck implements OfficeInput.Listener {
     survey.add(record);
     progress.increment();
     dates.add(record, line).forEach(fault -> faults.add(place(line) + fault));
-    long hash = Hashing.komihash5_0().hashCharsToLong(record.id());
+    long hash = hashOf(record.id());
+    recordsDigest += Hashing.xxh3_64().hashLongLongToLong(hash, Fields.digest(record.fields()));
     if (!firstLines.putIfAbsent(hash, (int) line)) {
+      if (options.lastRepeatWins()) {
+        finalRecords.put(record.id(), records);
+      }
       String repeat =
           "%sThe id '%s' is on line %d too."
               .formatted(place(line), record.id(), firstLines.get(hash));
@@ -80,6 +119,11 @@ final class FileCheck implements OfficeInput.Listener {
   @Override
   public void deletion(String id) {
     deletions++;
+    long hash = hashOf(id);
+    deletionsDigest += hash;
+    if (firstLines.containsKey(hash) && !Objects.equals(finalRecords.put(id, 0L), 0L)) {
+      withdrawn++;
+    }
     progress.increment();
   }
 
@@ -96,6 +140,23 @@ final class FileCheck implements OfficeInput.Listener {
   @Override
   public void keptOwnIds() {
     keptOwnIds = true;
+  }
+
+  private Result result() {
+    List<CheckedFile> files = new ArrayList<>();
+    if (records > 0) {
+      OfficeInput alone = new OfficeInput(input.records(), null, options);
+      files.add(new CheckedFile(alone, recordsDigest, finalRecords));
+    }
+    if (deletions > 0) {
+      OfficeInput alone = new OfficeInput(null, input.deletions(), options);
+      files.add(new CheckedFile(alone, deletionsDigest, Map.of()));
+    }
+    return new Result(records, deletions, withdrawn, faults, notes, survey, keptOwnIds, files);
+  }
+
+  private static long hashOf(String id) {
+    return Hashing.komihash5_0().hashCharsToLong(id);
   }
 
   private String place(long line) {

@@ -15,7 +15,7 @@ public record FileOptions(
   public static final FileOptions DEFAULT =
       new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, UTF_8, false);
 
-  /** Goes into the digests under which offices remember loads, so it must never change. */
+  /** Went into the digests under which release 0.4.0 noted its loads, so it must never change. */
   String digestText() {
     CellRules cells = rows.cells();
     return """

@@ -50,7 +50,7 @@ final class JsonRecords {
     }
     long number = ++count;
     List<String> key = fileKey == null ? keys.getFirst() : fileKey;
-    return () -> parse(file.requireValid(json), key, number);
+    return () -> parse(JsonText.encodable(file.requireValid(json)), key, number);
   }
 
   IdSource idSource() {

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import nearjoin.common.json.Json;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ final class JsonText {
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNumberLength(ValidRecord.MAX_BYTES).build())
           .build();
+
+  private static final Pattern LONE_SURROGATE = Pattern.compile("\\p{Cs}");
 
   private JsonText() {}
 
@@ -44,13 +47,22 @@ final class JsonText {
         switch (parser.nextToken()) {
           case VALUE_NULL -> members.put(name, "");
           case VALUE_STRING -> members.put(name, parser.getText());
-          default -> members.put(name, new RawValue(ofValue(parser)));
+          default -> members.put(name, new RawValue(encodable(ofValue(parser))));
         }
       }
       return parser.nextToken() == null ? members : null;
     } catch (IOException malformed) {
       return null;
     }
+  }
+
+  /**
+   * Escapes lone surrogates again, which UTF-8 would turn into {@code ?} before they are refused.
+   */
+  static String encodable(String json) {
+    return LONE_SURROGATE
+        .matcher(json)
+        .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));
   }
 
   /** The text of one of {@link #members}. */
@@ -62,7 +74,7 @@ final class JsonText {
   static Object withStrings(Object value, UnaryOperator<String> respell) {
     try (JsonParser parser = FACTORY.createParser(Json.MAPPER.writeValueAsString(value))) {
       parser.nextToken();
-      return new RawValue(copy(parser, respell));
+      return new RawValue(encodable(copy(parser, respell)));
     } catch (IOException refusedWithItsRecord) {
       return value;
     }

@@ -12,7 +12,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.OfficeClient.Size;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -58,7 +60,9 @@ public final class Loader {
   public List<OfficeLoad> load(RecordFolder folder) throws InterruptedException {
     List<Callable<OfficeLoad>> tasks = new ArrayList<>();
     NamedIdColumn idColumn = new NamedIdColumn(folder, options);
-    folder.requireNoneLeftOut(cluster.offices());
+    if (!folder.others().isEmpty()) {
+      folder.requireNoneLeftOut(cluster.knownOffices());
+    }
     for (var entry : folder.offices().entrySet()) {
       OfficeClient client = clientOf(entry.getKey());
       tasks.add(() -> loadOffice(entry.getKey(), entry.getValue(), client, idColumn));
@@ -98,20 +102,19 @@ public final class Loader {
         return OfficeLoad.refused(office, found);
       }
       spellings.add(office, found.survey());
-      if (found.records() + found.deletions() == 0) {
+      if (found.files().isEmpty()) {
         return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());
       }
-      LoadGuard guard = new LoadGuard(client, input);
-      List<String> notes = new ArrayList<>(forced ? List.of() : guard.check());
-      try (Uploader uploader = new Uploader(client, saved::add)) {
-        try {
-          send(input, uploader);
-        } catch (NearjoinException e) {
-          return OfficeLoad.brokenOff(office, found, uploader.acknowledged(), e);
+      List<FileLoad> loads =
+          found.files().stream().map(file -> new FileLoad(client, file, forced)).toList();
+      Size seen = client.size();
+      if (!forced && seen.sequence() > 0) {
+        boolean loadedBefore = LoadHistory.wasLoadedByOlderRelease(client, input);
+        for (FileLoad load : loads) {
+          load.check(loadedBefore);
         }
-        remember(guard, notes);
-        return OfficeLoad.complete(office, found, uploader.acknowledged(), notes);
       }
+      return send(office, found, loads, seen);
     } catch (NearjoinException e) {
       return OfficeLoad.notBegun(office, e);
     } catch (IOException e) {
@@ -119,23 +122,27 @@ public final class Loader {
     }
   }
 
-  private static void send(OfficeInput input, Uploader uploader) throws InterruptedException {
+  private OfficeLoad send(String office, FileCheck.Result found, List<FileLoad> loads, Size seen)
+      throws InterruptedException {
+    List<Guard> guards = new ArrayList<>();
     try {
-      input.read(uploader);
-      uploader.finish();
+      for (FileLoad load : loads) {
+        String mark = guards.isEmpty() ? seen.mark() : guards.getLast().mark();
+        guards.add(load.send(new Size(seen.sequence(), seen.records(), mark), saved::add));
+      }
+    } catch (NearjoinException e) {
+      return OfficeLoad.brokenOff(office, found, acknowledged(loads), e);
     } catch (IOException e) {
-      throw unreadable(e);
+      return OfficeLoad.brokenOff(office, found, acknowledged(loads), unreadable(e));
     }
+    List<String> notes = loads.stream().flatMap(load -> load.notes().stream()).toList();
+    return OfficeLoad.complete(office, found, acknowledged(loads), notes).butFor(guards);
   }
 
-  private static void remember(LoadGuard guard, List<String> notes) throws InterruptedException {
-    try {
-      guard.remember();
-    } catch (NearjoinException e) {
-      notes.add(
-          "All is saved, but the office could not note which files it came from. "
-              + e.getMessage());
-    }
+  private static Uploader.Totals acknowledged(List<FileLoad> loads) {
+    return loads.stream()
+        .map(FileLoad::acknowledged)
+        .reduce(Uploader.Totals.NOTHING, Uploader.Totals::plus);
   }
 
   private static NearjoinException unreadable(IOException cause) {

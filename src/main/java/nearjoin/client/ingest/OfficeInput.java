@@ -3,6 +3,7 @@ package nearjoin.client.ingest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -39,11 +40,22 @@ record OfficeInput(
 
   /** Streams the changes in order, and throws at the first fault. */
   void read(ChangeSink sink) throws IOException, InterruptedException {
+    read(sink, Map.of());
+  }
+
+  /** The same, but of each id in {@code finalRecords}, only the record of that number, from 1. */
+  void read(ChangeSink sink, Map<String, Long> finalRecords)
+      throws IOException, InterruptedException {
     visit(
         new Listener() {
+          private long number;
+
           @Override
           public void record(ValidRecord record, long line) throws InterruptedException {
-            sink.put(record);
+            number++;
+            if (finalRecords.getOrDefault(record.id(), number) == number) {
+              sink.put(record);
+            }
           }
 
           @Override

@@ -2,6 +2,7 @@ package nearjoin.client.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
+import nearjoin.client.Guard;
 import nearjoin.client.ingest.Uploader.Totals;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -19,12 +20,31 @@ public record OfficeLoad(
       String office, FileCheck.Result found, Totals saved, List<String> notes) {
     List<String> messages = new ArrayList<>(found.notes().lines());
     notes.forEach(note -> messages.add(office + ": " + note));
-    if (saved.deleted() < saved.deletions()) {
+    long notFound = saved.deletions() - saved.deleted() - found.withdrawn();
+    if (notFound > 0) {
       messages.add(
           "%s: no record was found for %d of the %d ids to delete. Spaces around an id count."
-              .formatted(office, saved.deletions() - saved.deleted(), saved.deletions()));
+              .formatted(office, notFound, saved.deletions()));
     }
-    return new OfficeLoad(office, saved, null, messages);
+    // Records that a later line replaces or deletes are not sent, but are done with.
+    Totals all = new Totals(found.records(), saved.written(), saved.deletions(), saved.deleted());
+    return new OfficeLoad(office, all, null, messages);
+  }
+
+  /** This load, which fails if the office left out any line for the sake of a newer version. */
+  OfficeLoad butFor(List<Guard> guards) {
+    long left = guards.stream().mapToLong(Guard::left).sum();
+    if (left == 0) {
+      return this;
+    }
+    List<String> ids = guards.stream().flatMap(guard -> guard.leftIds().stream()).toList();
+    List<String> all = new ArrayList<>(messages);
+    all.add(
+        """
+        %s: %d records have changed since these files were first sent, such as '%s', and are left \
+        as they are. All else is saved. To overwrite them too, add --force."""
+            .formatted(office, left, String.join("', '", ids)));
+    return new OfficeLoad(office, saved, ErrorCode.OVER_LIMIT, all);
   }
 
   static OfficeLoad refused(String office, FileCheck.Result found) {

@@ -38,6 +38,10 @@ final class PinnedFile {
     return path;
   }
 
+  long digest() {
+    return Hashing.xxh3_64().hashStream().putLongArray(blockHashes.toArray()).getAsLong();
+  }
+
   /** Its reads fail only with a {@link NearjoinException}. */
   InputStream open() throws IOException {
     return new Reading(Files.newInputStream(path));

@@ -1,76 +1,102 @@
 package nearjoin.client.ingest;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import nearjoin.common.json.Json;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.ValidRecord;
 
 /**
- * Tells corrections from another table that happens to use the same ids. A correction keeps its
- * record's fields, or else, if the columns were renamed, its words.
+ * Tells corrections from another table that happens to use the same ids. A correction keeps most of
+ * its record's words, and an export of the same table leaves most records alone.
  */
 final class TableComparison {
   private static final int NAMES_SHOWN = 5;
+  private static final int NAMES_COMPARED = 200;
+
+  /** So many records may be rewritten from the ground up, as by a sale, without being a table. */
+  private static final int THOROUGH_CORRECTIONS = 10;
+
+  /**
+   * A held record, and the one that would replace it.
+   *
+   * @param unlike whether they share under half their words. Only then are their fields named
+   */
+  record Replacement(String id, boolean unlike, List<String> heldNames, List<String> newNames) {}
 
   private final Tokeniser tokeniser = new Tokeniser(MatchSettings.DEFAULT);
   private final Set<String> heldNames = new TreeSet<>();
   private final Set<String> newNames = new TreeSet<>();
+  private long held;
   private long replaced;
   private long unlike;
   private String example = "";
 
-  void add(JsonNode heldRecord, ValidRecord record) {
-    byte[] held = Json.bytes(heldRecord.<ObjectNode>deepCopy().without(ValidRecord.ID));
-    Set<String> before = new HashSet<>(tokeniser.tokenise(held).tokens());
+  Replacement compare(ValidRecord heldRecord, ValidRecord record) {
+    Set<String> before = new HashSet<>(tokeniser.tokenise(heldRecord.fields()).tokens());
     List<String> after = tokeniser.tokenise(record.fields()).tokens();
-    replaced++;
-    if (2 * after.stream().filter(before::contains).count()
-        < Math.min(before.size(), after.size())) {
-      example = unlike++ == 0 ? record.id() : example;
-      addNames(held, heldNames);
-      addNames(record.fields(), newNames);
+    long shared = after.stream().filter(before::contains).count();
+    return 2 * shared < Math.min(before.size(), after.size())
+        ? new Replacement(record.id(), true, names(heldRecord), names(record))
+        : new Replacement(record.id(), false, List.of(), List.of());
+  }
+
+  /** {@code sameIds} counts the file's records that the office holds, equal or not. */
+  void add(long sameIds, List<Replacement> replacements) {
+    held += sameIds;
+    replaced += replacements.size();
+    for (Replacement one : replacements) {
+      if (one.unlike) {
+        example = unlike++ == 0 ? one.id : example;
+        heldNames.addAll(one.heldNames);
+        newNames.addAll(one.newNames);
+      }
     }
   }
 
-  /** Why the file seems to be another table. */
-  Optional<String> refusal() {
+  long held() {
+    return held;
+  }
+
+  void requireSameTable(long officeRecords) {
     long shared = heldNames.stream().filter(newNames::contains).count();
-    if (!mostlyUnlike() || 2 * shared > Math.min(heldNames.size(), newNames.size())) {
-      return Optional.empty();
+    String sign;
+    if (2 * unlike > replaced && 2 * shared <= Math.min(heldNames.size(), newNames.size())) {
+      sign =
+          "they have the fields %s, and it has %s".formatted(firstOf(heldNames), firstOf(newNames));
+    } else if (2 * unlike > held
+        && (unlike > THOROUGH_CORRECTIONS || (unlike > 1 && 2 * unlike > officeRecords))) {
+      sign = "%d of the %d compared share under half their words".formatted(unlike, held);
+    } else {
+      return;
     }
-    return Optional.of(
+    throw new NearjoinException(
+        ErrorCode.OVER_LIMIT,
         """
-        The file would replace records of another table that have the same ids, such as '%s': they \
-        have the fields %s, and it has %s. Keep the tables apart with --id-prefix, or if it is meant, add --force."""
-            .formatted(example, firstOf(heldNames), firstOf(newNames)));
+        The file would replace records of another table that have the same ids, such as '%s': %s. \
+        Keep the tables apart with --id-prefix, or if it is meant, add --force."""
+            .formatted(example, sign));
   }
 
-  /** Under the same columns it may as well be a thorough correction, which must load. */
+  /** About the few thorough corrections that are let through. */
   Optional<String> note() {
-    return mostlyUnlike()
-        ? Optional.of(
-            """
-            Records were replaced by quite different ones, such as '%s'. If the file is another table, \
-            load the first again with --force, and this one with --id-prefix."""
-                .formatted(example))
+    return 2 * unlike > held
+        ? Optional.of("Records were replaced by quite different ones, such as '" + example + "'.")
         : Optional.empty();
   }
 
-  private boolean mostlyUnlike() {
-    return 2 * unlike > replaced;
-  }
-
-  private static void addNames(byte[] fields, Set<String> names) {
-    Fields.valuesByField(fields).keySet().forEach(name -> names.add(name.toLowerCase(Locale.ROOT)));
+  private static List<String> names(ValidRecord record) {
+    return Fields.valuesByField(record.fields()).keySet().stream()
+        .limit(NAMES_COMPARED)
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   private static List<String> firstOf(Set<String> names) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetEncoder;
+import java.util.BitSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Utf8Check {
   private static final int MAX_RUN_CHARS = 1_000;
+
+  /**
+   * Other encodings give valid UTF-8 by chance only for a few characters, and of two bytes each.
+   */
+  private static final int BEYOND_CHANCE = 8;
+
+  private static final char FIRST_OF_THREE_BYTES = 0x800;
+
+  private final Charset stated;
+  private final BitSet characters = new BitSet();
 
   /** Of the stated encoding, if that has one byte for each character. */
   private final @Nullable CharsetEncoder alphabet;
@@ -31,6 +42,7 @@ final class Utf8Check {
   private boolean hasControls;
 
   private Utf8Check(Charset stated) {
+    this.stated = stated;
     alphabet =
         stated.canEncode() && stated.newEncoder().maxBytesPerChar() == 1
             ? stated.newEncoder()
@@ -62,6 +74,7 @@ final class Utf8Check {
         endRun();
       }
       run.append(next);
+      characters.set(next);
     }
     previous = next;
   }
@@ -84,6 +97,17 @@ final class Utf8Check {
 
   private boolean result() {
     if (invalidRuns == 0) {
+      if (validRuns > 0
+          && !spellsInAlphabet
+          && characters.cardinality() < BEYOND_CHANCE
+          && characters.length() <= FIRST_OF_THREE_BYTES) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            """
+            Line %d may be UTF-8 or %s, and the file is too short to tell. If it is UTF-8, load it \
+            without --encoding; if not, convert it to UTF-8."""
+                .formatted(validLine, stated));
+      }
       // UTF-16 and ISO-2022 can be valid UTF-8 too, but then are ASCII with zeros or escapes.
       return validRuns > 0 || !hasControls;
     }

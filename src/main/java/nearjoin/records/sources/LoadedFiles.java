@@ -3,11 +3,11 @@ package nearjoin.records.sources;
 import com.fasterxml.jackson.annotation.JsonProperty;
 
 /**
- * Files that {@code load} wrote in full.
+ * A file that {@code load} has sent, or has begun to send.
  *
- * @param digest of their bytes, and of the options under which they were read
- * @param modifiedMillis when the newest of them was last saved, by the clock of their machine
- * @param sequence the office's sequence number afterwards
+ * @param digest of its bytes or of its content
+ * @param modifiedMillis 0, but in what release 0.4.0 noted
+ * @param sequence the office's, after which any version is newer than the file
  */
 public record LoadedFiles(
     @JsonProperty("digest") String digest,

@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,11 +77,23 @@ final class Exchange implements AutoCloseable {
     return admitted;
   }
 
-  /** A refused upload is read to its end, or its client would see a reset, not the reason. */
+  /**
+   * A refused upload is read to its end, or its client would see a reset, not the reason. Only a
+   * stranger's is cut off, and one that waits for leave to begin is not asked for.
+   */
   void discardBody() throws IOException {
-    if (!request.getHeaders().contains(HttpHeader.EXPECT)) {
-      long _ = body.skip(MAX_DISCARDED_BYTES);
+    if (request.getHeaders().contains(HttpHeader.EXPECT) && bytesReceived() == 0) {
+      return;
     }
+    long _ =
+        admitted
+            ? body.transferTo(OutputStream.nullOutputStream())
+            : body.skip(MAX_DISCARDED_BYTES);
+  }
+
+  /** How much of the body has been read. Any thread may ask. */
+  long bytesReceived() {
+    return org.eclipse.jetty.server.Request.getContentBytesRead(request);
   }
 
   @Override

@@ -18,6 +18,7 @@ final class RequestHandler extends Handler.Abstract {
 
   private final Dispatch dispatch;
   private final RequestSlots slots;
+  private final OpenCalls calls = new OpenCalls();
 
   RequestHandler(Dispatch dispatch, RequestSlots slots) {
     this.slots = slots;
@@ -30,8 +31,17 @@ final class RequestHandler extends Handler.Abstract {
       org.eclipse.jetty.server.Response response,
       Callback done) {
     try (Exchange exchange = new Exchange(request, slots)) {
-      answer(exchange, response);
-      exchange.discardBody();
+      calls
+          .progressAskedBy(exchange)
+          .ifPresent(
+              bytes -> response.getHeaders().put(OpenCalls.ANSWER_HEADER, bytes.longValue()));
+      calls.begin(exchange);
+      try {
+        answer(exchange, response);
+        exchange.discardBody();
+      } finally {
+        calls.end(exchange);
+      }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       boolean clientLeft = e instanceof IOException || e instanceof UncheckedIOException;
       LOG.log(clientLeft ? Level.DEBUG : Level.WARNING, "An answer broke off", e);

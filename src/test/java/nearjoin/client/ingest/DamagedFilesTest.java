@@ -73,6 +73,15 @@ class DamagedFilesTest {
   }
 
   @Test
+  void aShortFileThatFitsBothEncodingsIsRefused() throws Exception {
+    Charset gbk = Charset.forName("GBK");
+    assertThat(check("id,a\n1,谢伟\n2,叶莹\n".getBytes(gbk), in(gbk)).faults().lines())
+        .singleElement()
+        .asString()
+        .contains("may be UTF-8 or GBK");
+  }
+
+  @Test
   void aFileThatChangesAfterItsCheckGivesNothingUnchecked() throws Exception {
     String whole = "id,price\n" + rows(0, 20_000, "250000");
     Path file = folder.resolve("a.csv");

@@ -1,0 +1,65 @@
+package nearjoin.client.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import nearjoin.client.OfficeClient;
+import nearjoin.records.sources.LoadedFiles;
+
+/**
+ * What an office remembers of one file, under two digests. That of its content is noted once all is
+ * saved, and outlasts packing, sorting or saving it again. That of its bytes is noted before
+ * anything is sent, and outlasts other options and a load that broke off.
+ */
+final class LoadHistory {
+  private final OfficeClient office;
+  private final String content;
+  private final String bytes;
+
+  LoadHistory(OfficeClient office, PinnedFile file, long contentDigest) {
+    this.office = office;
+    content = "c" + HexFormat.of().toHexDigits(contentDigest);
+    bytes = "b" + HexFormat.of().toHexDigits(file.digest());
+  }
+
+  /** Release 0.4.0 noted one digest of the options and of all an office's files. */
+  static boolean wasLoadedByOlderRelease(OfficeClient office, OfficeInput input)
+      throws IOException, InterruptedException {
+    HashStream64 hash =
+        Hashing.xxh3_64().hashStream().putByteArray(input.options().digestText().getBytes(UTF_8));
+    byte[] buffer = new byte[1 << 16];
+    for (PinnedFile file : input.files()) {
+      try (InputStream bytes = file.open()) {
+        for (int count = bytes.read(buffer); count >= 0; count = bytes.read(buffer)) {
+          hash.putBytes(buffer, 0, count);
+        }
+      }
+      hash.putLong(Files.size(file.path()));
+    }
+    return office.loaded(HexFormat.of().toHexDigits(hash.getAsLong())).isPresent();
+  }
+
+  /** If so, whatever the office now holds otherwise is a later change. */
+  boolean contentWasLoaded() throws InterruptedException {
+    return office.loaded(content).isPresent();
+  }
+
+  /** The sequence number after which any version is newer than this file, if it was sent before. */
+  OptionalLong asOf() throws InterruptedException {
+    return office.loaded(bytes).stream().mapToLong(LoadedFiles::sequence).findAny();
+  }
+
+  void noteAsOf(long sequence) throws InterruptedException {
+    office.noteLoaded(new LoadedFiles(bytes, 0, sequence));
+  }
+
+  void noteContentLoaded(long sequence) throws InterruptedException {
+    office.noteLoaded(new LoadedFiles(content, 0, sequence));
+  }
+}

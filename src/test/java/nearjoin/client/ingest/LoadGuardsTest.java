@@ -1,0 +1,186 @@
+package nearjoin.client.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Guard;
+import nearjoin.client.OfficeClient;
+import nearjoin.client.Patience;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.records.sources.LoadedFiles;
+import nearjoin.server.api.LoneOffice;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a load must not overwrite. */
+class LoadGuardsTest {
+  private static final FileOptions DEFAULT = FileOptions.DEFAULT;
+  private static final String CORRECTED = "{\"owner\":\"corrected\"}";
+
+  @TempDir Path folder;
+  private LoneOffice office;
+  private ClusterClient cluster;
+  private OfficeClient north;
+
+  @BeforeEach
+  void start(@TempDir Path home) throws Exception {
+    office = new LoneOffice(home, "north");
+    cluster = office.client();
+    north = cluster.office("north");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    office.close();
+  }
+
+  @Test
+  void anotherTableUnderTheSameColumnsIsRefused() throws Exception {
+    write(100, id -> "first" + id + ",x" + id);
+    assertThat(load(DEFAULT).error()).isNull();
+    write(20, id -> "second" + id + ",y" + id);
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.sequence()).isEqualTo(100);
+
+    write(100, id -> id < 20 ? "sold" + id + ",z" + id : "first" + id + ",x" + id);
+    assertThat(load(DEFAULT).error()).isNull();
+  }
+
+  @Test
+  void correctionsMadeDuringALoadOutlastItAndTheNext() throws Exception {
+    Path file = write(3_000, id -> "owner," + LoneOffice.filler(id));
+    var checked = FileCheck.of(new OfficeFiles(file, null).pin(DEFAULT), new LongAdder());
+
+    Guard guard =
+        new FileLoad(north, checked.files().getFirst(), false)
+            .send(north.size(), _ -> correct("7", "2999"));
+
+    assertThat(guard.leftIds()).containsExactly("2999");
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(load(without("note")).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("7", CORRECTED).containsEntry("2999", CORRECTED);
+  }
+
+  @Test
+  void finishingALoadThatBrokeOffKeepsWhatWasCorrectedMeanwhile() throws Exception {
+    write(5_000, id -> "owner," + LoneOffice.filler(id));
+    office.limitDisk(1_000_000);
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.DISK_FAILED);
+    office.healDisk();
+    correct("7");
+
+    OfficeLoad again = load(DEFAULT);
+
+    assertThat(again.error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(again.messages().getLast()).contains("'7'");
+    assertThat(office.records()).hasSize(5_000).containsEntry("7", CORRECTED);
+  }
+
+  @Test
+  void otherOptionsApplyToAnOldFileButUndoNothing() throws Exception {
+    write(10, id -> "owner" + id + ",x");
+    assertThat(load(DEFAULT).error()).isNull();
+    assertThat(load(without("note")).error()).isNull();
+    correct("7");
+
+    assertThat(load(without("owner")).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("7", CORRECTED);
+  }
+
+  @Test
+  void neitherOfAnOfficesFilesMakesTheOtherNew() throws Exception {
+    write(10, id -> "owner" + id + ",x");
+    assertThat(load(DEFAULT).error()).isNull();
+    correct("7");
+    Files.writeString(folder.resolve("north.deletes"), "9\n");
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+
+    write(1, _ -> "owner0,y");
+    assertThat(load(DEFAULT).error()).isNull();
+    correct("9");
+    write(1, _ -> "owner0,z");
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("7", CORRECTED).containsEntry("9", CORRECTED);
+  }
+
+  @Test
+  void aLoadThatRelease040NotedIsStillKnown() throws Exception {
+    write(1, _ -> "Ann,x");
+    correct("0");
+    north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 1));
+
+    assertThat(load(DEFAULT).messages().getFirst()).contains("was loaded before");
+  }
+
+  @Test
+  void recordsThatAreFarLargerThanTheirReplacementsAreCompared() throws Exception {
+    String text = "word ".repeat(50_000);
+    write(280, id -> "owner" + id + "," + text);
+    assertThat(load(DEFAULT).error()).isNull();
+    north.put("0", ("{\"owner\":" + "7".repeat(1_500) + "}").getBytes(UTF_8));
+
+    write(280, id -> "owner" + id + ",");
+    assertThat(load(DEFAULT).error()).isNull();
+    assertThat(office.records()).containsEntry("0", "{\"owner\":\"owner0\"}");
+  }
+
+  @Test
+  void aNodeThatIsDownDoesNotStopAnotherOfficesLoad() throws Exception {
+    URI down;
+    try (ServerSocket gone = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      down = URI.create("http://127.0.0.1:" + gone.getLocalPort());
+    }
+    URI up = URI.create("http://127.0.0.1:" + office.port());
+    write(1, _ -> "Ann,x");
+    Files.createFile(folder.resolve("README"));
+    try (ClusterClient both =
+        new ClusterClient(Map.of(), List.of(down, up), office.secret(), null, Patience.DEFAULT)) {
+      assertThat(new Loader(both, DEFAULT).load(RecordFolder.scan(folder)).getFirst().error())
+          .isNull();
+    }
+    assertThat(office.records()).hasSize(1);
+  }
+
+  private void correct(String... ids) {
+    try {
+      for (String id : ids) {
+        north.put(id, CORRECTED.getBytes(UTF_8));
+      }
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private Path write(int rows, IntFunction<String> cells) throws IOException {
+    return Files.writeString(
+        folder.resolve("north.csv"),
+        IntStream.range(0, rows)
+            .mapToObj(id -> id + "," + cells.apply(id) + "\n")
+            .collect(joining("", "id,owner,note\n", "")));
+  }
+
+  private OfficeLoad load(FileOptions options) throws Exception {
+    return new Loader(cluster, options).load(RecordFolder.scan(folder)).getFirst();
+  }
+
+  private static FileOptions without(String column) {
+    var rows = new RowOptions(IdRule.DEFAULT, List.of(column), CellRules.NONE);
+    return new FileOptions(rows, DEFAULT.csv(), UTF_8, false);
+  }
+}
