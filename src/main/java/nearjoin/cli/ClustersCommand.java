@@ -64,7 +64,10 @@ final class ClustersCommand extends PagedCall {
         table.row(
             cluster.path("cluster"),
             Units.count(cluster.path("records").asLong()),
-            cluster.path("verdict").path("finding").asText("-"),
+            cluster
+                .path("verdict")
+                .path("finding")
+                .asText(cluster.path("pending").asBoolean() ? "pending" : "-"),
             member.path("office").asText(),
             member.path("id").asText());
       }

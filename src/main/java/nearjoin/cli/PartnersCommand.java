@@ -38,7 +38,10 @@ final class PartnersCommand extends PagedCall {
           partner.path("overlap"),
           partner.path("union"),
           partner.path("jaccard").decimalValue().setScale(Score.DECIMALS),
-          partner.path("verdict").path("finding").asText("-"));
+          partner
+              .path("verdict")
+              .path("finding")
+              .asText(partner.path("pending").asBoolean() ? "pending" : "-"));
     }
     return table.withColumn(
         "RULE", partners.valueStream().map(it -> it.path("record").path("rule").asText()).toList());

@@ -17,7 +17,7 @@ import nearjoin.history.ReviewService.Standing;
 record HttpReview(HttpService service) implements ReviewService {
   @Override
   public Optional<Standing> verdict(String voter, long run, Pair pair) throws InterruptedException {
-    return ifFound(() -> standing(service.only(voter).get(target(run, pair))));
+    return ifFound(() -> standing(service.only(voter).get(target(run, pair)), pair.rule()));
   }
 
   @Override
@@ -53,10 +53,20 @@ record HttpReview(HttpService service) implements ReviewService {
     }
   }
 
-  private static Standing standing(JsonNode state) {
+  private static Standing standing(JsonNode state, String rule) {
     List<String> notes =
-        state.path("history").valueStream().flatMap(it -> noteIn(it).stream()).toList();
-    return new Standing(true, state.path("revision").asLong(), noteIn(state), notes);
+        state
+            .path("history")
+            .valueStream()
+            .filter(it -> it.path("rule").asText().equals(rule))
+            .flatMap(it -> noteIn(it).stream())
+            .toList();
+    return new Standing(
+        true,
+        state.path("revision").asLong(),
+        noteIn(state),
+        state.path("pending").asBoolean(),
+        notes);
   }
 
   private static Optional<String> noteIn(JsonNode holder) {

@@ -46,14 +46,14 @@ record Auditors(Clients clients, History history, ReviewService service) {
    * Reads every judged pair from every voter of a healed cluster, once it has been carried over.
    */
   void readAll() throws InterruptedException {
-    VerdictChecker checker = new VerdictChecker(history);
+
     for (Pair pair : history.verdicts.judged()) {
       for (String voter : clients.voters()) {
         clients.insistOnValue(
             "see %s carry the verdict on %s over".formatted(voter, pair),
             () -> {
               if (read(voter, history.newestSeen(), pair)
-                  .filter(checker::awaitsCarrying)
+                  .filter(it -> it.standing().pending())
                   .isEmpty()) {
                 return Optional.of(pair);
               }

@@ -13,9 +13,12 @@ public interface ReviewService {
    * What a voter says of two records in one run.
    *
    * @param shown the note of the verdict that holds in that run
-   * @param notes of every verdict that they were ever given, oldest first. Erased ones are empty
+   * @param pending whether the voter says that it does not know that yet
+   * @param notes of every verdict that they were ever given under this rule, oldest first. Erased
+   *     ones are empty
    */
-  record Standing(boolean isPair, long revision, Optional<String> shown, List<String> notes) {}
+  record Standing(
+      boolean isPair, long revision, Optional<String> shown, boolean pending, List<String> notes) {}
 
   /** Gives nothing if the run is no longer kept, or this interface tells only of its pairs. */
   Optional<Standing> verdict(String voter, long run, Pair pair) throws InterruptedException;

@@ -17,7 +17,7 @@ import nearjoin.history.VerdictRecord.Read;
 /**
  * Holds the verdicts against docs/review.md. A pair's notes only grow, and a conditional write
  * comes straight after what its auditor saw. A run shows a verdict only on the tokens that were
- * judged.
+ * judged, and the last one wherever it has those, unless it says that an office has yet to tell.
  */
 final class VerdictChecker {
   private record Cutoff(long run, String office) {}
@@ -39,11 +39,6 @@ final class VerdictChecker {
       checkShown(read);
     }
     return violations;
-  }
-
-  /** Whether the last verdict is hidden, although its records were only rewritten. */
-  boolean awaitsCarrying(Read read) {
-    return lastHidden(read).filter(note -> hasSameTokens(note, read)).isPresent();
   }
 
   private void checkWrite(List<String> notes) {
@@ -74,17 +69,39 @@ final class VerdictChecker {
     if (shown.isPresent()
         && !(belongsTo(shown.get(), read.pair()) && hasSameTokens(shown.get(), read))) {
       report(WRONG_VERDICT, read, "but that verdict is not on these tokens");
-    } else if (lastHidden(read).filter(note -> judgedIn(note).equals(records(read))).isPresent()) {
+    } else if (read.standing().pending()
+        && lastHidden(read).filter(note -> needsNoOffice(note, read)).isPresent()) {
       report(LOST_VERDICT, read, "though the last verdict is on these very records");
+    } else if (!read.standing().pending()
+        && lastHidden(read).filter(note -> hasSameTokens(note, read)).isPresent()) {
+      report(LOST_VERDICT, read, "though the last verdict is on these tokens");
     }
   }
 
+  /** The last note under the pair's rule, unless it is shown, or a verdict from another rule is. */
   private Optional<String> lastHidden(Read read) {
     ReviewService.Standing standing = read.standing();
     return standing.notes().reversed().stream()
         .findFirst()
         .filter(note -> standing.isPair() && wasSent(note, read.pair()))
-        .filter(note -> !standing.shown().equals(Optional.of(note)));
+        .filter(
+            note ->
+                standing
+                    .shown()
+                    .filter(it -> it.equals(note) || mayBeNewer(it, note, read.pair()))
+                    .isEmpty());
+  }
+
+  /** Whether a note from another rule was not yet known when this rule's own was sent. */
+  private boolean mayBeNewer(String other, String own, Pair pair) {
+    return !wasSent(other, pair) && belongsTo(other, pair) && !verdicts.wasKnownBefore(other, own);
+  }
+
+  /** A run before the judged one may name the same records by earlier writes. */
+  private boolean needsNoOffice(String note, Read read) {
+    return judgedIn(note).equals(records(read))
+        && verdicts.writes.get(note).run() <= read.run()
+        && verdicts.writes.keySet().stream().noneMatch(it -> mayBeNewer(it, note, read.pair()));
   }
 
   private static boolean startsWith(List<String> notes, List<String> start, boolean mayBeErased) {
@@ -105,17 +122,17 @@ final class VerdictChecker {
     return wasSent(note, pair) || (write != null && wasHandedOver(write, pair));
   }
 
-  /** As docs/rules.md has it: a later run lacks the verdict's rule, and brought in the pair's. */
+  /**
+   * As docs/rules.md has it: the pair's rule has taken the place of the verdict's, or given way to
+   * it.
+   */
   private boolean wasHandedOver(VerdictRecord.Write write, Pair pair) {
+    String own = write.pair().rule();
     return write.pair().under(pair.rule()).equals(pair)
         && !hasRule(write.run(), pair.rule())
         && history.completeRuns().stream()
             .map(RunFacts::run)
-            .anyMatch(
-                run ->
-                    run > write.run()
-                        && hasRule(run, pair.rule())
-                        && !hasRule(run, write.pair().rule()));
+            .anyMatch(run -> hasRule(run, pair.rule()) && !hasRule(run, own));
   }
 
   private boolean hasRule(long run, String name) {

@@ -40,8 +40,7 @@ class VerdictCheckerTest {
   @Test
   void acceptsAVerdictThatIsCarriedOrWaitsToBeAndThenLapses() {
     read(1, Optional.of(note), note);
-    assertThat(new VerdictChecker(history).awaitsCarrying(read(2, Optional.empty(), note)))
-        .isTrue();
+    read(2, new Standing(true, 0, Optional.empty(), true, List.of(note)));
     read(2, Optional.of(note), note);
     read(3, Optional.empty(), note);
     assertThat(kinds()).isEmpty();
@@ -52,7 +51,9 @@ class VerdictCheckerTest {
     read(1, Optional.empty());
     read(1, Optional.of(""), "");
     read(1, Optional.empty(), note);
-    assertThat(kinds()).containsExactly(LOST_VERDICT, LOST_VERDICT, LOST_VERDICT);
+    read(2, Optional.empty(), note);
+    read(1, new Standing(true, 0, Optional.empty(), true, List.of(note)));
+    assertThat(kinds()).hasSize(5).containsOnly(LOST_VERDICT);
   }
 
   @Test
@@ -94,13 +95,15 @@ class VerdictCheckerTest {
     history.acknowledged(office, sequence, sequence);
   }
 
-  private VerdictRecord.Read read(long run, Optional<String> shown, String... notes) {
-    Standing standing = new Standing(true, 0, shown, List.of(notes));
+  private void read(long run, Optional<String> shown, String... notes) {
+    read(run, new Standing(true, 0, shown, false, List.of(notes)));
+  }
+
+  private void read(long run, Standing standing) {
     VerdictRecord.Read read =
         new VerdictRecord.Read(
             "a", run, JUDGED, history.verdicts.known(JUDGED), history.erased(), standing);
     history.verdicts.read(read);
-    return read;
   }
 
   private List<Violation.Kind> kinds() {

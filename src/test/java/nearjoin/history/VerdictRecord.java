@@ -33,6 +33,10 @@ final class VerdictRecord {
   final List<List<String>> acknowledged = new ArrayList<>();
 
   private final Map<Pair, List<String>> known = new LinkedHashMap<>();
+
+  /** For each note, those that had been acknowledged when it was sent: so many of the first. */
+  private final Map<String, Integer> acknowledgedBefore = new HashMap<>();
+
   private final List<Write> unread = new ArrayList<>();
 
   synchronized List<Pair> judged() {
@@ -50,11 +54,17 @@ final class VerdictRecord {
     return known.getOrDefault(pair, List.of());
   }
 
+  synchronized boolean wasKnownBefore(String note, String later) {
+    return acknowledged.subList(0, acknowledgedBefore.get(later)).stream()
+        .anyMatch(it -> it.getLast().equals(note));
+  }
+
   /** Returns the note to send. */
   synchronized String sending(Pair pair, long run, String quote) {
     String note = "note " + writes.size() + " " + quote + ".";
     writes.put(note, new Write(pair, run));
     unread.add(writes.get(note));
+    acknowledgedBefore.put(note, acknowledged.size());
     known.putIfAbsent(pair, List.of());
     return note;
   }

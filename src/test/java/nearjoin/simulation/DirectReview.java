@@ -62,6 +62,7 @@ record DirectReview(SimulatedCluster cluster) implements ReviewService {
     Optional<int[]> records = records(review, name);
     List<String> notes =
         verdicts.history(name).stream()
+            .filter(it -> it.rule().equals(name.rule()))
             .map(Verdicts.Change::verdict)
             .filter(Objects::nonNull)
             .map(Verdict::note)
@@ -70,6 +71,7 @@ record DirectReview(SimulatedCluster cluster) implements ReviewService {
         records.isPresent(),
         records.map(verdicts::revision).orElse(0L),
         records.map(verdicts::on).map(Verdict::note),
+        records.filter(it -> verdicts.standing(it).pending()).isPresent(),
         notes);
   }
 

@@ -98,7 +98,7 @@ final class ErasureAttempt {
                         .versionsOf(name.office(), name.id())
                         .findAny()
                         .isPresent())
-        || !notes.notedSubjects(name, kept).isEmpty();
+        || notes.knows(name, kept);
   }
 
   private void erase(Deletion deletion, String by) throws InterruptedException {

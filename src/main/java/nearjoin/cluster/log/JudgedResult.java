@@ -15,9 +15,16 @@ public record JudgedResult(@JsonProperty("run") long run, @JsonProperty("digest"
         .isPresent();
   }
 
-  /** An erasure replaces kept results, and fails the runs that can have an interim one. */
-  void requireCurrent(RunStateMachine runs) {
-    if (runs.running().stream().noneMatch(it -> it.run() == run)
+  /**
+   * An erasure replaces kept results, and takes away the interim one. That outlasts its run's
+   * failure, but voters of the first version then refuse verdicts on it.
+   */
+  void requireCurrent(RunStateMachine runs, int clusterVersion) {
+    boolean offered =
+        clusterVersion >= Release.SECOND_VERSION
+            && runs.interim().filter(it -> it.facts().run() == run).isPresent();
+    if (!offered
+        && runs.running().stream().noneMatch(it -> it.run() == run)
         && runs.kept().stream()
             .noneMatch(it -> it.run() == run && it.facts().digest().equals(digest))) {
       throw new NearjoinException(

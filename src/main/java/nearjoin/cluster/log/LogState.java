@@ -42,6 +42,9 @@ public final class LogState {
   @JsonProperty("verdicts")
   private final VerdictTable verdicts = new VerdictTable();
 
+  @JsonProperty("ruleTimeline")
+  private final RuleTimeline ruleTimeline = new RuleTimeline();
+
   @JsonProperty("credentials")
   private final CredentialTable credentials = new CredentialTable();
 
@@ -102,6 +105,11 @@ public final class LogState {
   /** Those of earlier releases that are not yet imported. */
   public SortedMap<String, String> verdicts() {
     return verdicts.view();
+  }
+
+  /** Oldest first. */
+  public List<RuleTimeline.Period> rulePeriods() {
+    return ruleTimeline.periods(runs);
   }
 
   public Reconciliation reconciliation() {
@@ -212,9 +220,9 @@ public final class LogState {
       case Entry.FlushVerdicts flush -> flushVerdicts(flush);
       case Entry.CarriedVerdicts carried -> verdictLog.carried(carried);
       case Entry.PutVerdict put -> verdicts.put(put.key(), put.verdict());
-      case Entry.RequestRun request -> runs.request(request, settings.match());
+      case Entry.RequestRun request -> request(request);
       case Entry.RequestNight(long start, Entry.RequestRun request) -> {
-        runs.request(request, settings.match());
+        request(request);
         runs.markScheduled(request.key());
         coveredUntilMillis = start;
       }
@@ -292,10 +300,17 @@ public final class LogState {
     return roster.clusterVersion() < Release.SECOND_VERSION;
   }
 
+  private void request(Entry.RequestRun request) {
+    runs.request(request, settings.match());
+    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
+      ruleTimeline.remember(runs);
+    }
+  }
+
   private void appendVerdicts(Entry.AppendVerdicts append) {
     JudgedResult judged = append.judged();
     try {
-      Optional.ofNullable(judged).ifPresent(it -> it.requireCurrent(runs));
+      Optional.ofNullable(judged).ifPresent(it -> it.requireCurrent(runs, roster.clusterVersion()));
       verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
     } catch (NearjoinException e) {
       // A leader that keeps other runs, or numbers the events otherwise, has acknowledged them.

@@ -191,6 +191,10 @@ public final class RunStateMachine {
     return digests;
   }
 
+  List<RunReport> after(long run) {
+    return table.after(run);
+  }
+
   void request(Entry.RequestRun request, MatchSettings settings) {
     if (requestedAs(request.key()).isPresent()) {
       return;

@@ -48,6 +48,11 @@ final class RunTable {
     return reports.values().stream().filter(test).toList();
   }
 
+  /** Oldest first. */
+  List<RunReport> after(long run) {
+    return List.copyOf(reports.tailMap(run, false).values());
+  }
+
   Set<Long> numbers() {
     return reports.keySet();
   }

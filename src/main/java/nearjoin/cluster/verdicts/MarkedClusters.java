@@ -52,8 +52,9 @@ final class MarkedClusters {
   }
 
   /** The cluster has no mark yet. */
-  void add(int cluster, Verdict verdict) {
-    Mark mark = new Mark(verdict.finding(), verdict.assignee());
+  void add(int cluster, Standing standing) {
+    Verdict verdict = standing.verdict();
+    Mark mark = new Mark(standing.finding(), verdict == null ? null : verdict.assignee());
     if (mark.assignee() == null) {
       unassigned.computeIfAbsent(mark, _ -> new BitSet()).set(cluster);
     } else {

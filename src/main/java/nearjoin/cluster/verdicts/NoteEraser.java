@@ -1,25 +1,25 @@
 package nearjoin.cluster.verdicts;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.results.query.Clusters;
 
-/** Blanks the notes on an erased record's pairs and clusters, since a note may quote it. */
+/**
+ * Blanks the notes on an erased record's pairs and clusters, since a note may quote it, and the
+ * digests of their tokens.
+ */
 public record NoteEraser(VerdictStore store) {
-  /**
-   * The subjects with notes that name the record. A large cluster's verdict names only its first
-   * records, so the record's clusters in the kept runs count too. It reads every verdict.
-   */
-  public Set<Subject.Key> notedSubjects(Subject.Name name, List<RunSubjects> kept)
-      throws InterruptedException {
-    return notedAfter(0, name, kept);
+
+  /** Whether a word about the record is yet to be erased. It reads every verdict. */
+  public boolean knows(Subject.Name name, List<RunSubjects> kept) throws InterruptedException {
+    return !about(name, kept, 0).isEmpty();
   }
 
   /** That of the newest verdict. */
@@ -27,50 +27,89 @@ public record NoteEraser(VerdictStore store) {
     return store.view().serial();
   }
 
-  private Set<Subject.Key> notedAfter(long serial, Subject.Name name, List<RunSubjects> kept)
-      throws InterruptedException {
-    Set<Subject.Key> clusters = new HashSet<>();
-    for (RunSubjects run : kept) {
-      Clusters all = run.result().clusters();
-      run.result()
-          .records()
-          .versionsOf(name.office(), name.id())
-          .flatMap(record -> all.numberOf(record).stream())
-          .forEach(number -> clusters.add(run.of(all.get(number).records()).key()));
-    }
-    VerdictView view = store.view();
-    return Parallel.onPlatformThread(
-        () ->
-            view.changedAfter(serial)
-                .filter(it -> it.names().contains(name) || clusters.contains(it.key()))
-                .filter(VerdictHistory::hasNotes)
-                .map(VerdictHistory::key)
-                .collect(Collectors.toSet()));
-  }
-
-  /** Returns the subjects that had notes. The kept runs come oldest first. */
+  /** Returns the subjects that had notes. */
   public Set<Subject.Key> erase(Subject.Name name, List<RunSubjects> kept, String by)
       throws InterruptedException {
-    Set<Subject.Key> subjects = eraseAfter(0, name, kept, by);
-    if (subjects.isEmpty()) {
+    List<VerdictHistory> histories = about(name, kept, 0);
+    if (histories.isEmpty()) {
       renewFileList();
     }
-    return subjects;
+    return erase(histories, by);
   }
 
   /** The same, but only where a verdict has come after this {@link #serial}. */
   public Set<Subject.Key> eraseAfter(
       long serial, Subject.Name name, List<RunSubjects> kept, String by)
       throws InterruptedException {
-    Set<Subject.Key> subjects = notedAfter(serial, name, kept);
-    if (!subjects.isEmpty() && kept.isEmpty()) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY, "Notes can be erased only once a run is complete.");
+    return erase(about(name, kept, serial), by);
+  }
+
+  /** Blanks the notes of some histories, and if a record is erased their digests too. */
+  void blank(List<Subject.Key> keys, String by, boolean withARecord) throws InterruptedException {
+    long run =
+        store
+            .context()
+            .log()
+            .read(state -> state.runs().latestComplete().map(RunReport::run).orElse(0L));
+    while (true) {
+      VerdictView view = store.view();
+      List<VerdictEvent> events =
+          keys.stream()
+              .map(view::history)
+              .filter(it -> withARecord ? it.hasAWordToErase() : it.hasNotes())
+              .map(it -> VerdictEvent.erasing(it, run, by, withARecord))
+              .toList();
+      if (store.append(view, run, events) == events.size()) {
+        return;
+      }
     }
-    for (Subject.Key key : subjects) {
-      new VerdictWriter(store, kept.getLast()).eraseNotes(key, by);
-    }
-    return subjects;
+  }
+
+  private Set<Subject.Key> erase(List<VerdictHistory> histories, String by)
+      throws InterruptedException {
+    blank(histories.stream().map(VerdictHistory::key).toList(), by, true);
+    return histories.stream()
+        .filter(VerdictHistory::hasNotes)
+        .map(VerdictHistory::key)
+        .collect(Collectors.toSet());
+  }
+
+  private List<VerdictHistory> about(Subject.Name name, List<RunSubjects> kept, long serial)
+      throws InterruptedException {
+    VerdictView view = store.view();
+    return Parallel.onPlatformThread(
+        () ->
+            view.changedAfter(serial)
+                .filter(it -> mayHave(it, name, kept))
+                .flatMap(it -> it.histories().stream())
+                .filter(VerdictHistory::hasAWordToErase)
+                .toList());
+  }
+
+  /**
+   * Of a large cluster, 0.4.0 named only the first records. Such a cluster is taken to have had the
+   * record if a kept run has it in a cluster with one of those.
+   */
+  private static boolean mayHave(Dossier dossier, Subject.Name name, List<RunSubjects> kept) {
+    List<Subject.Name> names = dossier.names();
+    return names.contains(name)
+        || (names.size() < dossier.size()
+            && kept.stream()
+                .anyMatch(
+                    run ->
+                        clustersOf(name, run)
+                            .anyMatch(
+                                own ->
+                                    names.stream()
+                                        .flatMapToInt(it -> clustersOf(it, run))
+                                        .anyMatch(it -> it == own))));
+  }
+
+  private static IntStream clustersOf(Subject.Name name, RunSubjects run) {
+    return run.result()
+        .records()
+        .versionsOf(name.office(), name.id())
+        .flatMap(record -> run.result().clusters().numberOf(record).stream());
   }
 
   /** A voter that has restarted keeps its old files until the list has another version. */

@@ -2,25 +2,65 @@ package nearjoin.cluster.verdicts;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.common.codec.Hashes;
 import nearjoin.records.store.Position;
-import nearjoin.results.RecordTable;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 
-/** Goes between one run's records and the subjects of verdicts. */
-public record RunSubjects(RunReport report, Result result) {
-  /** A cluster's verdict names this many of its records, for when the run is no longer kept. */
-  private static final int NAMED_RECORDS = 16;
+/** Goes between one result's records and the subjects of verdicts. */
+public final class RunSubjects {
+  private final RunReport report;
+  private final Result result;
+
+  /** The offices that an interim result has as of an earlier run. */
+  private final Set<String> behind;
+
+  /** The runs from its base on, oldest first. */
+  private final List<RunReport> earlier;
+
+  private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+
+  public RunSubjects(RunReport report, Result result) {
+    this(report, result, Set.of(), List.of());
+  }
+
+  private RunSubjects(
+      RunReport report, Result result, Set<String> behind, List<RunReport> earlier) {
+    this.report = report;
+    this.result = result;
+    this.behind = behind;
+    this.earlier = earlier;
+  }
+
+  static RunSubjects ofInterim(InterimReport interim, Result result, RunLog log) {
+    List<RunReport> earlier =
+        log.read(
+            state ->
+                Stream.concat(
+                        state.runs().latestComplete().stream(), state.runs().running().stream())
+                    .filter(it -> it.run() < interim.facts().run())
+                    .toList());
+    return new RunSubjects(interim.report(), result, interim.facts().behind().keySet(), earlier);
+  }
 
   /** Oldest first, less those that no voter has any more. */
   public static List<RunSubjects> ofKept(RunLog log, ResultStore results)
@@ -32,6 +72,14 @@ public record RunSubjects(RunReport report, Result result) {
           .ifPresent(result -> runs.add(new RunSubjects(run, result)));
     }
     return runs;
+  }
+
+  public RunReport report() {
+    return report;
+  }
+
+  public Result result() {
+    return result;
   }
 
   /** The incarnation counts because sequence numbers can repeat after an accepted loss. */
@@ -47,68 +95,73 @@ public record RunSubjects(RunReport report, Result result) {
     return new Subject(Subject.keyOf(table.rule(records[0]), hashes), records, versions);
   }
 
-  /** The pair or cluster that has just the history's rule, offices and ids. */
-  public Optional<Subject> find(VerdictHistory history) {
-    return findUnder(history.rule(), history);
+  /**
+   * For each office of a pair or cluster, the cutoff as of which the result has its records there.
+   * An interim result pairs an office that is behind with others' records as they were then, which
+   * may have changed since. A version has its tokens at the first cutoff that includes it.
+   */
+  public Map<String, Position> cutoffs(int... records) {
+    return shares(records).stream()
+        .collect(Collectors.toMap(Fact.Share::office, Fact.Share::cutoff));
   }
 
-  Optional<Subject> findUnder(String rule, VerdictHistory history) {
-    return findIn(new RecordFinder(result.segments().all()).ofRule(rule), history);
-  }
-
-  Optional<Subject> find(VerdictHistory history, RecordFinder finder) {
-    return findIn(finder.ofRule(history.rule()), history);
-  }
-
-  private Optional<Subject> findIn(RecordFinder finder, VerdictHistory history) {
-    Subject.Name name = history.names().getFirst();
-    int first = finder.withId(name.office(), StoredIds.of(name.id()));
-    return first == RecordTable.ABSENT ? Optional.empty() : findFrom(first, history);
-  }
-
-  /** Like {@link #find} for each, in no order. Going segment by segment keeps its index cached. */
-  List<Subject> findAll(List<VerdictHistory> histories) {
-    List<byte[]> ids =
-        histories.stream().map(it -> StoredIds.of(it.names().getFirst().id())).toList();
-    return result.segments().all().parallelStream()
-        .<Subject>mapMulti(
-            (segment, found) -> {
-              RecordFinder finder = new RecordFinder(List.of(segment));
-              for (int at = 0; at < ids.size(); at++) {
-                VerdictHistory history = histories.get(at);
-                int first = finder.withId(history.names().getFirst().office(), ids.get(at));
-                if (first != RecordTable.ABSENT && history.rule().equals(segment.rule())) {
-                  findFrom(first, history).ifPresent(found);
-                }
-              }
-            })
-        .toList();
-  }
-
-  /** Takes the run's record for the history's first name. */
-  Optional<Subject> findFrom(int first, VerdictHistory history) {
-    LiveSegment home = result.segments().ofRecord(first);
-    int cluster = home.clusters().of(first - home.firstRecord());
-    if (home.clusters().size(cluster) == history.size()) {
-      int[] members =
-          Arrays.stream(home.clusters().members(cluster))
-              .map(it -> home.firstRecord() + it)
-              .toArray();
-      return Optional.of(of(members)).filter(it -> history.isOfTheRecordsOf(it.key(), home.rule()));
-    } else if (history.size() > 2) {
-      return Optional.empty();
+  List<Fact.Share> shares(int[] records) {
+    SortedMap<String, Long> newest = new TreeMap<>();
+    for (int record : records) {
+      newest.merge(result.records().office(record), result.records().sequence(record), Math::max);
     }
-    Subject.Name other = history.names().getLast();
-    int second = new RecordFinder(List.of(home)).withId(other.office(), StoredIds.of(other.id()));
-    return second == RecordTable.ABSENT
-        ? Optional.empty()
-        : result
-            .score(first, second)
-            .map(_ -> of(Math.min(first, second), Math.max(first, second)));
+    boolean lags = !Collections.disjoint(behind, newest.keySet());
+    List<Fact.Share> shares = new ArrayList<>();
+    newest.forEach(
+        (office, sequence) ->
+            shares.add(
+                new Fact.Share(
+                    office,
+                    lags && !behind.contains(office)
+                        ? firstCutoffWith(office, sequence)
+                        : cutoff(office),
+                    sequence)));
+    return shares;
   }
 
-  List<Subject.Name> names(Subject subject) {
-    return Arrays.stream(subject.records()).limit(NAMED_RECORDS).mapToObj(this::name).toList();
+  Sighting sighting(int... records) {
+    return new Sighting(this, of(records));
+  }
+
+  /** The pair or cluster that has just the dossier's offices and ids, under a rule. */
+  Optional<Sighting> find(String rule, Dossier dossier) {
+    return findIn(finder(rule), dossier);
+  }
+
+  Optional<Sighting> find(LiveSegment segment, Dossier dossier) {
+    return findIn(new RecordFinder(List.of(segment)), dossier);
+  }
+
+  RecordFinder finder(String rule) {
+    return new RecordFinder(result.segments().all()).ofRule(rule);
+  }
+
+  long number() {
+    return report.run();
+  }
+
+  boolean isComplete() {
+    return report.published() != null;
+  }
+
+  /**
+   * Whether it has another's settings and offices, and none of those has accepted a loss between.
+   */
+  boolean hasTheTermsOf(RunSubjects other) {
+    return report.settings().equals(other.report.settings())
+        && report.cutoffs().keySet().equals(other.report.cutoffs().keySet())
+        && report.cutoffs().keySet().stream()
+            .allMatch(it -> incarnation(it) == other.incarnation(it));
+  }
+
+  Reading reading(String rule) {
+    return readings.computeIfAbsent(
+        rule, _ -> Reading.of(report.settings().ofRule(rule).orElseThrow()));
   }
 
   String rule(Subject subject) {
@@ -119,15 +172,53 @@ public record RunSubjects(RunReport report, Result result) {
     return new Subject.Name(result.records().office(record), result.records().id(record));
   }
 
-  long hash(int record) {
+  int incarnation(String office) {
+    return cutoff(office).incarnation();
+  }
+
+  /** An interim result may have two versions of a record. */
+  private Optional<Sighting> findIn(RecordFinder finder, Dossier dossier) {
+    return versions(finder, dossier.firstNames().getFirst())
+        .boxed()
+        .flatMap(first -> candidates(first, dossier))
+        .map(this::sighting)
+        .filter(it -> it.subject().key().records(it.rule()) == dossier.records())
+        .findFirst();
+  }
+
+  private Stream<int[]> candidates(int first, Dossier dossier) {
+    LiveSegment home = result.segments().ofRecord(first);
+    int cluster = home.clusters().of(first - home.firstRecord());
+    if (home.clusters().size(cluster) == dossier.size()) {
+      return Stream.of(
+          Arrays.stream(home.clusters().members(cluster))
+              .map(it -> home.firstRecord() + it)
+              .toArray());
+    }
+    return dossier.size() > 2
+        ? Stream.empty()
+        : versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
+            .filter(second -> result.score(first, second).isPresent())
+            .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
+  }
+
+  private static IntStream versions(RecordFinder finder, Subject.Name name) {
+    return Arrays.stream(finder.versionsOf(name.office(), StoredIds.of(name.id())));
+  }
+
+  private long hash(int record) {
     return Subject.hash(result.records().office(record), result.records().storedId(record));
   }
 
-  Position cutoff(String office) {
-    return Objects.requireNonNull(report.cutoffs().get(office), office);
+  private Position firstCutoffWith(String office, long sequence) {
+    return earlier.stream()
+        .flatMap(run -> Stream.ofNullable(run.cutoffs().get(office)))
+        .filter(it -> it.incarnation() == incarnation(office) && it.sequence() >= sequence)
+        .findFirst()
+        .orElse(cutoff(office));
   }
 
-  int incarnation(String office) {
-    return cutoff(office).incarnation();
+  private Position cutoff(String office) {
+    return Objects.requireNonNull(report.cutoffs().get(office), office);
   }
 }

@@ -2,18 +2,19 @@ package nearjoin.cluster.verdicts;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.results.NumberColumn;
 import nearjoin.results.RecordTable;
 import nearjoin.results.query.OfficeCounts;
 import nearjoin.results.segment.LiveSegment;
@@ -25,160 +26,205 @@ import nearjoin.results.segment.RankedBits;
  */
 public final class SegmentVerdicts {
   /** The state before any cluster has been looked at. */
-  static final SegmentVerdicts UNKNOWN = uncounted(new BitSet(), new MarkedClusters(), new long[0]);
+  static final SegmentVerdicts UNKNOWN =
+      uncounted(new BitSet(), new MarkedClusters(), PairSet.EMPTY, PairSet.EMPTY);
 
   private final RankedBits live;
   private final MarkedClusters marks;
 
-  /**
-   * The pairs in larger clusters that are confirmed by themselves, ascending and in both
-   * directions. Each is a record in the high half, and its partner in the low.
-   */
-  private final long[] confirmedPairs;
+  /** The pairs in larger clusters that are confirmed by themselves. */
+  private final PairSet confirmedPairs;
 
-  private final OfficeCounts open;
-  private final OfficeCounts confirmedClusters;
-  private final int[] confirmed;
+  /** Those that give no finding, whatever their clusters' verdicts. */
+  private final PairSet exceptedPairs;
+
+  /** The clusters by what their own verdicts make of their records. */
+  private final Map<State, OfficeCounts> clusters;
+
+  /** The same counts by office, corrected for the verdicts on pairs. */
+  private final Map<State, int[]> records = new EnumMap<>(State.class);
+
+  /** What the verdicts make of a record. */
+  public enum State {
+    /** It waits for an auditor. */
+    OPEN,
+    /** It has a finding. */
+    CONFIRMED,
+    /** Its cluster's verdict is not known yet. */
+    PENDING,
+    CLEARED
+  }
 
   private SegmentVerdicts(
       RankedBits live,
       MarkedClusters marks,
-      long[] confirmedPairs,
-      OfficeCounts open,
-      OfficeCounts confirmedClusters,
-      int[] confirmed) {
+      PairSet confirmedPairs,
+      PairSet exceptedPairs,
+      Map<State, OfficeCounts> clusters) {
     this.live = live;
     this.marks = marks;
     this.confirmedPairs = confirmedPairs;
-    this.open = open;
-    this.confirmedClusters = confirmedClusters;
-    this.confirmed = confirmed;
+    this.exceptedPairs = exceptedPairs;
+    this.clusters = clusters;
   }
 
   /** Its counts are made when it is first moved to a reader's run. */
   static SegmentVerdicts read(ByteReader in) {
-    return uncounted(BitSet.valueOf(in.bytes()), MarkedClusters.read(in), in.ascending());
+    return uncounted(
+        BitSet.valueOf(in.bytes()),
+        MarkedClusters.read(in),
+        new PairSet(in.ascending()),
+        new PairSet(in.ascending()));
   }
 
   void write(ByteWriter out) {
     marks.write(out.bytes(live.toBitSet().toByteArray()));
-    out.ascending(confirmedPairs);
+    out.ascending(confirmedPairs.sorted()).ascending(exceptedPairs.sorted());
   }
 
   /**
    * The state for a reader's run and view.
    *
-   * @param changed the segment's subjects whose verdicts may differ between this state's view and
-   *     the reader's
+   * @param changed the segment's subjects that may stand otherwise in the reader's view than in
+   *     this state's
    */
-  SegmentVerdicts movedTo(VerdictReader reader, LiveSegment segment, List<Subject> changed) {
-    BitSet stale = new BitSet();
-    List<VerdictReader.Applied> applied = new ArrayList<>();
-    LongHashSet stalePairs = new LongHashSet();
-    for (Subject subject : changed) {
-      if (live.contains(clusterOf(segment, subject.records()))) {
-        if (isWholeCluster(segment, subject.records())) {
-          stale.set(clusterOf(segment, subject.records()));
-        } else {
-          stalePairs.addAll(bothWays(segment, subject.records()));
-        }
-        Verdict verdict = reader.view().history(subject.key()).on(subject);
-        if (verdict != null) {
-          applied.add(new VerdictReader.Applied(subject.records(), verdict));
-        }
-      }
-    }
+  SegmentVerdicts movedTo(
+      VerdictReader reader, LiveSegment segment, List<VerdictReader.Applied> changed) {
+    List<VerdictReader.Applied> known =
+        changed.stream().filter(it -> live.contains(clusterOf(segment, it.records()))).toList();
     // Only the same result has the very same set.
-    if (stale.isEmpty() && stalePairs.isEmpty() && live.equals(segment.live())) {
+    if (known.isEmpty() && live.equals(segment.live())) {
       return this;
+    }
+    BitSet stale = live.toBitSet();
+    stale.andNot(segment.live().toBitSet());
+    LongHashSet stalePairs = new LongHashSet();
+    for (VerdictReader.Applied subject : known) {
+      if (isWholeCluster(segment, subject.records())) {
+        stale.set(clusterOf(segment, subject.records()));
+      } else {
+        stalePairs.addAll(bothWays(segment, subject.records()));
+      }
     }
     BitSet arrived = segment.live().toBitSet();
     arrived.andNot(live.toBitSet());
-    BitSet gone = live.toBitSet();
-    gone.andNot(segment.live().toBitSet());
-    stale.or(gone);
     return rebuilt(
         segment,
         marks.without(stale),
-        Arrays.stream(confirmedPairs)
-            .filter(pair -> !stalePairs.contains(pair) && segment.isLive(recordOf(pair))),
-        Stream.concat(applied.stream(), reader.within(segment, arrived)));
+        pair -> !stalePairs.contains(pair) && segment.isLive(PairSet.recordOf(pair)),
+        Stream.concat(
+            known.stream().filter(it -> !it.standing().equals(Standing.NONE)),
+            reader.within(segment, arrived)));
   }
 
-  /** How many of an office's records are in clusters that are neither confirmed nor cleared. */
-  public int open(LiveSegment segment, String office) {
-    return countOf(segment, office, open.byOffice());
+  /** How many of an office's records are in a state, other than cleared. */
+  public int count(LiveSegment segment, String office, State state) {
+    int number = segment.records().numberOf(office);
+    return number == RecordTable.ABSENT ? 0 : Objects.requireNonNull(records.get(state))[number];
   }
 
-  /** How many of an office's records are in a confirmed cluster or pair. */
-  public int confirmed(LiveSegment segment, String office) {
-    return countOf(segment, office, confirmed);
-  }
-
-  /** The result's numbers for the records that {@link #confirmed} counts, ascending. */
+  /** The result's numbers for an office's confirmed records, ascending. */
   public int[] confirmedRecords(LiveSegment segment, String office) {
-    int from = segment.records().start(office);
-    int to = segment.records().end(office);
-
-    BitSet inPairs = new BitSet();
-    for (int at = firstPairFrom(from), end = firstPairFrom(to); at < end; at++) {
-      inPairs.set(recordOf(confirmedPairs[at]) - from);
-    }
-    return IntStream.range(from, to)
-        .filter(
-            it ->
-                inPairs.get(it - from)
-                    || confirmedClusters.clusters().get(segment.clusters().of(it)))
+    return IntStream.range(segment.records().start(office), segment.records().end(office))
         .map(it -> segment.firstRecord() + it)
+        .filter(it -> stateOf(segment, it) == State.CONFIRMED)
         .toArray();
   }
 
   /** A partner with which a record of a larger cluster is confirmed, in the result's numbers. */
   public OptionalInt confirmedPartner(LiveSegment segment, int record) {
-    int at = firstPairFrom(record - segment.firstRecord());
-    return at < firstPairFrom(record - segment.firstRecord() + 1)
-        ? OptionalInt.of(segment.firstRecord() + (int) confirmedPairs[at])
-        : OptionalInt.empty();
+    return confirmedPairs.firstPartner(record - segment.firstRecord()).stream()
+        .map(it -> segment.firstRecord() + it)
+        .findFirst();
+  }
+
+  /** Whether a pair of a larger cluster gives no finding. It takes the result's numbers. */
+  public boolean isExcepted(LiveSegment segment, int a, int b) {
+    return exceptedPairs.has(a - segment.firstRecord(), b - segment.firstRecord());
+  }
+
+  /** Takes the result's number for the record. */
+  State stateOf(LiveSegment segment, int number) {
+    int record = number - segment.firstRecord();
+    if (confirmedPairs.countOf(record) > 0) {
+      return State.CONFIRMED;
+    }
+    State ofCluster = stateOfCluster(segment.clusters().of(record));
+    return ofCluster == State.CONFIRMED
+            && exceptedPairs.countOf(record) == segment.segment().partnerCount(record)
+        ? State.CLEARED
+        : ofCluster;
   }
 
   BitSet having(Predicate<Mark> wanted) {
     return marks.having(wanted);
   }
 
-  private static SegmentVerdicts uncounted(BitSet live, MarkedClusters marks, long[] pairs) {
-    return new SegmentVerdicts(
-        new RankedBits(live), marks, pairs, OfficeCounts.NONE, OfficeCounts.NONE, new int[0]);
+  private static SegmentVerdicts uncounted(
+      BitSet live, MarkedClusters marks, PairSet confirmed, PairSet excepted) {
+    return new SegmentVerdicts(new RankedBits(live), marks, confirmed, excepted, Map.of());
   }
 
   private SegmentVerdicts rebuilt(
       LiveSegment segment,
       MarkedClusters newMarks,
-      LongStream keptPairs,
+      LongPredicate pairStays,
       Stream<VerdictReader.Applied> verdicts) {
-    LongArrayList pairs = LongArrayList.from(keptPairs.toArray());
+    LongArrayList confirmed = new LongArrayList();
+    LongArrayList excepted = new LongArrayList();
     verdicts.forEach(
         it -> {
           if (isWholeCluster(segment, it.records())) {
-            newMarks.add(clusterOf(segment, it.records()), it.verdict());
-          } else if (it.verdict().finding() == Verdict.Finding.DUPLICATE) {
-            pairs.add(bothWays(segment, it.records()));
+            newMarks.add(clusterOf(segment, it.records()), it.standing());
+          } else if (it.standing().finding() == Verdict.Finding.DUPLICATE) {
+            confirmed.add(bothWays(segment, it.records()));
+          } else if (it.standing().isAgainstADuplicate()) {
+            excepted.add(bothWays(segment, it.records()));
           }
         });
-    long[] sorted = pairs.toArray();
-    Arrays.sort(sorted);
-    OfficeCounts whole =
-        confirmedClusters.movedTo(
-            segment, newMarks.having(it -> it.finding() == Verdict.Finding.DUPLICATE));
-    int[] counts = whole.byOffice().clone();
-    for (int at = 0; at < sorted.length; at++) {
-      int record = recordOf(sorted[at]);
-      if ((at == 0 || record != recordOf(sorted[at - 1]))
-          && !whole.clusters().get(segment.clusters().of(record))) {
-        counts[segment.records().officeNumber(record)]++;
+    Map<State, OfficeCounts> counts = new EnumMap<>(State.class);
+    Map.of(
+            State.OPEN, undecided(segment, newMarks),
+            State.CONFIRMED, newMarks.having(it -> it.finding() == Verdict.Finding.DUPLICATE),
+            State.PENDING, newMarks.having(Mark::isPending))
+        .forEach(
+            (state, chosen) ->
+                counts.put(
+                    state,
+                    clusters.getOrDefault(state, OfficeCounts.NONE).movedTo(segment, chosen)));
+    SegmentVerdicts rebuilt =
+        new SegmentVerdicts(
+            segment.live(),
+            newMarks,
+            confirmedPairs.changed(pairStays, confirmed),
+            exceptedPairs.changed(pairStays, excepted),
+            counts);
+    rebuilt.countRecords(segment);
+    return rebuilt;
+  }
+
+  private void countRecords(LiveSegment segment) {
+    clusters.forEach((state, counts) -> records.put(state, counts.byOffice().clone()));
+    IntStream.concat(
+            confirmedPairs.records(),
+            exceptedPairs.records().filter(it -> confirmedPairs.countOf(it) == 0))
+        .forEach(
+            record -> {
+              int office = segment.records().officeNumber(record);
+              Optional.ofNullable(records.get(stateOfCluster(segment.clusters().of(record))))
+                  .ifPresent(it -> it[office]--);
+              Optional.ofNullable(records.get(stateOf(segment, segment.firstRecord() + record)))
+                  .ifPresent(it -> it[office]++);
+            });
+  }
+
+  private State stateOfCluster(int cluster) {
+    for (Map.Entry<State, OfficeCounts> some : clusters.entrySet()) {
+      if (some.getValue().clusters().get(cluster)) {
+        return some.getKey();
       }
     }
-    OfficeCounts undecided = open.movedTo(segment, undecided(segment, newMarks));
-    return new SegmentVerdicts(segment.live(), newMarks, sorted, undecided, whole, counts);
+    return State.CLEARED;
   }
 
   private static BitSet undecided(LiveSegment segment, MarkedClusters marks) {
@@ -186,7 +232,8 @@ public final class SegmentVerdicts {
     clusters.andNot(
         marks.having(
             it ->
-                it.finding() == Verdict.Finding.DUPLICATE
+                it.isPending()
+                    || it.finding() == Verdict.Finding.DUPLICATE
                     || it.finding() == Verdict.Finding.DISTINCT));
     segment.clusters().ranges().stream()
         .filter(range -> range.size() < 2)
@@ -194,24 +241,8 @@ public final class SegmentVerdicts {
     return clusters;
   }
 
-  private static int countOf(LiveSegment segment, String office, int[] byOffice) {
-    int number = segment.records().numberOf(office);
-    return number == RecordTable.ABSENT ? 0 : byOffice[number];
-  }
-
-  private int firstPairFrom(int record) {
-    return NumberColumn.firstAtLeast(
-        record, confirmedPairs.length, at -> recordOf(confirmedPairs[at]));
-  }
-
-  private static int recordOf(long pair) {
-    return (int) (pair >>> Integer.SIZE);
-  }
-
   private static long[] bothWays(LiveSegment segment, int[] pair) {
-    long a = (long) pair[0] - segment.firstRecord();
-    long b = (long) pair[1] - segment.firstRecord();
-    return new long[] {a << Integer.SIZE | b, b << Integer.SIZE | a};
+    return PairSet.bothWays(pair[0] - segment.firstRecord(), pair[1] - segment.firstRecord());
   }
 
   private static int clusterOf(LiveSegment segment, int[] subject) {

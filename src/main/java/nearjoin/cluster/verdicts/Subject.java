@@ -3,6 +3,9 @@ package nearjoin.cluster.verdicts;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.Comparator;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
 import nearjoin.results.PairChecksum;
 import nearjoin.results.StoredIds;
@@ -24,15 +27,37 @@ public record Subject(Key key, int[] records, long versions) {
    * @param all a hash of them all
    */
   public record Key(long anchor, long all) {
-    /** Each {@code all} is the records' hash times an odd number for the rule. */
-    boolean isOfSameRecords(String rule, Key other, String otherRule) {
-      return anchor == other.anchor
-          && all * PairChecksum.ofRule(otherRule) == other.all * PairChecksum.ofRule(rule);
+    /**
+     * Equal for the same records under all rules: {@code all} is this times the rule's odd number.
+     */
+    long records(String rule) {
+      long factor = PairChecksum.ofRule(rule);
+      long inverse = factor;
+      // Newton's method: the factor is its own inverse in 3 bits, and each step doubles them.
+      for (int step = 0; step < 5; step++) {
+        inverse *= 2 - factor * inverse;
+      }
+      return all * inverse;
     }
   }
 
   /** A record, whatever its version. */
-  public record Name(String office, String id) {}
+  public record Name(String office, String id) {
+    static final Comparator<Name> ORDER =
+        Comparator.comparing(Name::office).thenComparing(Name::id);
+
+    static Name read(ByteReader in) {
+      return new Name(in.text(), StoredIds.text(in.bytes()));
+    }
+
+    void write(ByteWriter out) {
+      out.text(office).bytes(StoredIds.of(id));
+    }
+
+    long hash() {
+      return Subject.hash(office, StoredIds.of(id));
+    }
+  }
 
   static long hash(String office, byte[] storedId) {
     return hash(hashOfOffice(office), storedId);
@@ -51,9 +76,7 @@ public record Subject(Key key, int[] records, long versions) {
   }
 
   public static Key keyOf(String rule, Name... names) {
-    return keyOf(
-        rule,
-        Arrays.stream(names).mapToLong(it -> hash(it.office(), StoredIds.of(it.id()))).toArray());
+    return keyOf(rule, Arrays.stream(names).mapToLong(Name::hash).toArray());
   }
 
   static Key keyOf(String rule, long[] hashes) {

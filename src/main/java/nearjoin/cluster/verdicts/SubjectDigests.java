@@ -8,101 +8,88 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
 import nearjoin.records.store.Position;
-import nearjoin.records.tokens.MatchSettings;
 
-/** Collects subjects, and asks each office once a run for the token digests of their records. */
+/**
+ * Digests of subjects' tokens, from their offices. What is wanted and not yet known is collected,
+ * so that each office is asked once for many subjects.
+ */
 final class SubjectDigests {
   private final StoreContext context;
-  private final MatchSettings settings;
 
-  /** Ids by office and reading. */
-  private final Map<String, Map<Reading, Set<String>>> wanted = new HashMap<>();
+  /** Ids by office and question. */
+  private final Map<String, Map<Question, Set<String>>> wanted = new ConcurrentHashMap<>();
 
   private final Map<Version, Long> digests = new ConcurrentHashMap<>();
 
-  private record Reading(Position cutoff, MatchSettings rule) {}
+  private record Question(Position cutoff, Reading reading) {}
 
-  private record Version(Subject.Name name, Reading reading) {}
+  private record Version(Subject.Name name, Question question) {}
 
-  /** Old and new versions are both read under these settings, so changing them lapses nothing. */
-  SubjectDigests(StoreContext context, MatchSettings settings) {
+  SubjectDigests(StoreContext context) {
     this.context = context;
-    this.settings = settings;
   }
 
-  void want(VerdictCarrier.Sighting sighting) {
-    MatchSettings rule = ruleOf(sighting);
-    for (int record : sighting.subject().records()) {
-      Version version = version(sighting.run(), record, rule);
-      wanted
-          .computeIfAbsent(version.name().office(), _ -> new HashMap<>())
-          .computeIfAbsent(version.reading(), _ -> new TreeSet<>())
-          .add(version.name().id());
-    }
-  }
-
-  /** Passes over the absent offices, and adds those that do not answer. */
-  void ask(Set<String> absent) throws InterruptedException {
-    List<String> offices =
-        wanted.keySet().stream().filter(office -> !absent.contains(office)).toList();
-    absent.addAll(Parallel.askEach(offices, this::ask).failures().keySet());
-  }
-
-  /** Empty if an office has not answered, and unknown if one cannot tell. */
-  OptionalLong of(VerdictCarrier.Sighting sighting) {
-    MatchSettings rule = ruleOf(sighting);
+  /** Empty until the offices have answered, and {@link TokenDigests#UNKNOWN} if one cannot tell. */
+  OptionalLong of(List<Subject.Name> names, List<Fact.Share> shares, Reading reading) {
+    Map<String, Question> questions = new HashMap<>();
+    shares.forEach(it -> questions.put(it.office(), new Question(it.cutoff(), reading)));
     long sum = 0;
     boolean unknown = false;
-    for (int record : sighting.subject().records()) {
-      Long digest = digests.get(version(sighting.run(), record, rule));
+    boolean waits = false;
+    for (Subject.Name name : names) {
+      Question question = Objects.requireNonNull(questions.get(name.office()));
+      Long digest = digests.get(new Version(name, question));
       if (digest == null) {
-        return OptionalLong.empty();
+        waits = true;
+        wanted
+            .computeIfAbsent(name.office(), _ -> new ConcurrentHashMap<>())
+            .computeIfAbsent(question, _ -> ConcurrentHashMap.newKeySet())
+            .add(name.id());
+      } else {
+        unknown |= digest == TokenDigests.UNKNOWN;
+        sum += Hashes.mix(name.hash() ^ digest);
       }
-      unknown |= digest == TokenDigests.UNKNOWN;
-      sum += Hashes.mix(sighting.run().hash(record) ^ digest);
     }
-    return OptionalLong.of(unknown ? TokenDigests.UNKNOWN : sum | 1);
+    return waits ? OptionalLong.empty() : OptionalLong.of(unknown ? TokenDigests.UNKNOWN : sum | 1);
+  }
+
+  /**
+   * Asks for what is wanted. It passes over the absent offices, and adds those that do not answer.
+   *
+   * @return whether any has answered
+   */
+  boolean ask(Set<String> absent) throws InterruptedException {
+    List<String> offices = wanted.keySet().stream().filter(it -> !absent.contains(it)).toList();
+    Replies<Nothing> replies = Parallel.askEach(offices, this::ask);
+    absent.addAll(replies.failures().keySet());
+    wanted.clear();
+    return !replies.answers().isEmpty();
   }
 
   private Nothing ask(String office) throws InterruptedException {
     boolean retired = !context.log().read(state -> state.roster().hasMember(office));
-    for (Map.Entry<Reading, Set<String>> ids :
+    for (Map.Entry<Question, Set<String>> ids :
         Objects.requireNonNull(wanted.get(office)).entrySet()) {
-      TokenDigests question =
+      Question question = ids.getKey();
+      TokenDigests call =
           new TokenDigests(
-              ids.getKey().rule(), List.of(ids.getKey().cutoff()), List.copyOf(ids.getValue()));
-      Map<String, long[]> answers = retired ? Map.of() : question.ask(context, office);
+              question.reading().settings(),
+              List.of(question.cutoff()),
+              ids.getValue().stream().sorted().toList());
+      Map<String, long[]> answers = retired ? Map.of() : call.ask(context, office);
       for (String id : ids.getValue()) {
         long digest = answers.getOrDefault(id, new long[] {TokenDigests.UNKNOWN})[0];
-        digests.put(new Version(new Subject.Name(office, id), ids.getKey()), digest);
+        digests.put(new Version(new Subject.Name(office, id), question), digest);
       }
     }
     return NOTHING;
-  }
-
-  /**
-   * A rule that has been removed is read as it was, in case it comes back. What a rule covers is no
-   * part of the tokens that were judged.
-   */
-  private MatchSettings ruleOf(VerdictCarrier.Sighting sighting) {
-    String rule = sighting.rule();
-    return settings
-        .ofRule(rule)
-        .or(() -> sighting.run().report().settings().ofRule(rule))
-        .orElseThrow()
-        .withoutCoverage();
-  }
-
-  private static Version version(RunSubjects run, int record, MatchSettings rule) {
-    Subject.Name name = run.name(record);
-    return new Version(name, new Reading(run.cutoff(name.office()), rule));
   }
 }

@@ -4,80 +4,97 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
-import nearjoin.results.segment.RecordFinder;
 import nearjoin.results.segment.Segments;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the verdicts that do not hold in the latest run as they stand. It goes through the run's
- * new clusters, where each subject is at hand. A verdict that it does not meet there, and whose
- * cluster has gone, has no subject any more. So it never searches all segments for a record.
+ * Finds the dossiers on which a new result may bear. It goes through the result's new clusters,
+ * where each subject is at hand. A dossier that it does not meet there, and whose cluster has gone,
+ * has no subject any more. So it never searches all segments for a record.
  */
 final class UncarriedVerdicts {
   private final VerdictView view;
-  private final RunSubjects latest;
+  private final RunSubjects run;
 
-  /** By serial number, the events of the histories that the new clusters have. */
+  /** By serial number, the events of the dossiers whose subjects the new clusters have. */
   private final boolean[] met;
 
-  private UncarriedVerdicts(VerdictView view, RunSubjects latest) {
+  private UncarriedVerdicts(VerdictView view, RunSubjects run) {
     this.view = view;
-    this.latest = latest;
+    this.run = run;
     met = new boolean[Math.toIntExact(view.serial() + 1)];
   }
 
   /**
-   * Their anchors, each once.
+   * Their anchors.
    *
-   * @param before the result in which all verdicts held or had lapsed, or an empty one
+   * @param before a complete run that has been looked at, if there is one
    */
-  static long[] anchors(VerdictView view, RunSubjects latest, Result before) {
-    UncarriedVerdicts search = new UncarriedVerdicts(view, latest);
-    long[] present = search.inNewClusters(before.segments());
-    long[] gone = search.withoutSubject(before.segments());
-    return VerdictView.distinct(LongStream.concat(Arrays.stream(present), Arrays.stream(gone)));
+  static long[] anchors(VerdictView view, RunSubjects run, @Nullable RunSubjects before) {
+    UncarriedVerdicts search = new UncarriedVerdicts(view, run);
+    boolean comparable = before != null && run.hasTheTermsOf(before);
+    Segments earlier = (before != null && comparable ? before.result() : Result.EMPTY).segments();
+    long[] present = search.inNewClusters(earlier);
+    Stream<Dossier> gone = run.isComplete() ? search.withoutSubject(earlier) : Stream.empty();
+    // Under other terms, a confirmation that has lapsed may lose its last matches.
+    Predicate<Word> concerned =
+        it ->
+            it.verdict() != null
+                && (it.lapse().isEmpty() || (before != null && !comparable && it.confirms()));
+    return LongStream.concat(
+            Arrays.stream(present),
+            gone.filter(it -> it.standing().stream().anyMatch(concerned))
+                .mapToLong(Dossier::anchor))
+        .toArray();
   }
 
   private long[] inNewClusters(Segments before) {
-    Segments now = latest.result().segments();
+    Segments now = run.result().segments();
     List<BitSet> arrived = now.clustersNotIn(before);
     return now.all().parallelStream()
         .flatMapToLong(
-            segment -> {
-              RecordFinder finder = new RecordFinder(List.of(segment));
-              return view.within(segment, arrived.get(segment.place()))
-                  .filter(
-                      history -> !meet(history).uncarried(latest.find(history, finder)).isEmpty())
-                  .mapToLong(history -> history.key().anchor());
-            })
+            segment ->
+                view.within(segment, arrived.get(segment.place()))
+                    .filter(
+                        dossier ->
+                            run.find(segment, dossier)
+                                .filter(it -> !isSettled(dossier, it))
+                                .isPresent())
+                    .mapToLong(Dossier::anchor))
         .toArray();
   }
 
-  private long[] withoutSubject(Segments before) {
-    Segments now = latest.result().segments();
+  /** Another rule may lack the subject, so it is met only if all its words count under this one. */
+  private boolean isSettled(Dossier dossier, Sighting sighting) {
+    Words words = dossier.on(sighting);
+    long versions = sighting.subject().versions();
+    if (words.areAllOfTheirDossier()) {
+      dossier.events().forEach(it -> met[(int) it.serial()] = true);
+    }
+    return words.standing().stream()
+        .allMatch(
+            it ->
+                it.lapse().isEmpty()
+                    && it.isAnnouncedOn(versions)
+                    && it.fit(sighting) == Word.Fit.HOLDS);
+  }
+
+  private Stream<Dossier> withoutSubject(Segments before) {
+    Segments now = run.result().segments();
     List<BitSet> gone = before.clustersNotIn(now);
-    boolean sharesNothing = Collections.disjoint(identities(before), identities(now));
-    Stream<VerdictHistory> histories =
-        sharesNothing
+    Stream<Dossier> dossiers =
+        Collections.disjoint(identities(before), identities(now))
             ? view.withEvents(serial -> !met[(int) serial]).parallel()
             : before.all().parallelStream().flatMap(it -> view.within(it, gone.get(it.place())));
-    return histories
-        .filter(history -> !met[(int) history.events().getFirst().serial()])
-        .filter(history -> !history.uncarried(Optional.empty()).isEmpty())
-        .mapToLong(history -> history.key().anchor())
-        .toArray();
+    return dossiers.filter(it -> !met[(int) it.events().findFirst().orElseThrow().serial()]);
   }
 
   private static List<List<String>> identities(Segments segments) {
     return segments.all().stream().map(LiveSegment::identity).toList();
-  }
-
-  private VerdictHistory meet(VerdictHistory history) {
-    history.events().forEach(event -> met[(int) event.serial()] = true);
-    return history;
   }
 }

@@ -48,6 +48,10 @@ public record Verdict(
     at = at.truncatedTo(ChronoUnit.SECONDS);
   }
 
+  public boolean differsOnlyInAssigneeFrom(@Nullable Verdict other) {
+    return other != null && equals(other.assignedTo(assignee));
+  }
+
   /** Whether the same auditor said the same, at any time. */
   boolean saysTheSameAs(@Nullable Verdict other) {
     return other != null
@@ -61,8 +65,8 @@ public record Verdict(
         : new Verdict(finding, note, by, at, run, earlier.assignee);
   }
 
-  Verdict inRun(long other) {
-    return new Verdict(finding, note, by, at, other, assignee);
+  Verdict assignedTo(@Nullable String other) {
+    return new Verdict(finding, note, by, at, run, other);
   }
 
   private static void requireAtMost(String what, String text, int characters) {

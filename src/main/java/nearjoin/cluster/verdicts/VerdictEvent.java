@@ -2,24 +2,28 @@ package nearjoin.cluster.verdicts;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.tokens.Rule;
-import nearjoin.results.StoredIds;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that happened to a subject's verdict. Its bytes are {@code key.all} (8), {@code
- * key.anchor} (8), the kind, {@code versions} (8), and then the other fields in order. The rule is
- * left out if it is empty.
+ * key.anchor} (8), the kind, {@code versions} (8), and then the other fields in order. Without
+ * facts, an empty rule is left out. Release 0.4.0 writes no facts, and passes over them.
  *
  * @param size how many records the subject has
  * @param names its first records. Like the rule, only an auditor's write has them
  * @param versions those of the {@link Subject} as the event found it
- * @param detail if carried, the versions that it came from. If lapsed, a digest of the tokens on
- *     which it was given
+ * @param detail if carried, the versions that it came from. If lapsed under 0.4.0, a digest of the
+ *     tokens on which it was given. If notes were erased, whether a record was too
  * @param by empty for what the voters did by themselves
  */
 public record VerdictEvent(
@@ -33,8 +37,12 @@ public record VerdictEvent(
     String by,
     Instant at,
     @Nullable Verdict verdict,
-    String rule) {
+    String rule,
+    List<Fact> facts) {
   static final int KIND_OFFSET = 2 * Long.BYTES;
+
+  /** The others of a larger cluster are in a {@link MemberList}. */
+  static final int NAMED_RECORDS = 16;
 
   /** Stored by their places here. */
   public enum Kind {
@@ -45,7 +53,7 @@ public record VerdictEvent(
     /** Given under a release that kept no history. It yields to any other on those versions. */
     @JsonProperty("imported")
     IMPORTED,
-    /** A run has the same tokens under other versions. */
+    /** A run has the same tokens, under other versions or again. See also {@link #isHidden}. */
     @JsonProperty("carried")
     CARRIED,
     /** A run no longer has the subject with those tokens. */
@@ -55,26 +63,108 @@ public record VerdictEvent(
     NOTES_ERASED
   }
 
-  /** An event on a subject as a run has it. */
+  /** An auditor's word on a subject as a result has it. Its basis comes before any other facts. */
   static VerdictEvent on(
-      RunSubjects run,
-      Subject subject,
+      Sighting sighting,
       Kind kind,
       String by,
       Instant at,
-      @Nullable Verdict verdict) {
+      @Nullable Verdict verdict,
+      Fact... more) {
+    Subject subject = sighting.subject();
     return new VerdictEvent(
         subject.key(),
         kind,
         subject.versions(),
         0,
         subject.records().length,
-        run.names(subject),
-        verdict == null ? run.report().run() : verdict.run(),
+        Arrays.stream(subject.records())
+            .limit(NAMED_RECORDS)
+            .mapToObj(sighting.run()::name)
+            .toList(),
+        verdict == null ? sighting.run().number() : verdict.run(),
         by,
         at,
         verdict,
-        run.rule(subject));
+        sighting.rule(),
+        Stream.concat(Stream.of(sighting.basis()), Arrays.stream(more)).toList());
+  }
+
+  /** One that only records a fact about the word on these versions. */
+  static VerdictEvent noting(Subject.Key key, long versions, long run, Fact fact) {
+    return new VerdictEvent(
+        key,
+        Kind.CARRIED,
+        versions,
+        0,
+        0,
+        List.of(),
+        run,
+        "",
+        Instant.EPOCH,
+        null,
+        Rule.NONE,
+        List.of(fact));
+  }
+
+  static VerdictEvent erasing(VerdictHistory history, long run, String by, boolean withARecord) {
+    return new VerdictEvent(
+        history.key(),
+        Kind.NOTES_ERASED,
+        0,
+        withARecord ? 1 : 0,
+        history.size(),
+        List.of(),
+        run,
+        by,
+        Instant.now(),
+        null,
+        Rule.NONE,
+        List.of());
+  }
+
+  /** Whether it only gave the subject an assignee, or took that away. */
+  public boolean isAnAssignment() {
+    return fact(Fact.Assigned.class).isPresent()
+        || (facts.isEmpty() && verdict != null && verdict.finding() == null);
+  }
+
+  /** For an assignment, {@link #by} is the author of the verdict that it repeats. */
+  public String doneBy() {
+    return fact(Fact.Assigned.class).map(Fact.Assigned::by).orElse(by);
+  }
+
+  public Instant doneAt() {
+    return fact(Fact.Assigned.class).map(Fact.Assigned::at).orElse(at);
+  }
+
+  /** For an assignment, {@link #run} is that of the verdict that it repeats. */
+  public long runOnShow() {
+    return fact(Fact.Basis.class).map(Fact.Basis::run).orElse(run);
+  }
+
+  /** Whether it begins a {@link Word}. */
+  boolean isAWord() {
+    return kind == Kind.GIVEN || kind == Kind.WITHDRAWN || kind == Kind.IMPORTED;
+  }
+
+  /** One that only records a fact is a carrying from no versions, which 0.4.0 takes for nothing. */
+  boolean isHidden() {
+    return kind == Kind.CARRIED && detail == 0;
+  }
+
+  boolean erasesARecord() {
+    return kind == Kind.NOTES_ERASED && detail != 0;
+  }
+
+  /** Whether a subject may stand otherwise after it, in some result. */
+  boolean bearsOnWhatHolds() {
+    return facts.isEmpty()
+        || !facts.stream().allMatch(it -> it instanceof Fact.Digest || it instanceof Fact.Excused);
+  }
+
+  <T extends Fact> Optional<T> fact(Class<T> type) {
+    return facts.stream().filter(type::isInstance).map(type::cast).findFirst();
   }
 
   VerdictEvent withoutNote() {
@@ -82,20 +172,42 @@ public record VerdictEvent(
         verdict == null
             ? null
             : new Verdict(verdict.finding(), "", by, at, run, verdict.assignee());
-    return new VerdictEvent(key, kind, versions, detail, size, names, run, by, at, blank, rule);
+    return new VerdictEvent(
+        key, kind, versions, detail, size, names, run, by, at, blank, rule, facts);
+  }
+
+  /** A digest would confirm a guess at an erased record's words. */
+  VerdictEvent withoutDigest() {
+    return new VerdictEvent(
+        key,
+        kind,
+        versions,
+        kind == Kind.LAPSED ? TokenDigests.UNKNOWN : detail,
+        size,
+        names,
+        run,
+        by,
+        at,
+        verdict,
+        rule,
+        facts.stream().filter(it -> !(it instanceof Fact.Digest)).toList());
   }
 
   @SuppressWarnings("EnumOrdinal")
   byte[] encode() {
     ByteWriter out = new ByteWriter().fixed(key.all(), Long.BYTES).fixed(key.anchor(), Long.BYTES);
     out.number(kind.ordinal()).fixed(versions, Long.BYTES).number(detail).number(size);
-    out.list(names, name -> out.text(name.office()).bytes(StoredIds.of(name.id())));
+    out.list(names, name -> name.write(out));
     out.number(run).text(by).number(at.getEpochSecond()).flag(verdict != null);
     if (verdict != null) {
       out.number(verdict.finding() == null ? 0 : 1 + verdict.finding().ordinal());
       out.text(verdict.note()).text(Objects.requireNonNullElse(verdict.assignee(), ""));
     }
-    return (rule.isEmpty() ? out : out.text(rule)).toBytes();
+    if (!rule.isEmpty() || !facts.isEmpty()) {
+      out.text(rule);
+    }
+    facts.forEach(fact -> fact.write(out));
+    return out.toBytes();
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -106,11 +218,10 @@ public record VerdictEvent(
     long versions = in.fixed(Long.BYTES);
     long detail = in.number();
     int size = in.smallNumber();
-    List<Subject.Name> names =
-        in.list(() -> new Subject.Name(in.text(), StoredIds.text(in.bytes())));
+    List<Subject.Name> names = in.list(() -> Subject.Name.read(in));
     long run = in.number();
     String by = in.text();
-    Instant at = Instant.ofEpochSecond(Math.clamp(in.number(), 0, Instant.MAX.getEpochSecond()));
+    Instant at = readTime(in);
     Verdict verdict = null;
     if (in.flag()) {
       int finding = in.below(1 + Verdict.Finding.values().length);
@@ -124,7 +235,16 @@ public record VerdictEvent(
               in.text());
     }
     String rule = in.remaining() > 0 ? in.text() : Rule.NONE;
-    return new VerdictEvent(key, kind, versions, detail, size, names, run, by, at, verdict, rule);
+    List<Fact> facts = new ArrayList<>();
+    while (in.remaining() > 0) {
+      facts.add(Fact.read(in));
+    }
+    return new VerdictEvent(
+        key, kind, versions, detail, size, names, run, by, at, verdict, rule, facts);
+  }
+
+  static Instant readTime(ByteReader in) {
+    return Instant.ofEpochSecond(Math.clamp(in.number(), 0, Instant.MAX.getEpochSecond()));
   }
 
   static Subject.Key readKey(ByteReader in) {

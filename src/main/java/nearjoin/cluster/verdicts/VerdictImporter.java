@@ -76,8 +76,7 @@ record VerdictImporter(VerdictStore store) {
         .map(
             records ->
                 VerdictEvent.on(
-                        run,
-                        run.of(records),
+                        run.sighting(records),
                         VerdictEvent.Kind.IMPORTED,
                         verdict.by(),
                         verdict.at(),

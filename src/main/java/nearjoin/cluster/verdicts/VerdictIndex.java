@@ -26,9 +26,9 @@ final class VerdictIndex {
 
   private final SavedIndex saved;
 
-  private record Key(long run, String digest) {}
+  private record Key(long run, String digest, long context) {}
 
-  private record Slot(LatestState<RunVerdicts> verdicts, LatestState<FixedRecords> fixed) {}
+  private record Slot(LatestState<RunVerdicts> verdicts, LatestState<FormerFindings> former) {}
 
   VerdictIndex(SavedIndex saved) {
     this.saved = saved;
@@ -39,11 +39,11 @@ final class VerdictIndex {
   }
 
   Indexed<RunVerdicts> verdicts(VerdictReader reader) throws InterruptedException {
-    return slotOf(reader.run()).verdicts().forReader(reader, this::move);
+    return slotOf(reader).verdicts().forReader(reader, this::move);
   }
 
-  Indexed<FixedRecords> fixed(VerdictReader reader) throws InterruptedException {
-    return slotOf(reader.run()).fixed().forReader(reader, VerdictIndex::moveFixed);
+  Indexed<FormerFindings> formerFindings(VerdictReader reader) throws InterruptedException {
+    return slotOf(reader).former().forReader(reader, this::moveFormer);
   }
 
   private RunVerdicts move(VerdictReader reader, @Nullable RunVerdicts known)
@@ -52,7 +52,7 @@ final class VerdictIndex {
         known != null
             ? known
             : Objects.requireNonNullElseGet(lastMade, () -> saved.load(reader.view()));
-    Optional<List<VerdictHistory>> changed =
+    Optional<List<Dossier>> changed =
         from.bySegment().isEmpty() || from.serial() > reader.view().serial()
             ? Optional.empty()
             : changedSince(from.serial(), reader);
@@ -68,26 +68,27 @@ final class VerdictIndex {
     return moved;
   }
 
-  private static FixedRecords moveFixed(VerdictReader reader, @Nullable FixedRecords known)
+  private FormerFindings moveFormer(VerdictReader reader, @Nullable FormerFindings known)
       throws InterruptedException {
-    Optional<List<VerdictHistory>> changed =
+    RunVerdicts verdicts = verdicts(reader).index();
+    Optional<List<Dossier>> changed =
         known == null ? Optional.empty() : changedSince(known.serial(), reader);
     return known != null && changed.isPresent()
-        ? known.movedTo(reader, changed.get())
-        : ComputePool.apart(() -> FixedRecords.of(reader));
+        ? known.movedTo(reader, verdicts, changed.get())
+        : ComputePool.apart(() -> FormerFindings.of(reader, verdicts));
   }
 
   /** Empty if there are too many. */
-  private static Optional<List<VerdictHistory>> changedSince(long serial, VerdictReader reader) {
+  private static Optional<List<Dossier>> changedSince(long serial, VerdictReader reader) {
     return reader.view().serial() - serial > MOST_EVENTS
         ? Optional.empty()
         : Optional.of(reader.view().changedAfter(serial).parallel().toList());
   }
 
-  private synchronized Slot slotOf(RunSubjects run) {
+  private synchronized Slot slotOf(VerdictReader reader) {
     Slot slot =
         slots.computeIfAbsent(
-            new Key(run.report().run(), run.result().digest()),
+            new Key(reader.run().number(), reader.run().result().digest(), reader.context()),
             _ -> new Slot(new LatestState<>(), new LatestState<>()));
     if (slots.size() > RESULTS) {
       slots.pollFirstEntry();

@@ -63,7 +63,7 @@ final class VerdictIndexer implements AutoCloseable {
       VerdictReader reader =
           new VerdictReader(store, store.view(), new RunSubjects(run, result.get()));
       Indexed<RunVerdicts> marked = reader.index();
-      var _ = reader.fixed();
+      var _ = reader.formerFindings();
       store.index().saved().saveIfDue(marked);
     }
   }

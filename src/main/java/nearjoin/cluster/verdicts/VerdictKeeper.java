@@ -1,13 +1,9 @@
 package nearjoin.cluster.verdicts;
 
-import static nearjoin.cluster.log.Call.Nothing.NOTHING;
-
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Call.Nothing;
-import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
@@ -20,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's background work on verdicts. Every voter keeps its files in step with the run log. The
- * leader also files new events, and carries verdicts to each new run.
+ * leader also files new events, carries verdicts to each new result, and records their digests.
  */
 public final class VerdictKeeper implements AutoCloseable {
   private final VerdictStore store;
@@ -28,12 +24,14 @@ public final class VerdictKeeper implements AutoCloseable {
   private final RunLog log;
   private final BackgroundTask filing;
   private final BackgroundTask carrying;
+  private final BackgroundTask recording;
   private final VerdictIndexer indexer;
   private volatile long securedVersion = -1;
   private long filedSerial = -1;
 
   private long importedRun;
-  private @Nullable VerdictCarrier unfinished;
+  private final WhileLeading<VerdictCarrier> carrier;
+  private final WhileLeading<DigestRecorder> recorder;
 
   public VerdictKeeper(VerdictStore store, ResultStore results) {
     this.store = store;
@@ -43,9 +41,15 @@ public final class VerdictKeeper implements AutoCloseable {
     filing = new BackgroundTask(context.self() + " keeps verdicts", context.timing(), this::file);
     carrying =
         new BackgroundTask(context.self() + " carries verdicts", context.timing(), this::carry);
+    recording =
+        new BackgroundTask(
+            context.self() + " records what was judged", context.timing(), this::record);
+    carrier = new WhileLeading<>(log, () -> new VerdictCarrier(store, results));
+    recorder = new WhileLeading<>(log, () -> new DigestRecorder(store, results));
     indexer = new VerdictIndexer(store, results);
     filing.start();
     carrying.start();
+    recording.start();
   }
 
   /** Why this voter may lack verdicts, if it may. */
@@ -59,6 +63,7 @@ public final class VerdictKeeper implements AutoCloseable {
   @Override
   public void close() {
     indexer.close();
+    recording.close();
     carrying.close();
     filing.close();
   }
@@ -87,60 +92,67 @@ public final class VerdictKeeper implements AutoCloseable {
   }
 
   private boolean carry() throws InterruptedException {
-    long latest =
-        log.read(
-            state ->
-                state
-                    .runs()
-                    .latestComplete()
-                    .filter(_ -> VerdictStore.hasVerdicts(state))
-                    .map(RunReport::run)
-                    .orElse(0L));
-    if (latest == 0 || log.obstacle().isPresent()) {
-      return false;
-    }
-    if (log.leads() && (head().carriedRun() < latest || importedRun < latest)) {
-      Parallel.onPlatformThread(() -> carryTo(latest));
-    } else {
-      // It holds result files open.
-      unfinished = null;
+    Optional<VerdictCarrier> own = carrier.get();
+    if (own.isPresent()) {
+      importOldVerdicts();
+      requireNone(own.get().carry(), "Some verdicts wait for ");
     }
     return false;
   }
 
-  private Nothing carryTo(long latest) throws InterruptedException {
-    List<RunSubjects> kept = keptRuns();
-    if (kept.isEmpty() || kept.getFirst().report().run() != latest) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY, "Run " + latest + " is gone, or no longer the latest.");
+  private boolean record() throws InterruptedException {
+    Optional<DigestRecorder> own = recorder.get();
+    if (own.isPresent()) {
+      requireNone(own.get().record(), "The digests of some verdicts wait for ");
     }
-    for (RunSubjects run : importedRun < latest ? kept : List.<RunSubjects>of()) {
-      new VerdictImporter(store).importInto(run);
-    }
-    importedRun = latest;
-    VerdictView view = store.view();
-    if (view.head().carriedRun() < latest) {
-      VerdictCarrier carrier =
-          unfinished != null && unfinished.fits(kept, view)
-              ? unfinished
-              : new VerdictCarrier(store, kept, view);
-      unfinished = carrier;
-      Set<String> absent = carrier.carry();
-      unfinished = absent.isEmpty() ? null : carrier;
-      if (absent.isEmpty() || head().triedRun() < latest) {
-        log.append(new Entry.CarriedVerdicts(latest, view.serial(), absent.isEmpty()));
-      }
-      if (!absent.isEmpty()) {
-        throw new NearjoinException(
-            ErrorCode.UNREACHABLE, "Some verdicts wait for " + String.join(", ", absent) + ".");
-      }
-    }
-    return NOTHING;
+    return false;
   }
 
-  /** Newest first. */
-  private List<RunSubjects> keptRuns() throws InterruptedException {
-    return RunSubjects.ofKept(log, results).reversed();
+  private void importOldVerdicts() throws InterruptedException {
+    long latest =
+        log.read(
+            state ->
+                state.verdicts().isEmpty()
+                    ? 0
+                    : state.runs().latestComplete().map(RunReport::run).orElse(0L));
+    if (importedRun < latest) {
+      for (RunSubjects run : RunSubjects.ofKept(log, results).reversed()) {
+        new VerdictImporter(store).importInto(run);
+      }
+      importedRun = latest;
+    }
+  }
+
+  private static void requireNone(Set<String> absent, String what) {
+    if (!absent.isEmpty()) {
+      throw new NearjoinException(ErrorCode.UNREACHABLE, what + String.join(", ", absent) + ".");
+    }
+  }
+
+  /** A worker that remembers how far it has come. It begins anew if this voter's lead does. */
+  private static final class WhileLeading<T> {
+    private final RunLog log;
+    private final Supplier<T> maker;
+    private @Nullable T worker;
+    private long adoption;
+
+    WhileLeading(RunLog log, Supplier<T> maker) {
+      this.log = log;
+      this.maker = maker;
+    }
+
+    /** Empty also while there is no verdict. */
+    Optional<T> get() {
+      if (log.obstacle().isPresent() || !log.leads() || !log.read(VerdictStore::hasVerdicts)) {
+        worker = null;
+        return Optional.empty();
+      }
+      // Once another voter's state is adopted, a serial number may stand for another event.
+      long now = log.read(state -> state.reconciliation().lastAdopted());
+      worker = worker == null || now != adoption ? maker.get() : worker;
+      adoption = now;
+      return Optional.of(worker);
+    }
   }
 
   private VerdictLog.Head head() {

@@ -1,62 +1,63 @@
 package nearjoin.cluster.verdicts;
 
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.Stream;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.results.segment.LiveSegment;
-import nearjoin.results.segment.RecordFinder;
-import org.jspecify.annotations.Nullable;
 
 /** The verdicts that hold in one run, as of one moment. */
 public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects run) {
 
-  /** A verdict with the records that it is about, ascending. */
-  public record Applied(int[] records, Verdict verdict) {}
+  /** How some records stand, ascending. They have a verdict, or one is pending. */
+  public record Applied(int[] records, Standing standing) {}
 
-  /**
-   * A verdict whose subject has since been corrected, deleted or regrouped.
-   *
-   * @param records up to 16 of them
-   */
-  public record Lapsed(List<Subject.Name> records, int size, Verdict verdict, String rule) {}
-
-  public @Nullable Verdict on(int... records) {
+  public Standing on(int... records) {
     if (view.serial() == 0) {
-      return null;
+      return Standing.NONE;
     }
-    Subject subject = run.of(records);
-    return view.history(subject.key()).on(subject);
+    Sighting sighting = run.sighting(records);
+    return view.on(sighting).on(sighting);
+  }
+
+  public Words words(int... records) {
+    return view.on(run.sighting(records));
+  }
+
+  /** Also of two records that are no longer a pair. */
+  public Words words(String rule, Subject.Name a, Subject.Name b) {
+    return view.dossier(Subject.keyOf(rule, a, b), rule).under(rule, run.number());
   }
 
   /** In no order, and in bounded memory. */
   public Stream<Applied> all() {
-    return run.result().segments().all().stream().flatMap(this::within);
+    return run.result().segments().all().stream().flatMap(it -> within(it, it.live().toBitSet()));
   }
 
   /** Those on some of a segment's clusters, or on their pairs. */
   Stream<Applied> within(LiveSegment segment, BitSet clusters) {
-    RecordFinder finder = new RecordFinder(List.of(segment));
-    return view.within(segment, clusters)
-        .flatMap(
-            history ->
-                run.find(history, finder).stream()
-                    .flatMap(
-                        subject ->
-                            Stream.ofNullable(history.on(subject))
-                                .map(it -> new Applied(subject.records(), it))));
+    return in(segment, view.within(segment, clusters))
+        .filter(it -> !it.standing().equals(Standing.NONE));
   }
 
-  public Stream<Lapsed> lapsed() {
-    return view.withLapses()
-        .flatMap(
-            history ->
-                history
-                    .lapsedBy(run.report().run())
-                    .filter(_ -> run.find(history).map(history::on).isEmpty())
-                    .map(
-                        verdict ->
-                            new Lapsed(history.names(), history.size(), verdict, history.rule()))
-                    .stream());
+  /** The subjects that a segment has of some dossiers, however they stand. */
+  Stream<Applied> in(LiveSegment segment, Stream<Dossier> dossiers) {
+    return dossiers.flatMap(
+        dossier ->
+            run.find(segment, dossier).stream()
+                .map(it -> new Applied(it.subject().records(), dossier.on(it).on(it))));
+  }
+
+  /**
+   * Throws {@code NOT_READY} if the leader has yet to tell which verdicts have lapsed in this run.
+   */
+  public void requireLapsesKnown() {
+    if (view.serial() > 0 && view.head().triedRun() < run.number()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, "The verdicts are still being carried to run " + run.number() + ".");
+    }
   }
 
   /** For lists and counts by verdict. */
@@ -64,15 +65,32 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
     return store.index().verdicts(this);
   }
 
-  public Indexed<FixedRecords> fixed() throws InterruptedException {
-    return store.index().fixed(this);
+  public Indexed<FormerFindings> formerFindings() throws InterruptedException {
+    return store.index().formerFindings(this);
   }
 
   VerdictReader with(VerdictView other) {
     return new VerdictReader(store, other, run);
   }
 
-  Stream<Applied> within(LiveSegment segment) {
-    return within(segment, segment.live().toBitSet());
+  /** A hash of all that decides what holds on a segment's records, apart from the events. */
+  long context() {
+    ByteWriter out = new ByteWriter();
+    run.report()
+        .cutoffs()
+        .forEach(
+            (office, cutoff) -> {
+              if (cutoff.incarnation() != 0) {
+                out.text(office).number(cutoff.incarnation());
+              }
+            });
+    for (String rule : run.result().rules()) {
+      run.reading(rule).write(out.text(rule));
+      view.succession()
+          .scopeOf(rule, run.number())
+          .others()
+          .forEach((other, before) -> out.text(other).number(before));
+    }
+    return Hashes.digest(out.toBytes());
   }
 }

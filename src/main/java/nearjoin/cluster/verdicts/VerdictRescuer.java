@@ -31,7 +31,8 @@ record VerdictRescuer(VerdictStore store) {
       if (!isLacking(event, one.refused(), history)) {
         settled.add(one);
       } else if (agreed) {
-        VerdictEvent saved = hasErasedNote(event, history) ? event.withoutNote() : event;
+        VerdictEvent saved =
+            hasErasedNote(event, history) ? event.withoutNote().withoutDigest() : event;
         if (store.append(view, event.run(), List.of(saved)) == 0) {
           break;
         }
@@ -52,16 +53,16 @@ record VerdictRescuer(VerdictStore store) {
    * second as another lost a race with it.
    */
   private static boolean isLacking(VerdictEvent event, boolean refused, VerdictHistory history) {
-    byte[] bytes = event.withoutNote().encode();
+    byte[] bytes = event.withoutNote().withoutDigest().encode();
     return history.events().stream()
         .map(VerdictHistory.Numbered::event)
         .noneMatch(
             known ->
-                Arrays.equals(known.withoutNote().encode(), bytes)
+                Arrays.equals(known.withoutNote().withoutDigest().encode(), bytes)
                     || (isAWord(known)
                         && (refused
-                            ? !known.at().isBefore(event.at())
-                            : known.at().isAfter(event.at()))));
+                            ? !known.doneAt().isBefore(event.doneAt())
+                            : known.doneAt().isAfter(event.doneAt()))));
   }
 
   private static boolean isAWord(VerdictEvent event) {

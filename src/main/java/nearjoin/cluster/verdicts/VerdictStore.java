@@ -6,13 +6,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.JudgedResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.StoreContext;
@@ -20,8 +20,8 @@ import nearjoin.cluster.resultstore.Turns;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.format.PagedFile;
+import nearjoin.results.query.Result;
 import org.jspecify.annotations.Nullable;
 
 /** A voter's way to read and write verdicts. Safe for many threads. */
@@ -35,7 +35,7 @@ public final class VerdictStore {
   private final StoreContext context;
   private final VerdictFiles files;
   private volatile VerdictIndex index;
-  private final Map<Long, MatchSettings> settingsByRun = new ConcurrentHashMap<>();
+
   private final Turns viewing = new Turns();
   private @Nullable VerdictView view;
   private long viewedAdoption;
@@ -63,11 +63,14 @@ public final class VerdictStore {
               files.open(digest).ifPresent(open::add);
             }
           } while (open.size() < head.files().size());
+          List<RuleTimeline.Period> rules = context.log().read(LogState::rulePeriods);
           VerdictView last = view;
           if (last == null
+              || !last.succession().periods().equals(rules)
               || !last.head().equals(head)
               || !open.equals(last.files().stream().map(VerdictFile::file).toList())) {
-            last = new VerdictView(head, open.stream().map(VerdictFile::open).toList(), last);
+            last =
+                new VerdictView(head, open.stream().map(VerdictFile::open).toList(), rules, last);
             view = last;
           }
           return last;
@@ -77,9 +80,7 @@ public final class VerdictStore {
   /** The view, once the leader has carried the verdicts to a run or taken too long about it. */
   public VerdictView viewFor(long asked) throws InterruptedException {
     long run = carriedAs(asked);
-    while (context
-        .log()
-        .read(state -> hasVerdicts(state) && state.verdictLog().head().triedRun() < run)) {
+    while (isUntried(run)) {
       if (System.nanoTime() - endOfWait() < 0) {
         Thread.sleep(context.timing().pause().dividedBy(5));
       } else if (context
@@ -92,6 +93,10 @@ public final class VerdictStore {
       }
     }
     return view();
+  }
+
+  public RunSubjects subjectsOf(InterimReport interim, Result result) {
+    return RunSubjects.ofInterim(interim, result, context.log());
   }
 
   /** For a backup. Empty if the log has moved to other files. */
@@ -117,15 +122,23 @@ public final class VerdictStore {
     return append(read, run, events, null);
   }
 
+  /** The same for what the leader has found out, which is never late. */
+  void appendOwn(VerdictView read, List<VerdictEvent> events) throws InterruptedException {
+    append(read, Long.MAX_VALUE, events);
+  }
+
   /** The same for auditors' verdicts, which are refused if the result that they judge is gone. */
   int appendJudging(VerdictView read, RunSubjects run, List<VerdictEvent> events)
       throws InterruptedException {
-    JudgedResult judged = new JudgedResult(run.report().run(), run.result().digest());
+    // A result that 0.3.0 stored has another digest once it is opened than in the log.
+    JudgedResult judged =
+        new JudgedResult(
+            run.number(), run.isComplete() ? run.report().facts().digest() : run.result().digest());
     try {
       return append(read, judged.run(), events, judged);
     } catch (NearjoinException e) {
       // A client repeats such a request, and the repeat opens the result as it now is.
-      throw e.code() == ErrorCode.NOT_FOUND
+      throw e.code() == ErrorCode.NOT_FOUND && run.isComplete()
           ? new NearjoinException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()), e)
           : e;
     }
@@ -189,10 +202,10 @@ public final class VerdictStore {
     return index;
   }
 
-  /** Those of a run that has begun. They are remembered, as millions of verdicts may ask. */
-  MatchSettings settingsOf(long run) {
-    return settingsByRun.computeIfAbsent(
-        run, _ -> context.log().read(state -> state.runs().report(run).settings()));
+  private boolean isUntried(long run) {
+    return context
+        .log()
+        .read(state -> hasVerdicts(state) && state.verdictLog().head().triedRun() < run);
   }
 
   /** Once another voter's state is adopted, a serial number may stand for another event. */

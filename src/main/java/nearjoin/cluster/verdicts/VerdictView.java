@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.log.VerdictLog;
 import nearjoin.common.codec.Hashes;
 import nearjoin.results.segment.LiveSegment;
@@ -24,9 +25,18 @@ public final class VerdictView {
   private final List<VerdictFile> files;
   private final Map<Long, List<VerdictFile.Row>> recent;
   private final AnchorFilter filter;
+  private final RuleSuccession succession;
 
   /** Goes on with an earlier view's filter, while that has room. */
-  VerdictView(VerdictLog.Head head, List<VerdictFile> files, @Nullable VerdictView earlier) {
+  VerdictView(
+      VerdictLog.Head head,
+      List<VerdictFile> files,
+      List<RuleTimeline.Period> rules,
+      @Nullable VerdictView earlier) {
+    succession =
+        earlier != null && earlier.succession.periods().equals(rules)
+            ? earlier.succession
+            : new RuleSuccession(rules);
     this.head = head;
     this.files = files;
     recent = recentRows().collect(Collectors.groupingBy(VerdictFile.Row::anchor));
@@ -48,49 +58,73 @@ public final class VerdictView {
         .orElseGet(() -> new VerdictHistory(key, List.of()));
   }
 
-  /** The histories in which a verdict has lapsed at some time. */
-  public Stream<VerdictHistory> withLapses() {
+  /** That of some records, given their key under any rule. It may have no history. */
+  public Dossier dossier(Subject.Key key, String rule) {
+    long records = key.records(rule);
+    return new Dossier(
+        this,
+        anchoredAt(key.anchor()).stream()
+            .filter(it -> it.hasAWord() && it.records() == records)
+            .toList());
+  }
+
+  Words on(Sighting sighting) {
+    return dossier(sighting.subject().key(), sighting.rule()).on(sighting);
+  }
+
+  List<Dossier> dossiersAt(long anchor) {
+    return anchoredAt(anchor).stream()
+        .filter(VerdictHistory::hasAWord)
+        .collect(
+            Collectors.groupingBy(VerdictHistory::records, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(it -> new Dossier(this, it))
+        .toList();
+  }
+
+  RuleSuccession succession() {
+    return succession;
+  }
+
+  /** The dossiers in which a verdict has lapsed at some time. */
+  Stream<Dossier> withLapses() {
     LongStream recentLapses =
         recentRows()
             .filter(row -> row.decode().event().kind() == VerdictEvent.Kind.LAPSED)
             .mapToLong(VerdictFile.Row::anchor);
-    return histories(
+    return dossiers(
         LongStream.concat(
             recentLapses,
             files.stream().flatMapToLong(it -> it.anchorsOf(VerdictEvent.Kind.LAPSED))));
   }
 
-  /** The histories that have an event after this one, and others with their anchors. */
-  Stream<VerdictHistory> changedAfter(long serial) {
-    return histories(anchorsAfter(serial));
+  /** The dossiers that have an event after this one, and others with their anchors. */
+  Stream<Dossier> changedAfter(long serial) {
+    return dossiers(anchorsAfter(serial));
   }
 
-  /** The histories that are filed under a record of some clusters. */
-  Stream<VerdictHistory> within(LiveSegment segment, BitSet clusters) {
+  /** The dossiers that are filed under a record of some clusters. */
+  Stream<Dossier> within(LiveSegment segment, BitSet clusters) {
     if (serial() == 0) {
       return Stream.empty();
     }
-    return Arrays.stream(AnchorScan.of(segment, clusters, filter))
-        .boxed()
-        .flatMap(anchor -> anchoredAt(anchor).stream());
+    return dossiers(Arrays.stream(AnchorScan.of(segment, clusters, filter)));
   }
 
-  /** The histories that have one of these events, and others with their anchors. */
-  Stream<VerdictHistory> withEvents(LongPredicate serials) {
-    return histories(
-        LongStream.concat(
-            files.stream().flatMapToLong(file -> file.anchorsOf(serials)),
-            recentRows()
-                .filter(row -> serials.test(row.serial()))
-                .mapToLong(VerdictFile.Row::anchor)));
+  /** The dossiers that have one of these events, and others with their anchors. */
+  Stream<Dossier> withEvents(LongPredicate serials) {
+    return dossiers(anchorsOf(serials));
   }
 
-  /** Empty if there is no such event. It leaves out the note, which may be erased. */
+  /** Empty if there is no such event. It leaves out what may be erased. */
   OptionalLong hashOfEvent(long serial) {
-    return withEvents(other -> other == serial)
+    return anchorsOf(other -> other == serial)
+        .boxed()
+        .flatMap(anchor -> anchoredAt(anchor).stream())
         .flatMap(history -> history.events().stream())
         .filter(it -> it.serial() == serial)
-        .mapToLong(it -> Hashes.digest(it.event().withoutNote().encode()))
+        .mapToLong(it -> Hashes.digest(it.event().withoutNote().withoutDigest().encode()))
         .findAny();
   }
 
@@ -107,7 +141,13 @@ public final class VerdictView {
         .mapToObj(at -> VerdictFile.Row.of(head.flushedUpTo() + 1 + at, head.recent().get(at)));
   }
 
-  private LongStream anchorsAfter(long serial) {
+  private LongStream anchorsOf(LongPredicate serials) {
+    return LongStream.concat(
+        files.stream().flatMapToLong(file -> file.anchorsOf(serials)),
+        recentRows().filter(row -> serials.test(row.serial())).mapToLong(VerdictFile.Row::anchor));
+  }
+
+  LongStream anchorsAfter(long serial) {
     return LongStream.concat(
         files.stream().flatMapToLong(file -> file.anchorsAfter(serial)),
         recentRows().filter(row -> row.serial() > serial).mapToLong(VerdictFile.Row::anchor));
@@ -123,8 +163,8 @@ public final class VerdictView {
         .toArray();
   }
 
-  private Stream<VerdictHistory> histories(LongStream anchors) {
-    return Arrays.stream(distinct(anchors)).boxed().flatMap(anchor -> anchoredAt(anchor).stream());
+  private Stream<Dossier> dossiers(LongStream anchors) {
+    return Arrays.stream(distinct(anchors)).boxed().flatMap(anchor -> dossiersAt(anchor).stream());
   }
 
   List<VerdictHistory> anchoredAt(long anchor) {

@@ -7,10 +7,12 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
 
 /** Auditors' writes about one run. Each returns once a majority of the voters has it on disk. */
@@ -21,46 +23,62 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   private static final int SUBJECTS_IN_A_BATCH = 3000;
 
   /**
-   * Gives a verdict, or withdraws it if null. Repeating a write changes nothing and succeeds.
+   * Gives a verdict, or withdraws it if null. The assignee stays, unless the verdict has its own.
+   * Repeating a write changes nothing and succeeds.
    *
    * @param seen the subject's revision as the auditor saw it, or {@link #ANY}
    * @return the revision now
-   * @throws NearjoinException {@code SUPERSEDED} if there has been another write since
+   * @throws NearjoinException {@code SUPERSEDED} if there has been another verdict or withdrawal
+   *     since
    */
   public long put(int[] records, @Nullable Verdict verdict, long seen, String by)
       throws InterruptedException {
-    Subject subject = run.of(records);
-    VerdictEvent event =
-        verdict == null
-            ? VerdictEvent.on(run, subject, VerdictEvent.Kind.WITHDRAWN, by, Instant.now(), null)
-            : given(subject, verdict);
-    VerdictView view = store.viewFor(run.report().run());
-    while (true) {
-      VerdictHistory history = view.history(subject.key());
-      Verdict standing = history.on(subject);
-      if (verdict == null ? standing == null : verdict.saysTheSameAs(standing)) {
-        return history.revision();
-      } else if (seen != ANY && seen != history.revision()) {
-        throw new NearjoinException(
-            ErrorCode.SUPERSEDED,
-            "Someone else has changed this verdict since you read it. Nothing was saved.");
-      }
-      boolean saved = store.appendJudging(view, run, List.of(event)) == 1;
-      long readAt = view.serial();
-      view = store.view();
-      if (saved) {
-        return view.history(subject.key()).events().stream()
-            .mapToLong(VerdictHistory.Numbered::serial)
-            .filter(serial -> serial > readAt)
-            .findFirst()
-            .orElseThrow();
-      }
-    }
+    Sighting sighting = run.sighting(records);
+    Verdict given = verdict == null ? withoutFinding(by) : verdict;
+    return write(
+        sighting,
+        words -> {
+          Standing standing = words.on(sighting);
+          Verdict saved = given.keepingAssigneeOf(standing.verdict());
+          if (verdict == null
+              ? !standing.pending() && standing.finding() == null
+              : saved.saysTheSameAs(standing.verdict())) {
+            return Optional.empty();
+          } else if (seen != ANY && seen != words.revision()) {
+            throw new NearjoinException(
+                ErrorCode.SUPERSEDED,
+                "Someone else has changed this verdict since you read it. Nothing was saved.");
+          }
+          return Optional.of(word(sighting, saved));
+        });
+  }
+
+  /** Changes only the assignee. The verdict keeps its author, and the subject its revision. */
+  public void assign(int[] records, @Nullable String assignee, String by)
+      throws InterruptedException {
+    Sighting sighting = run.sighting(records);
+    var _ =
+        write(
+            sighting,
+            words -> {
+              Standing standing = words.on(sighting);
+              if (standing.pending()) {
+                throw new NearjoinException(
+                    ErrorCode.SUPERSEDED,
+                    "It is not known yet whether an earlier verdict holds here, so it cannot be assigned. Nothing was saved.");
+              }
+              Verdict old = Objects.requireNonNullElse(standing.verdict(), withoutFinding(by));
+              Verdict saved =
+                  (old.finding() == null ? withoutFinding(by) : old).assignedTo(assignee);
+              return Objects.equals(old.assignee(), saved.assignee())
+                  ? Optional.empty()
+                  : Optional.of(word(sighting, saved, new Fact.Assigned(by, Instant.now())));
+            });
   }
 
   /**
-   * Gives one verdict to each subject that has none, or that only has an assignee and now gets a
-   * finding. If it breaks off, some have it, and the same call does the rest.
+   * Gives one finding or assignee to each subject that is known to have no finding. If it breaks
+   * off, some have it, and the same call does the rest.
    *
    * @param seen the {@link VerdictView#serial} at which the auditor saw the subjects, or {@link
    *     #ANY}
@@ -70,13 +88,13 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
    */
   public long putAll(Stream<int[]> subjects, Verdict verdict, long seen)
       throws InterruptedException {
-    var _ = store.viewFor(run.report().run());
+    var _ = store.viewFor(run.number());
     long given = 0;
     for (Iterator<int[]> all = subjects.iterator(); all.hasNext(); ) {
-      Map<Subject.Key, Subject> batch = new LinkedHashMap<>();
+      Map<Subject.Key, Sighting> batch = new LinkedHashMap<>();
       while (all.hasNext() && batch.size() < SUBJECTS_IN_A_BATCH) {
-        Subject subject = run.of(all.next());
-        batch.put(subject.key(), subject);
+        Sighting sighting = run.sighting(all.next());
+        batch.put(sighting.subject().key(), sighting);
       }
       given += putBatch(batch.values(), verdict, seen);
     }
@@ -84,87 +102,89 @@ public record VerdictWriter(VerdictStore store, RunSubjects run) {
   }
 
   /**
-   * Blanks every note that the subject's records have had so far, under any rule, since a {@link
-   * Handover} copies a note. Who found what, and when, stays.
+   * Blanks every note that some records have had so far, under any rule. Who found what, and when,
+   * stays.
+   *
+   * @param key theirs under this rule, which need not be one that they were judged under
+   * @return whether they ever had a verdict
    */
-  public void eraseNotes(Subject.Key key, String by) throws InterruptedException {
-    VerdictView view = store.view();
-    VerdictHistory own = view.history(key);
-    for (VerdictHistory other : view.anchoredAt(key.anchor())) {
-      if (!own.events().isEmpty() && own.isOfTheRecordsOf(other.key(), other.rule())) {
-        eraseNotesOf(other.key(), by);
-      }
-    }
+  public boolean eraseNotes(Subject.Key key, String rule, String by) throws InterruptedException {
+    List<VerdictHistory> histories = store.view().dossier(key, rule).histories();
+    new NoteEraser(store).blank(histories.stream().map(VerdictHistory::key).toList(), by, false);
+    return !histories.isEmpty();
   }
 
-  private void eraseNotesOf(Subject.Key key, String by) throws InterruptedException {
-    while (true) {
-      VerdictView view = store.view();
-      VerdictHistory history = view.history(key);
-      if (!history.hasNotes()) {
-        return;
-      }
-      long now = run.report().run();
-      VerdictEvent event =
-          new VerdictEvent(
-              key,
-              VerdictEvent.Kind.NOTES_ERASED,
-              0,
-              0,
-              history.size(),
-              List.of(),
-              now,
-              by,
-              Instant.now(),
-              null,
-              Rule.NONE);
-      store.append(view, now, List.of(event));
-    }
-  }
-
-  private int putBatch(Collection<Subject> subjects, Verdict verdict, long seen)
+  /** Logs the event that the subject's words call for, if any, and returns the revision then. */
+  private long write(Sighting sighting, Function<Words, Optional<VerdictEvent>> decision)
       throws InterruptedException {
-    int given = 0;
+    for (VerdictView view = store.viewFor(run.number()); ; view = store.view()) {
+      Words words = view.on(sighting);
+      Optional<VerdictEvent> word = decision.apply(words);
+      if (word.isEmpty()) {
+        return words.revision();
+      }
+      List<VerdictEvent> events = new ArrayList<>(MemberList.lacking(view, sighting));
+      events.add(word.get());
+      if (store.appendJudging(view, run, events) == events.size()) {
+        long readAt = view.serial();
+        return store.view().history(sighting.subject().key()).events().stream()
+            .mapToLong(VerdictHistory.Numbered::serial)
+            .filter(serial -> serial > readAt)
+            .findFirst()
+            .orElseThrow();
+      }
+    }
+  }
+
+  private long putBatch(Collection<Sighting> subjects, Verdict verdict, long seen)
+      throws InterruptedException {
+    long given = 0;
     while (true) {
       VerdictView view = store.view();
       List<VerdictEvent> events = new ArrayList<>();
-      for (Subject subject : subjects) {
-        VerdictHistory history = view.history(subject.key());
-        Verdict standing = history.on(subject);
-        if (isOpen(standing, verdict) && !awaitsCarrying(subject, history, view)) {
-          if (seen != ANY && history.mayHoldOtherwiseAfter(seen)) {
+      for (Sighting sighting : subjects) {
+        Words words = view.on(sighting);
+        Standing standing = words.on(sighting);
+        if (isOpen(standing, verdict)) {
+          if (seen != ANY && words.mayHoldOtherwiseAfter(seen)) {
             throw new NearjoinException(
                 ErrorCode.SUPERSEDED,
                 "The list has changed since you read it: a cluster in it was assigned, or lost its verdict. Read it again.");
           }
-          events.add(given(subject, verdict.keepingAssigneeOf(standing)));
+          events.addAll(MemberList.lacking(view, sighting));
+          events.add(
+              verdict.finding() == null
+                  ? word(sighting, verdict, new Fact.Assigned(verdict.by(), verdict.at()))
+                  : word(sighting, verdict.keepingAssigneeOf(standing.verdict())));
         }
       }
       int saved = store.appendJudging(view, run, events);
-      given += saved;
+      given += events.stream().limit(saved).filter(VerdictEvent::isAWord).count();
       if (saved == events.size()) {
         return given;
       }
     }
   }
 
-  /** Whether a verdict on other versions, or under a rule that has gone, may yet prove to hold. */
-  private boolean awaitsCarrying(Subject subject, VerdictHistory own, VerdictView view) {
-    String rule = run.rule(subject);
-    return own.on(subject) == null
-        && view.anchoredAt(subject.key().anchor()).stream()
-            .filter(it -> it.isOfTheRecordsOf(subject.key(), rule))
-            .filter(it -> it.rule().equals(rule) || !run.result().rules().contains(it.rule()))
-            .flatMap(it -> it.standing().stream())
-            .anyMatch(it -> it.lapse() == null);
+  private static boolean isOpen(Standing standing, Verdict verdict) {
+    Verdict old = standing.verdict();
+    return !standing.pending()
+        && standing.finding() == null
+        && (old == null
+            || verdict.finding() != null
+            || !Objects.equals(old.assignee(), verdict.assignee()));
   }
 
-  private static boolean isOpen(@Nullable Verdict standing, Verdict verdict) {
-    return standing == null || (standing.finding() == null && verdict.finding() != null);
+  private Verdict withoutFinding(String by) {
+    return new Verdict(null, "", by, Instant.now(), run.number(), null);
   }
 
-  private VerdictEvent given(Subject subject, Verdict verdict) {
-    return VerdictEvent.on(
-        run, subject, VerdictEvent.Kind.GIVEN, verdict.by(), verdict.at(), verdict);
+  /** With neither a finding nor an assignee, nothing is left to stand. */
+  private static VerdictEvent word(Sighting sighting, Verdict verdict, Fact... more) {
+    return verdict.finding() == null && verdict.assignee() == null
+        ? VerdictEvent.on(
+            sighting, VerdictEvent.Kind.WITHDRAWN, verdict.by(), verdict.at(), null, more)
+        : VerdictEvent.on(
+            sighting, VerdictEvent.Kind.GIVEN, verdict.by(), verdict.at(), verdict, more);
   }
 }

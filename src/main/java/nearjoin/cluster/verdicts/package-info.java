@@ -6,15 +6,16 @@
  * go through the run log, and the leader moves them on into immutable {@link
  * nearjoin.cluster.verdicts.VerdictFile}s, which every voter keeps.
  *
- * <p>A verdict holds in a run that names the record versions on which it was given. When a run
- * names others, the {@link nearjoin.cluster.verdicts.VerdictCarrier} asks the offices whether the
- * tokens are the same, and logs that the verdict was carried over or has lapsed. So reading asks no
- * office.
+ * <p>Each verdict, withdrawal or assignment is a {@link nearjoin.cluster.verdicts.Word} about the
+ * tokens that its auditor saw. It keeps the {@link nearjoin.cluster.verdicts.Fact}s that tell where
+ * it applies, so it needs no run to be kept. A subject shows the newest word that is about its
+ * tokens, among those that {@link nearjoin.cluster.verdicts.RuleSuccession} counts for its rule.
  *
- * <p>The carrier has both versions tokenised under the new run's settings, so a change of the
- * tokeniser lapses nothing. Nor does a rule's new name: see {@link
- * nearjoin.cluster.verdicts.Handover}. Verdicts of releases up to 0.3.0 were part of the run log's
- * state: the leader imports each for which some kept run has the subject, and tries the others
- * against each later run.
+ * <p>Reading asks no office. If the facts do not tell whether a word fits a subject, the subject is
+ * <em>pending</em>, which is neither judged nor unjudged. The leader's {@link
+ * nearjoin.cluster.verdicts.VerdictCarrier} then asks the offices, and logs the answer.
+ *
+ * <p>Verdicts of releases up to 0.3.0 were part of the run log's state: the leader imports each for
+ * which some kept run has the subject, and tries the others against each later run.
  */
 package nearjoin.cluster.verdicts;

@@ -92,10 +92,9 @@ final class VerdictEndpoints {
     } else {
       Verdicts verdicts = reviews.open(request).verdicts();
       PairName pair = new ResultQuery(request).pairName();
-      if (verdicts.history(pair).isEmpty()) {
+      if (!verdicts.eraseNotes(pair, by)) {
         throw new NearjoinException(ErrorCode.NOT_FOUND, "These two records never had a verdict.");
       }
-      verdicts.eraseNotes(pair, by);
     }
     return Response.json(Map.of("erased", true));
   }

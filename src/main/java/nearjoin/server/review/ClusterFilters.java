@@ -3,6 +3,7 @@ package nearjoin.server.review;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import nearjoin.cluster.verdicts.Mark;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.results.query.ClusterFilter;
 
@@ -40,6 +41,8 @@ final class ClusterFilters {
   static ClusterFilter standing(Selection.VerdictFilter standing, Verdicts verdicts) {
     if (standing == Selection.VerdictFilter.NONE) {
       return verdicts.unreviewed();
+    } else if (standing == Selection.VerdictFilter.PENDING) {
+      return verdicts.having(Mark::isPending);
     }
     Verdict.Finding finding = Verdict.Finding.valueOf(standing.name());
     return verdicts.having(mark -> mark.finding() == finding);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster in a list.
  *
  * @param offices how many of its records each has
+ * @param pending see {@link VerdictState}
  * @param revision what a conditional write of its verdict must name
  * @param members as many of its records as were asked for
  */
@@ -30,6 +31,7 @@ public record ClusterRow(
     SortedMap<String, Integer> offices,
     RecordRow first,
     @Nullable Verdict verdict,
+    boolean pending,
     long revision,
     @Nullable String assignee,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordRow> members) {
@@ -56,6 +58,7 @@ public record ClusterRow(
         offices,
         members.getFirst(),
         state.verdict(),
+        state.pending(),
         state.revision(),
         state.assignee(),
         mostMembers == 0 ? List.of() : members);

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import nearjoin.config.access.Role;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
@@ -28,13 +29,19 @@ record ComparedRecord(
   /**
    * Throws {@code NOT_FOUND} for a record of which nothing is known.
    *
+   * @param cutoff as of which the result has it; null if it lacks the office
    * @param inVisiblePair under any rule
    * @param inGonePair so it did exist once
    */
   static ComparedRecord fetch(
-      Review review, String office, String id, boolean inVisiblePair, boolean inGonePair)
+      Review review,
+      String office,
+      String id,
+      @Nullable Position cutoff,
+      boolean inVisiblePair,
+      boolean inGonePair)
       throws InterruptedException {
-    HeldRecords found = HeldRecords.fetch(review, office, List.of(id), null);
+    HeldRecords found = HeldRecords.fetch(review, office, cutoff, List.of(id), null);
     boolean held = found.versions().containsKey(id);
     if (found.failure() != null) {
       return new ComparedRecord(

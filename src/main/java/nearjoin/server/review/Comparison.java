@@ -15,6 +15,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
+import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.Score;
@@ -43,6 +44,7 @@ public record Comparison(
     List<RuleScore> rules,
     List<GonePair> gone,
     @Nullable Verdict verdict,
+    boolean pending,
     long revision) {
 
   /**
@@ -77,14 +79,28 @@ public record Comparison(
     }
     List<GonePair> gone =
         base.isEmpty() ? List.of() : GonePair.allOf(review, base.get(), name.underAnyRule());
+    Map<String, Position> cutoffs = new HashMap<>(review.pinned().report().cutoffs());
+    Optional.ofNullable(pairs.get(name.rule()))
+        .or(() -> pairs.values().stream().findFirst())
+        .ifPresent(it -> cutoffs.putAll(review.verdicts().cutoffs(it)));
     Parallel.Both<ComparedRecord, ComparedRecord> both =
         Parallel.both(
             () ->
                 ComparedRecord.fetch(
-                    review, name.officeA(), name.idA(), !pairs.isEmpty(), !gone.isEmpty()),
+                    review,
+                    name.officeA(),
+                    name.idA(),
+                    cutoffs.get(name.officeA()),
+                    !pairs.isEmpty(),
+                    !gone.isEmpty()),
             () ->
                 ComparedRecord.fetch(
-                    review, name.officeB(), name.idB(), !pairs.isEmpty(), !gone.isEmpty()));
+                    review,
+                    name.officeB(),
+                    name.idB(),
+                    cutoffs.get(name.officeB()),
+                    !pairs.isEmpty(),
+                    !gone.isEmpty()));
     ComparedRecord a = both.first();
     ComparedRecord b = both.second();
     noteRead(Stream.of(a, b), trail);
@@ -99,7 +115,7 @@ public record Comparison(
     RuleScore shown = toShow(rules, name.rule());
     MatchSettings rule = settings.ofRule(shown.rule()).orElseThrow();
     int[] pair = pairs.get(shown.rule());
-    VerdictState state = pair == null ? VerdictState.of(null, 0) : VerdictState.of(review, pair);
+    VerdictState state = pair == null ? VerdictState.NONE : VerdictState.of(review, pair);
     return new Comparison(
         review.run(),
         shown.rule(),
@@ -112,6 +128,7 @@ public record Comparison(
         rules,
         gone,
         state.verdict(),
+        state.pending(),
         state.revision());
   }
 

@@ -1,13 +1,14 @@
 package nearjoin.server.review;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import nearjoin.cluster.verdicts.Partners;
 import nearjoin.cluster.verdicts.RunVerdicts;
+import nearjoin.cluster.verdicts.SegmentVerdicts;
 import nearjoin.cluster.verdicts.Verdict;
-import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.review.Findings.Finding;
 
@@ -19,8 +20,11 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
   /** The records that were last read: those of one office in one segment, from some index on. */
   private Stretch open = new Stretch("", 0, new int[0]);
 
-  /** Hashing a large cluster to find its verdict is not worth doing for each of its records. */
-  private final Map<Integer, VerdictReader.Applied> byCluster = new HashMap<>();
+  /** Going through a large cluster is not worth doing for each of its records. */
+  private final Map<Integer, Confirmed> byCluster = new HashMap<>();
+
+  /** A pair or cluster, with a way to find the partner with which each record is confirmed. */
+  private record Confirmed(int records, Verdict verdict, IntUnaryOperator partner) {}
 
   private record Stretch(String office, int firstIndex, int[] records) {
     boolean has(String wanted, int index) {
@@ -37,46 +41,36 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
   static boolean isConfirmed(Review review, int[] pair) {
     VerdictState own = VerdictState.of(review, pair);
     int cluster = review.clusters().numberOf(pair[0]).orElseThrow();
-    return (own.verdict() != null
-            ? own
-            : VerdictState.of(review, review.clusters().get(cluster).records()))
+    return (own.decides() ? own : VerdictState.of(review, review.clusters().get(cluster).records()))
         .is(Verdict.Finding.DUPLICATE);
   }
 
   @Override
   public int count(String office) {
-    return review.result().segments().all().stream()
-        .mapToInt(it -> verdicts.of(it).confirmed(it, office))
-        .sum();
+    return verdicts.count(review.result(), office, SegmentVerdicts.State.CONFIRMED);
   }
 
   @Override
   public Finding get(String office, int index) {
     open = open.has(office, index) ? open : stretchWith(office, index);
     int record = open.records()[index - open.firstIndex()];
-    VerdictReader.Applied applied = onPairOf(record).orElseGet(() -> onClusterOf(record));
-
-    int other =
-        Arrays.stream(applied.records())
-            .filter(it -> it != record && review.result().score(record, it).isPresent())
-            .findFirst()
-            .orElseThrow();
-    PairName name = PairName.of(review.records(), record, other);
+    Confirmed confirmed = onPairOf(record).orElseGet(() -> onClusterOf(record));
+    PairName name = PairName.of(review.records(), record, confirmed.partner().applyAsInt(record));
     return new Finding(
         Findings.State.CONFIRMED,
         name.officeA(),
         name.idA(),
         name.officeB(),
         name.idB(),
-        applied.records().length,
-        applied.verdict(),
+        confirmed.records(),
+        confirmed.verdict(),
         name.rule());
   }
 
   private Stretch stretchWith(String office, int index) {
     int before = 0;
     for (LiveSegment segment : review.result().segments().all()) {
-      int count = verdicts.of(segment).confirmed(segment, office);
+      int count = verdicts.of(segment).count(segment, office, SegmentVerdicts.State.CONFIRMED);
       if (index < before + count) {
         return new Stretch(office, before, verdicts.of(segment).confirmedRecords(segment, office));
       }
@@ -85,26 +79,34 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
     throw new IndexOutOfBoundsException(index);
   }
 
-  private Optional<VerdictReader.Applied> onPairOf(int record) {
+  private Optional<Confirmed> onPairOf(int record) {
     LiveSegment home = review.result().segments().ofRecord(record);
     return verdicts.of(home).confirmedPartner(home, record).stream()
-        .mapToObj(partner -> on(Math.min(record, partner), Math.max(record, partner)))
+        .mapToObj(partner -> onPair(Math.min(record, partner), Math.max(record, partner)))
         .findFirst();
   }
 
-  private VerdictReader.Applied onClusterOf(int record) {
+  private Confirmed onClusterOf(int record) {
     int number = review.clusters().numberOf(record).orElseThrow();
     return review.clusters().size(number) == 2
-        ? onCluster(number)
+        ? onPair(review.clusters().get(number).records())
         : byCluster.computeIfAbsent(number, this::onCluster);
   }
 
-  private VerdictReader.Applied onCluster(int number) {
-    return on(review.clusters().get(number).records());
+  private Confirmed onPair(int... pair) {
+    return on(pair, record -> record == pair[0] ? pair[1] : pair[0]);
   }
 
-  private VerdictReader.Applied on(int... subject) {
-    return new VerdictReader.Applied(
-        subject, Objects.requireNonNull(review.verdicts().on(subject)));
+  private Confirmed onCluster(int number) {
+    int[] records = review.clusters().get(number).records();
+    LiveSegment home = review.result().segments().ofRecord(records[0]);
+    SegmentVerdicts own = verdicts.of(home);
+    return on(
+        records, new Partners(review.result(), records, (a, b) -> !own.isExcepted(home, a, b))::of);
+  }
+
+  private Confirmed on(int[] subject, IntUnaryOperator partner) {
+    return new Confirmed(
+        subject.length, Objects.requireNonNull(review.verdicts().on(subject)), partner);
   }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * always the kind in which no cell can become a formula.
  */
 public record Export(String fileName, PairFormat format, Content content) {
+  /** In place of a finding that is not known yet. */
+  static final String PENDING = "pending";
+
   private static final int MAX_NAME_CHARACTERS = 150;
 
   /** Writes the table. */
@@ -60,8 +63,8 @@ public record Export(String fileName, PairFormat format, Content content) {
   }
 
   public static Export ofFindings(Findings findings, Findings.State state, PairFormat format) {
-    if (state == Findings.State.FIXED) {
-      findings.review().requireComplete("which findings are fixed");
+    if (state != Findings.State.CONFIRMED) {
+      findings.review().requireComplete("which findings are " + label(state));
     }
     List<String> words =
         Stream.concat(Stream.of(label(state)), findings.office().stream()).toList();
@@ -137,7 +140,8 @@ public record Export(String fileName, PairFormat format, Content content) {
       if (visible.isPresent()) {
         boolean pair = subject.length == 2;
         int first = pair ? subject[0] : visible.getAsInt();
-        Verdict verdict = applied.verdict();
+        Verdict stored = applied.standing().verdict();
+        Verdict verdict = applied.standing().finding() == null ? null : stored;
         table.row(
             List.of(
                 review.clusters().numberOf(first).orElseThrow(),
@@ -146,11 +150,11 @@ public record Export(String fileName, PairFormat format, Content content) {
                 records.id(first),
                 pair ? records.office(subject[1]) : "",
                 pair ? records.id(subject[1]) : "",
-                label(verdict.finding()),
-                verdict.note(),
-                verdict.by(),
-                verdict.at(),
-                Objects.requireNonNullElse(verdict.assignee(), "")),
+                applied.standing().pending() ? PENDING : label(applied.standing().finding()),
+                verdict == null ? "" : verdict.note(),
+                verdict == null ? "" : verdict.by(),
+                verdict == null ? "" : verdict.at(),
+                stored == null ? "" : Objects.requireNonNullElse(stored.assignee(), "")),
             records.rule(first));
       }
     }

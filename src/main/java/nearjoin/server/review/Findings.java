@@ -15,6 +15,9 @@ public record Findings(Review review, Optional<String> office) {
   public enum State {
     @JsonProperty("confirmed")
     CONFIRMED,
+    /** The verdict has lapsed, but the record still matches. It waits for an auditor again. */
+    @JsonProperty("reopened")
+    REOPENED,
     @JsonProperty("fixed")
     FIXED
   }
@@ -47,7 +50,7 @@ public record Findings(Review review, Optional<String> office) {
   List<Finding> list(State state) throws InterruptedException {
     List<String> offices = office.map(List::of).orElseGet(review::visibleOffices);
     return new FindingsByOffice(
-        state == State.CONFIRMED ? new ConfirmedFindings(review) : FixedFindings.of(review),
+        state == State.CONFIRMED ? new ConfirmedFindings(review) : LapsedFindings.of(review, state),
         offices);
   }
 }

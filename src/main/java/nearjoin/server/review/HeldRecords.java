@@ -22,7 +22,17 @@ record HeldRecords(Map<String, Version> versions, @Nullable String failure) {
   static HeldRecords fetch(
       Review review, String office, List<String> ids, @Nullable List<String> onlyFields)
       throws InterruptedException {
-    Position cutoff = review.pinned().report().cutoffs().get(office);
+    return fetch(review, office, review.pinned().report().cutoffs().get(office), ids, onlyFields);
+  }
+
+  /** As of another cutoff, for a pair that an interim result has from an earlier run. */
+  static HeldRecords fetch(
+      Review review,
+      String office,
+      @Nullable Position cutoff,
+      List<String> ids,
+      @Nullable List<String> onlyFields)
+      throws InterruptedException {
     if (cutoff == null) {
       return new HeldRecords(Map.of(), office + " is not in this run.");
     }

@@ -20,7 +20,12 @@ public record RecordSearch(Review review) {
       Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
 
   public record PartnerRow(
-      RecordRow record, int overlap, int union, BigDecimal jaccard, @Nullable Verdict verdict) {}
+      RecordRow record,
+      int overlap,
+      int union,
+      BigDecimal jaccard,
+      @Nullable Verdict verdict,
+      boolean pending) {}
 
   private record Link(int record, Result.Partner partner) {}
 
@@ -75,11 +80,13 @@ public record RecordSearch(Review review) {
   private PartnerRow row(int record, Result.Partner partner) {
     Score score = partner.score();
     int[] pair = {Math.min(record, partner.record()), Math.max(record, partner.record())};
+    VerdictState state = VerdictState.of(review, pair);
     return new PartnerRow(
         RecordRow.of(review, partner.record()),
         score.overlap(),
         score.union(),
         score.jaccard(),
-        VerdictState.of(review, pair).verdict());
+        state.verdict(),
+        state.pending());
   }
 }

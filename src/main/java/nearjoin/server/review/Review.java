@@ -37,7 +37,7 @@ public record Review(
   public static Review of(PinnedInterim interim, Control control, Credential user) {
     PinnedResult pairs = new PinnedResult(interim.report(), interim.result(), false);
     return new Review(
-        pairs, InterimLabel.of(interim.facts()), new Verdicts(pairs, control), control, user);
+        pairs, InterimLabel.of(interim.facts()), new Verdicts(interim, control), control, user);
   }
 
   /** For questions about what is absent, which an interim result cannot answer. */

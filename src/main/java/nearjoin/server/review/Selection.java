@@ -33,6 +33,7 @@ public record Selection(
   /** What was made of a whole cluster. */
   public enum VerdictFilter {
     NONE,
+    PENDING,
     DUPLICATE,
     DISTINCT,
     UNSURE

@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import nearjoin.cluster.verdicts.Standing;
 import nearjoin.cluster.verdicts.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -7,20 +8,31 @@ import org.jspecify.annotations.Nullable;
  * How a pair or cluster stands.
  *
  * @param verdict null until there is a finding
+ * @param pending whether an earlier verdict may hold, which is not known yet
  * @param revision what a conditional write must name
  */
-public record VerdictState(@Nullable Verdict verdict, long revision, @Nullable String assignee) {
+public record VerdictState(
+    @Nullable Verdict verdict, boolean pending, long revision, @Nullable String assignee) {
+  static final VerdictState NONE = new VerdictState(null, false, 0, null);
 
   static VerdictState of(Review review, int[] subject) {
-    return of(
-        review.verdicts().on(subject),
-        new Renumbering(review).masked(subject, review.verdicts().revision(subject)));
+    Standing standing = review.verdicts().standing(subject);
+    Verdict stored = standing.verdict();
+    return new VerdictState(
+        standing.finding() == null ? null : stored,
+        standing.pending(),
+        new Renumbering(review).masked(subject, review.verdicts().revision(subject)),
+        stored == null ? null : stored.assignee());
   }
 
-  static VerdictState of(@Nullable Verdict stored, long revision) {
-    return stored == null
-        ? new VerdictState(null, revision, null)
-        : new VerdictState(stored.finding() == null ? null : stored, revision, stored.assignee());
+  /** For a pair in a larger cluster: whether this counts in place of the cluster's. */
+  boolean decides() {
+    return verdict != null || pending;
+  }
+
+  /** As exports spell it. */
+  String label() {
+    return pending ? Export.PENDING : Export.label(verdict == null ? null : verdict.finding());
   }
 
   boolean is(Verdict.Finding finding) {

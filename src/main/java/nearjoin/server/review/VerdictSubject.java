@@ -52,27 +52,28 @@ public record VerdictSubject(Review review, int[] records) {
    */
   public VerdictState judge(Verdict.@Nullable Finding finding, String note, long revision)
       throws InterruptedException {
-    return put(signed(review, finding, note, state().assignee()), revision);
+    requireWhollyVisible();
+    Verdict verdict = finding == null ? null : signed(review, finding, note, null);
+    long saved = review.verdicts().put(records, verdict, revision, review.user().name());
+    VerdictState now = state();
+    long masked = new Renumbering(review).masked(records, saved);
+    // A colleague may have written again already.
+    return now.revision() == masked
+        ? now
+        : new VerdictState(verdict, false, masked, now.assignee());
   }
 
   /** The verdict stays as it is, with its author. */
   public VerdictState assign(@Nullable String assignee) throws InterruptedException {
-    VerdictState now = state();
-    Verdict old = now.verdict();
-    return put(
-        old == null
-            ? signed(review, null, "", assignee)
-            : new Verdict(old.finding(), old.note(), old.by(), old.at(), old.run(), assignee),
-        review.verdicts().revision(records));
+    requireWhollyVisible();
+    review.verdicts().assign(records, assignee, review.user().name());
+    return state();
   }
 
-  private VerdictState put(Verdict verdict, long revision) throws InterruptedException {
+  private void requireWhollyVisible() {
     if (!isWhollyVisible()) {
       throw review.beyondScope();
     }
-    Verdict stored = verdict.finding() == null && verdict.assignee() == null ? null : verdict;
-    long saved = review.verdicts().put(records, stored, revision, review.user().name());
-    return VerdictState.of(stored, new Renumbering(review).masked(records, saved));
   }
 
   /** A pair joins two offices, so with one foreign office each pair has a record of the user's. */

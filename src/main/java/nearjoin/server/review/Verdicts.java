@@ -1,14 +1,18 @@
 package nearjoin.server.review;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.verdicts.Indexed;
 import nearjoin.cluster.verdicts.Mark;
 import nearjoin.cluster.verdicts.RunSubjects;
 import nearjoin.cluster.verdicts.RunVerdicts;
+import nearjoin.cluster.verdicts.Standing;
 import nearjoin.cluster.verdicts.Subject;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictEvent;
@@ -16,11 +20,14 @@ import nearjoin.cluster.verdicts.VerdictHistory;
 import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.cluster.verdicts.VerdictWriter;
+import nearjoin.cluster.verdicts.Words;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.server.node.Control;
+import nearjoin.server.node.PinnedInterim;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
@@ -40,33 +47,76 @@ public final class Verdicts {
   /**
    * One line of a subject's history.
    *
-   * @param verdict if one was given
+   * @param verdict if one was given, or an assignee
    * @param by empty for what the voters did by themselves
+   * @param rule under which it happened, which may be an earlier or later name of the subject's
    * @param holds whether it is the verdict that this run shows
    */
   public record Change(
       long revision,
-      VerdictEvent.Kind kind,
+      Kind kind,
       @Nullable Verdict verdict,
       String by,
       Instant at,
       long run,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule,
       boolean holds) {}
+
+  public enum Kind {
+    @JsonProperty("given")
+    GIVEN,
+    @JsonProperty("withdrawn")
+    WITHDRAWN,
+    @JsonProperty("assigned")
+    ASSIGNED,
+    @JsonProperty("imported")
+    IMPORTED,
+    @JsonProperty("carried")
+    CARRIED,
+    @JsonProperty("lapsed")
+    LAPSED,
+    @JsonProperty("notes_erased")
+    NOTES_ERASED;
+
+    private static Kind of(VerdictEvent event) {
+      Verdict verdict = event.verdict();
+      if (event.isAnAssignment()) {
+        return ASSIGNED;
+      }
+      // A withdrawal leaves the assignee.
+      return verdict != null && verdict.finding() == null
+          ? WITHDRAWN
+          : valueOf(event.kind().name());
+    }
+  }
 
   public Verdicts(PinnedResult pinned, Control control) {
     store = control.verdicts();
     run = new RunSubjects(pinned.report(), pinned.result());
   }
 
-  public @Nullable Verdict on(int... subject) {
+  Verdicts(PinnedInterim interim, Control control) {
+    store = control.verdicts();
+    run = store.subjectsOf(new InterimReport(interim.facts(), interim.report()), interim.result());
+  }
+
+  public Standing standing(int... subject) {
     return reader().on(subject);
+  }
+
+  /** Null also if one is pending. */
+  public @Nullable Verdict on(int... subject) {
+    return standing(subject).verdict();
   }
 
   /** Changes with each verdict and withdrawal. It is 0 if there has been none. */
   public long revision(int... subject) {
-    return reader().view().serial() == 0
-        ? 0
-        : reader().view().history(run.of(subject).key()).revision();
+    return reader().view().serial() == 0 ? 0 : reader().words(subject).revision();
+  }
+
+  /** See {@link RunSubjects#cutoffs}. */
+  Map<String, Position> cutoffs(int... subject) {
+    return run.cutoffs(subject);
   }
 
   /** The serial number of the last event, on any subject, that this request's reads reflect. */
@@ -76,21 +126,17 @@ public final class Verdicts {
 
   /** Oldest first. */
   public List<Change> history(int... subject) {
-    return changes(run.of(subject).key());
+    return changes(reader().words(subject), on(subject));
   }
 
-  /** Also of two records that are no longer a pair. */
+  /** That of two records that need no longer be a pair. No line of it is marked as holding. */
   public List<Change> history(PairName name) {
-    return changes(key(name));
+    return changes(reader().words(name.rule(), first(name), second(name)), null);
   }
 
-  /** Every verdict that holds in this run. */
+  /** Every verdict that holds in this run, or is pending. */
   public Stream<VerdictReader.Applied> all() {
     return reader().all();
-  }
-
-  public Stream<VerdictReader.Lapsed> lapsed() {
-    return reader().lapsed();
   }
 
   public ClusterFilter having(Predicate<Mark> wanted) {
@@ -123,41 +169,55 @@ public final class Verdicts {
     return writer().putAll(subjects, verdict, seenSerial);
   }
 
-  public void eraseNotes(int[] subject, String by) throws InterruptedException {
-    writer().eraseNotes(run.of(subject).key(), by);
+  /** See {@link VerdictWriter#assign}. */
+  void assign(int[] subject, @Nullable String assignee, String by) throws InterruptedException {
+    writer().assign(subject, assignee, by);
+  }
+
+  /** Under all rules. Returns whether the subject ever had a verdict. */
+  public boolean eraseNotes(int[] subject, String by) throws InterruptedException {
+    return writer().eraseNotes(run.of(subject).key(), run.result().records().rule(subject[0]), by);
   }
 
   /** Also of two records that are no longer a pair. */
-  public void eraseNotes(PairName name, String by) throws InterruptedException {
-    writer().eraseNotes(key(name), by);
+  public boolean eraseNotes(PairName name, String by) throws InterruptedException {
+    return writer()
+        .eraseNotes(Subject.keyOf(name.rule(), first(name), second(name)), name.rule(), by);
   }
 
-  private List<Change> changes(Subject.Key key) {
-    VerdictHistory history = reader().view().history(key);
-    Optional<Verdict> shown =
-        history.events().isEmpty() ? Optional.empty() : run.find(history).map(history::on);
-    return history.events().stream()
+  /** An assignment repeats the verdict, but the line that holds is the one that gave it. */
+  private static List<Change> changes(Words words, @Nullable Verdict shown) {
+    long holding =
+        words.events().stream()
+            .filter(it -> shown != null && shown.differsOnlyInAssigneeFrom(it.event().verdict()))
+            .filter(
+                it -> shown != null && (shown.finding() == null || !it.event().isAnAssignment()))
+            .mapToLong(VerdictHistory.Numbered::serial)
+            .max()
+            .orElse(0);
+    return words.events().stream()
         .map(
             it -> {
               VerdictEvent event = it.event();
-              boolean holds = shown.isPresent() && shown.get().equals(event.verdict());
               return new Change(
                   it.serial(),
-                  event.kind(),
+                  Kind.of(event),
                   event.verdict(),
-                  event.by(),
-                  event.at(),
-                  event.run(),
-                  holds);
+                  event.doneBy(),
+                  event.doneAt(),
+                  event.runOnShow(),
+                  words.ruleOf(event),
+                  it.serial() == holding);
             })
         .toList();
   }
 
-  private static Subject.Key key(PairName name) {
-    return Subject.keyOf(
-        name.rule(),
-        new Subject.Name(name.officeA(), name.idA()),
-        new Subject.Name(name.officeB(), name.idB()));
+  private static Subject.Name first(PairName name) {
+    return new Subject.Name(name.officeA(), name.idA());
+  }
+
+  private static Subject.Name second(PairName name) {
+    return new Subject.Name(name.officeB(), name.idB());
   }
 
   /** What is read after a write must show it. */

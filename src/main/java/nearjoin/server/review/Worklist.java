@@ -105,7 +105,8 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             ? own
             : ofLargeClusters.computeIfAbsent(
                 cluster, it -> VerdictState.of(review, review.clusters().get(it).records()));
-    Verdict verdict = own.verdict() != null ? own.verdict() : whole.verdict();
+    VerdictState state = own.decides() ? own : whole;
+    Verdict verdict = state.verdict();
     PairName name = PairName.of(review.records(), pair[0], pair[1]);
     return new ArrayList<>(
         List.of(
@@ -118,7 +119,7 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             score.overlap(),
             score.union(),
             score.jaccard(),
-            verdict == null ? "" : Export.label(verdict.finding()),
+            state.label(),
             verdict == null ? "" : verdict.note(),
             verdict == null ? "" : verdict.by(),
             Objects.requireNonNullElse(whole.assignee(), "")));

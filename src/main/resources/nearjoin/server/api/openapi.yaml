@@ -976,7 +976,7 @@ paths:
           description: Both sides, with the differing words marked, or a notice in place of one.
           content:
             application/json:
-              schema: {type: object, properties: {run: {type: integer}, overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}, why_not: {type: [string, "null"]}, rule: {type: string}, rules: {type: array}, gone: {type: array}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}, revision: {type: integer}}}
+              schema: {type: object, properties: {run: {type: integer}, overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}, why_not: {type: [string, "null"]}, rule: {type: string}, rules: {type: array}, gone: {type: array}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}, pending: {type: boolean}, revision: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/verdicts:
     get:
@@ -994,7 +994,7 @@ paths:
         - $ref: "#/components/parameters/pairRule"
       responses:
         "200":
-          description: Its state, and every change in history.
+          description: Its state, and every change in history, whose kind is given, withdrawn, assigned, imported, carried, lapsed or notes_erased.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/VerdictState"}
@@ -1135,7 +1135,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/findings:
     get:
-      summary: The records of confirmed duplicates, still to correct or fixed
+      summary: The records of confirmed duplicates, still to correct, reopened or fixed
       x-access: READ_FINDINGS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1154,7 +1154,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/progress:
     get:
-      summary: Open, confirmed and fixed records by office
+      summary: Each office's records by how far their review has come
       x-access: READ_RESULTS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"
@@ -1165,7 +1165,7 @@ paths:
           description: The counts.
           content:
             application/json:
-              schema: {type: object, properties: {run: {type: integer}, offices: {type: object, additionalProperties: {type: object, properties: {open: {type: integer}, confirmed: {type: integer}, fixed: {type: integer}}}}}}
+              schema: {type: object, properties: {run: {type: integer}, offices: {type: object, additionalProperties: {type: object, properties: {open: {type: integer}, pending: {type: integer}, confirmed: {type: integer}, reopened: {type: integer}, fixed: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/exports:
     get:
@@ -1295,11 +1295,11 @@ components:
     minPercent: {name: min_percent, in: query, description: "Only with this score or more.", schema: {type: integer, minimum: 0}}
     belowPercent: {name: below_percent, in: query, description: "Only with a score under this.", schema: {type: integer, minimum: 0}}
     show: {name: show, in: query, description: "Only clusters that are new or changed, or have no verdict.", schema: {enum: [all, new, unreviewed]}}
-    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole.", schema: {enum: [none, duplicate, distinct, unsure]}}
+    verdict: {name: verdict, in: query, description: "Only clusters with this verdict on the whole.", schema: {enum: [none, pending, duplicate, distinct, unsure]}}
     assignee: {name: assignee, in: query, description: "Only clusters assigned to this auditor.", schema: {type: string}}
     minSize: {name: min_size, in: query, description: "Only clusters of at least so many records.", schema: {type: integer, minimum: 0}}
     maxSize: {name: max_size, in: query, description: "Only clusters of at most so many records.", schema: {type: integer, minimum: 0}}
-    state: {name: state, in: query, description: "Which findings.", schema: {enum: [confirmed, fixed], default: confirmed}}
+    state: {name: state, in: query, description: "Which findings.", schema: {enum: [confirmed, reopened, fixed], default: confirmed}}
     revision: {name: revision, in: query, description: "The one that was seen. Without it, any verdict is replaced.", schema: {type: integer, minimum: 0}}
     officeA: {name: office_a, in: query, description: "One side of the pair.", schema: {type: string}}
     idA: {name: id_a, in: query, description: "Its id.", schema: {type: string}}
@@ -1525,7 +1525,8 @@ components:
       type: object
       properties:
         verdict: {$ref: "#/components/schemas/Verdict"}
-        revision: {type: integer}
+        pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell. Clusters and partners have it too."}
+        revision: {type: integer, description: "Changes with each verdict and withdrawal, and not with an assignment."}
         assignee: {type: [string, "null"]}
     Verdict:
       type: [object, "null"]

@@ -21,6 +21,7 @@ import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.cluster.resultstore.PowerCuts;
 import nearjoin.cluster.resultstore.Sweeper;
 import nearjoin.common.disk.Disk;
+import nearjoin.records.tokens.Rule;
 import nearjoin.results.Deltas;
 import nearjoin.results.ListedPair;
 import nearjoin.results.RecordRef;
@@ -117,7 +118,7 @@ public class VerdictFilesTest {
   private static void eraseANote(LoneVoter voter) throws InterruptedException {
     RunSubjects run = voter.latest();
     new VerdictWriter(voter.verdicts, run)
-        .eraseNotes(run.of(run.result().clusters().get(1).records()).key(), "ada");
+        .eraseNotes(run.of(run.result().clusters().get(1).records()).key(), Rule.NONE, "ada");
     new VerdictFlusher(voter.context, voter.verdicts.files()).flushIfDue(voter.verdicts.view());
   }
 
@@ -158,7 +159,7 @@ public class VerdictFilesTest {
       assertThat(voter.verdicts.view().serial()).isEqualTo(sequence);
       assertThat(voter.log.read(LogState::verdicts)).hasSize(2 - sequence);
     }
-    assertThat(reader(voter).all().map(it -> it.verdict().note()))
+    assertThat(reader(voter).all().map(it -> it.standing().verdict().note()))
         .containsExactlyInAnyOrder("old 1", "old 2");
   }
 

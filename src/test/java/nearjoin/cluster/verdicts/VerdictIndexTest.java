@@ -86,18 +86,37 @@ class VerdictIndexTest {
     Set<Integer> confirmed = new HashSet<>();
     reader
         .all()
-        .filter(it -> it.verdict().finding() == Verdict.Finding.DUPLICATE)
-        .forEach(it -> Arrays.stream(it.records()).forEach(confirmed::add));
+        .filter(it -> it.standing().finding() == Verdict.Finding.DUPLICATE)
+        .forEach(
+            it ->
+                Arrays.stream(it.records())
+                    .filter(
+                        record ->
+                            it.records().length == 2
+                                || result.partners(record).stream()
+                                    .anyMatch(
+                                        other ->
+                                            !reader
+                                                .on(
+                                                    Math.min(record, other.record()),
+                                                    Math.max(record, other.record()))
+                                                .isAgainstADuplicate()))
+                    .forEach(confirmed::add));
     List<Integer> assigned = new ArrayList<>();
     List<String> open = new ArrayList<>();
     for (int number = 1; number <= result.clusters().count(); number++) {
       int[] records = result.clusters().get(number).records();
-      Verdict verdict = reader.on(records);
+      Verdict verdict = reader.on(records).verdict();
       if (verdict != null && verdict.assignee() != null) {
         assigned.add(number);
       }
-      if (verdict == null || verdict.finding() == Verdict.Finding.UNSURE) {
-        Arrays.stream(records).mapToObj(result.records()::office).forEach(open::add);
+      if (verdict == null
+          || verdict.finding() == null
+          || verdict.finding() == Verdict.Finding.UNSURE) {
+        Arrays.stream(records)
+            .filter(it -> !confirmed.contains(it))
+            .mapToObj(result.records()::office)
+            .forEach(open::add);
       }
     }
 
@@ -115,9 +134,9 @@ class VerdictIndexTest {
               segments.stream()
                   .flatMapToInt(it -> Arrays.stream(index.of(it).confirmedRecords(it, office))))
           .containsExactlyElementsOf(own);
-      assertThat(segments.stream().mapToInt(it -> index.of(it).confirmed(it, office)).sum())
+      assertThat(index.count(result, office, SegmentVerdicts.State.CONFIRMED))
           .isEqualTo(own.size());
-      assertThat(segments.stream().mapToInt(it -> index.of(it).open(it, office)).sum())
+      assertThat(index.count(result, office, SegmentVerdicts.State.OPEN))
           .isEqualTo(Collections.frequency(open, office));
     }
   }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,11 +27,15 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
 import nearjoin.records.store.Change;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.records.tokens.Values;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.review.PairName;
 import nearjoin.server.review.Verdicts;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -72,7 +77,7 @@ public class VerdictsTest {
       assertThat(second.noteOn("corrected")).isEmpty();
       assertThat(second.count(ClusterFilter.fresh())).isEqualTo(1);
       assertThat(second.count(second.verdicts().unreviewed())).isEqualTo(1);
-      assertThat(second.verdicts().lapsed().map(it -> it.verdict().note()))
+      assertThat(ids.stream().filter(id -> hasLapsed(second, id)))
           .containsExactlyInAnyOrder("corrected", "away");
       assertThat(Review.at(cluster, "a", OptionalLong.of(1)).noteOn("corrected"))
           .contains("corrected");
@@ -86,11 +91,10 @@ public class VerdictsTest {
       cluster.completeRun("a");
       Review last = Review.at(cluster, "a");
       assertThat(ids).allMatch(id -> last.noteOn(id).equals(Optional.of(id)));
-      assertThat(last.verdicts().lapsed()).isEmpty();
+      assertThat(ids).noneMatch(id -> hasLapsed(last, id));
       assertThat(last.verdicts().history(last.withId("away")))
           .extracting(Verdicts.Change::kind)
-          .containsExactly(
-              VerdictEvent.Kind.GIVEN, VerdictEvent.Kind.LAPSED, VerdictEvent.Kind.CARRIED);
+          .containsExactly(Verdicts.Kind.GIVEN, Verdicts.Kind.LAPSED, Verdicts.Kind.CARRIED);
     }
   }
 
@@ -105,7 +109,8 @@ public class VerdictsTest {
 
       Review.at(cluster, "a", OptionalLong.of(1)).judge("0", "late");
       Review waiting = Review.at(cluster, "a");
-      assertThat(waiting.noteOn("0")).isEmpty();
+      assertThat(waiting.verdicts().standing(waiting.withId("0")).pending()).isTrue();
+      assertThat(waiting.count(waiting.verdicts().unreviewed())).isZero();
       assertThat(
               waiting
                   .verdicts()
@@ -188,6 +193,7 @@ public class VerdictsTest {
   @Test
   void aDamagedEventIsRefusedOrRead() {
     List<Subject.Name> names = List.of(new Subject.Name("a", "1"), new Subject.Name("b", "2"));
+    Reading reading = new Reading("words", List.of("text"), Values.AS_WRITTEN);
     VerdictEvent event =
         new VerdictEvent(
             new Subject.Key(1, 2),
@@ -200,7 +206,15 @@ public class VerdictsTest {
             "ada",
             Instant.EPOCH,
             Review.duplicate("é"),
-            "deeds");
+            "deeds",
+            List.of(
+                new Fact.Basis(
+                    1, reading, List.of(new Fact.Share("a", new Position(1, 2, 3, 4, 5), 2))),
+                new Fact.Assigned("bo", Instant.EPOCH),
+                new Fact.Digest(reading, -1),
+                new Fact.Compared(reading, 7, true),
+                new Fact.Excused(BitSet.valueOf(new long[] {5})),
+                new Fact.Members(names)));
     assertThat(VerdictEvent.decode(event.encode())).isEqualTo(event);
     Fuzz.DEFAULT.check(event.encode(), VerdictEvent::decode);
   }
@@ -215,6 +229,11 @@ public class VerdictsTest {
               IntStream.range(0, pairs).mapToObj(id -> put("" + id, words("" + id), "x")).toList());
     }
     cluster.completeRun("a");
+  }
+
+  private static boolean hasLapsed(Review review, String id) {
+    return review.verdicts().history(new PairName("a", id, "b", id, Rule.NONE)).getLast().kind()
+        == Verdicts.Kind.LAPSED;
   }
 
   private static long save(TestCluster cluster, String voter, @Nullable Verdict verdict, long seen)

@@ -111,12 +111,14 @@ class FindingsTest {
     cluster.putPairs(3);
     cluster.nodes.completeRun("a");
     cluster.call(cluster.secret, "POST verdicts?run=2&kind=parcel", DUPLICATE);
-    assertThat(progress("b")).isEqualTo("{\"open\":1,\"confirmed\":3,\"fixed\":0}");
+    assertThat(progress("b"))
+        .isEqualTo("{\"open\":1,\"pending\":0,\"confirmed\":3,\"reopened\":0,\"fixed\":0}");
 
     cluster.put("b", "p0", "parcel", "Corrected");
     cluster.put("b", "p1", "parcel", "w0x1 w1x1 w2x1 w3x1 w4x1 w5x1 w6x1 w7x1 edited");
     cluster.nodes.completeRun("a");
-    assertThat(progress("b")).isEqualTo("{\"open\":2,\"confirmed\":1,\"fixed\":1}");
+    assertThat(progress("b"))
+        .isEqualTo("{\"open\":2,\"pending\":0,\"confirmed\":1,\"reopened\":1,\"fixed\":1}");
     assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
         .containsExactly("p0", "p0");
 
@@ -128,7 +130,7 @@ class FindingsTest {
             it -> new Settings(stricter, it.nightly(), it.keepRuns(), it.deadlineSeconds()));
     cluster.nodes.completeRun("a");
     assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
-        .doesNotContain("p1", "p2");
+        .containsExactly("p0", "p0");
   }
 
   @Test

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import nearjoin.cluster.resultstore.LoneVoter;
-import nearjoin.cluster.verdicts.FixedRecords;
+import nearjoin.cluster.verdicts.FormerFindings;
 import nearjoin.cluster.verdicts.VerdictFilesTest;
 import nearjoin.cluster.verdicts.VerdictReader;
 import nearjoin.common.codec.Hashes;
@@ -64,16 +64,19 @@ final class FirstRunBenchmark {
       LoneVoter restarted = new LoneVoter(voter.log, Disk.REAL, Path.of(arguments[0]));
       VerdictReader reader = VerdictFilesTest.reader(restarted);
       time("after a start, indexed the verdicts", reader::index);
-      time("and the fixes", reader::fixed);
-      FixedRecords fixed = reader.fixed().index();
+      time("and the fixes", reader::formerFindings);
+      FormerFindings fixed = reader.formerFindings().index();
       time(
           "read each fix",
           () ->
               OFFICES.forEach(
                   office ->
-                      IntStream.range(0, fixed.count(office))
-                          .forEach(at -> fixed.get(reader, office, at))));
-      System.out.printf("%,d records are fixed%n", OFFICES.stream().mapToInt(fixed::count).sum());
+                      IntStream.range(0, fixed.count(office, true))
+                          .mapToObj(fixed.list(reader, office, true))
+                          .forEach(_ -> {})));
+      System.out.printf(
+          "%,d records are fixed%n",
+          OFFICES.stream().mapToInt(office -> fixed.count(office, true)).sum());
     }
   }
 

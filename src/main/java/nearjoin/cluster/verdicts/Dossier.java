@@ -1,0 +1,94 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The histories of one pair or cluster under all rules.
+ *
+ * @param histories each has a word
+ */
+public record Dossier(VerdictView view, List<VerdictHistory> histories) {
+
+  /** Those that count for a rule in a run. */
+  public Words under(String rule, long run) {
+    return new Words(histories, view.succession().scopeOf(rule, run));
+  }
+
+  Words on(Sighting sighting) {
+    return under(sighting.rule(), sighting.run().number());
+  }
+
+  /** The words that nobody has replaced, under their own rule or one that took its place. */
+  List<Word> standing() {
+    return fromEachHistory(words -> words.standing().stream());
+  }
+
+  /** Those of {@link #standing} that are the last finding. Rules side by side each have one. */
+  List<Word> lastFindings(long run) {
+    return fromEachHistory(words -> words.lastFinding(run).stream());
+  }
+
+  /** The subject under each of a result's rules for which a word counts. */
+  List<Sighting> sightings(Word word, RunSubjects run) {
+    return heirs(word, run).stream().flatMap(rule -> run.find(rule, this).stream()).toList();
+  }
+
+  /** The rules of a result for which a word counts. */
+  List<String> heirs(Word word, RunSubjects run) {
+    return run.result().rules().stream()
+        .filter(rule -> view.succession().scopeOf(rule, run.number()).includes(word.event()))
+        .toList();
+  }
+
+  /** The first records, which ascend by office. */
+  List<Subject.Name> firstNames() {
+    return histories.getFirst().names();
+  }
+
+  /**
+   * All records, by office. Of a large cluster that 0.4.0 judged, and that no kept run has had
+   * since, only the first are known.
+   */
+  List<Subject.Name> names() {
+    return size() <= VerdictEvent.NAMED_RECORDS
+        ? firstNames()
+        : MemberList.of(view, records(), size()).orElse(firstNames());
+  }
+
+  int size() {
+    return histories.getFirst().size();
+  }
+
+  long anchor() {
+    return histories.getFirst().key().anchor();
+  }
+
+  /** See {@link Subject.Key#records}. */
+  long records() {
+    return histories.getFirst().records();
+  }
+
+  boolean mayHoldOtherwiseAfter(long serial) {
+    return events().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  boolean hasEverLapsed() {
+    return events().anyMatch(it -> it.event().kind() == VerdictEvent.Kind.LAPSED);
+  }
+
+  Stream<VerdictHistory.Numbered> events() {
+    return histories.stream().flatMap(it -> it.events().stream());
+  }
+
+  private List<Word> fromEachHistory(Function<Words, Stream<Word>> choice) {
+    return histories.stream()
+        .flatMap(
+            history ->
+                choice
+                    .apply(under(history.rule(), history.lastRunOnShow()))
+                    .filter(it -> it.event().key().equals(history.key())))
+        .toList();
+  }
+}

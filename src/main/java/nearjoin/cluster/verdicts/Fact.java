@@ -1,0 +1,141 @@
+package nearjoin.cluster.verdicts;
+
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.store.Position;
+
+/**
+ * Something that a {@link VerdictEvent} records about a {@link Word}. Its bytes are the number of
+ * its kind, and then its fields in order. None names a serial number, since a repair of the run log
+ * may give events others.
+ */
+sealed interface Fact {
+  void write(ByteWriter out);
+
+  static Fact read(ByteReader in) {
+    return switch (in.smallNumber()) {
+      case Basis.KIND -> new Basis(in.number(), Reading.read(in), in.list(() -> Share.read(in)));
+      case Assigned.KIND -> new Assigned(in.text(), VerdictEvent.readTime(in));
+      case Digest.KIND -> new Digest(Reading.read(in), in.fixed(Long.BYTES));
+      case Compared.KIND -> new Compared(Reading.read(in), in.fixed(Long.BYTES), in.flag());
+      case Excused.KIND -> new Excused(BitSet.valueOf(in.bytes()));
+      case Members.KIND -> new Members(in.list(() -> Subject.Name.read(in)));
+      default -> throw ByteReader.malformed("an unknown fact of a verdict");
+    };
+  }
+
+  /**
+   * One office's part in a subject.
+   *
+   * @param cutoff as of which a result has the subject's records of that office
+   * @param newest the highest of their sequence numbers there
+   */
+  record Share(String office, Position cutoff, long newest) {
+    private static Share read(ByteReader in) {
+      return new Share(in.text(), Position.read(in), in.number());
+    }
+  }
+
+  /**
+   * What was judged: enough to ask the offices for those very tokens, whatever runs are kept.
+   *
+   * @param run the one that was on show
+   * @param shares ascending by office
+   */
+  record Basis(long run, Reading reading, List<Share> shares) implements Fact {
+    private static final int KIND = 1;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading.write(out.number(KIND).number(run));
+      out.list(shares, it -> it.cutoff().write(out.text(it.office())).number(it.newest()));
+    }
+
+    /**
+     * Whether another result names the same records by writes that came before these cutoffs, and
+     * no earlier than the judged ones. A name lasts only while its tokens do, so those are the
+     * judged tokens, under any settings.
+     */
+    boolean spans(List<Share> others) {
+      return allOf(
+          others,
+          (own, other) ->
+              haveOneIncarnation(own, other)
+                  && own.newest() <= other.newest()
+                  && other.newest() <= own.cutoff().sequence());
+    }
+
+    boolean isAcrossALossFrom(List<Share> others) {
+      return !allOf(others, Basis::haveOneIncarnation);
+    }
+
+    private boolean allOf(List<Share> others, BiPredicate<Share, Share> test) {
+      return shares.size() == others.size()
+          && IntStream.range(0, shares.size())
+              .allMatch(at -> test.test(shares.get(at), others.get(at)));
+    }
+
+    private static boolean haveOneIncarnation(Share one, Share other) {
+      return one.cutoff().incarnation() == other.cutoff().incarnation();
+    }
+  }
+
+  /** The word repeats the one before it, with another assignee or none. */
+  record Assigned(String by, Instant at) implements Fact {
+    private static final int KIND = 2;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).text(by).number(at.getEpochSecond());
+    }
+  }
+
+  /** A digest of the judged records' tokens under one reading. An erasure removes it. */
+  record Digest(Reading reading, long value) implements Fact {
+    private static final int KIND = 3;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading.write(out.number(KIND)).fixed(value, Long.BYTES);
+    }
+  }
+
+  /** Whether some {@link Subject#versions} have the judged tokens under one reading. */
+  record Compared(Reading reading, long versions, boolean same) implements Fact {
+    private static final int KIND = 4;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading.write(out.number(KIND)).fixed(versions, Long.BYTES).flag(same);
+    }
+  }
+
+  /**
+   * The records that, from the event's run on, match none of the others although nobody fixed them.
+   *
+   * @param places among the {@link Dossier#names}
+   */
+  record Excused(BitSet places) implements Fact {
+    private static final int KIND = 5;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).bytes(places.toByteArray());
+    }
+  }
+
+  /** A part of a {@link MemberList}. */
+  record Members(List<Subject.Name> names) implements Fact {
+    private static final int KIND = 6;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).list(names, name -> name.write(out));
+    }
+  }
+}

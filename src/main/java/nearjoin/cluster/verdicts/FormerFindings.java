@@ -1,0 +1,249 @@
+package nearjoin.cluster.verdicts;
+
+import static nearjoin.results.RecordTable.ABSENT;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+
+/**
+ * Where to find each {@link FormerFinding} of one run, as of one event, in about 30 bytes. It never
+ * changes.
+ *
+ * <p>A record is listed as fixed only if no confirmation of it stands, under any rule, and it
+ * matches nothing that it was ever confirmed with. It is listed as reopened only while it waits for
+ * an auditor.
+ */
+public final class FormerFindings implements LatestState.State {
+  private static final OfOffice NONE =
+      new OfOffice(new Entries(), new BitSet(), new BitSet(), new int[0], new int[0]);
+
+  private final long serial;
+  private final Map<String, OfOffice> byOffice;
+
+  /**
+   * One office's entries, and those of them that are listed.
+   *
+   * @param confirmed the entries whose records are confirmed again, or may be
+   * @param decided those whose records no longer wait for an auditor
+   */
+  private record OfOffice(
+      Entries entries, BitSet confirmed, BitSet decided, int[] fixed, int[] reopened) {
+    int[] listed(boolean asFixed) {
+      return asFixed ? fixed : reopened;
+    }
+  }
+
+  private FormerFindings(long serial, Map<String, OfOffice> byOffice) {
+    this.serial = serial;
+    this.byOffice = byOffice;
+  }
+
+  /** Reads every dossier in which a verdict has lapsed. */
+  static FormerFindings of(VerdictReader reader, RunVerdicts verdicts) {
+    return new FormerFindings(0, Map.of())
+        .with(reader, verdicts, new ConcurrentHashMap<>(), reader.view().withLapses());
+  }
+
+  public int count(String office, boolean fixed) {
+    return byOffice.getOrDefault(office, NONE).listed(fixed).length;
+  }
+
+  /** An office's, in an order that holds from run to run. The list is for one thread. */
+  public IntFunction<FormerFinding> list(VerdictReader reader, String office, boolean fixed) {
+    OfOffice own = byOffice.getOrDefault(office, NONE);
+    Entries entries = own.entries();
+    // Going through a large cluster is not worth doing for each of its records.
+    Map<Long, Map<Long, List<FormerFinding>>> large = new HashMap<>();
+    return index -> {
+      int at = own.listed(fixed)[index];
+      long anchor = entries.anchors.get(at);
+      Map<Long, List<FormerFinding>> byRecord = large.get(anchor);
+      if (byRecord == null) {
+        byRecord = byRecord(reader.view().dossiersAt(anchor), reader.run(), fixed);
+        if (byRecord.size() > VerdictEvent.NAMED_RECORDS) {
+          large.put(anchor, byRecord);
+        }
+      }
+      return Objects.requireNonNull(byRecord.get(entries.records.get(at))).stream()
+          .filter(it -> it.fixed() == fixed && it.rule().hashCode() == entries.rules.get(at))
+          .findFirst()
+          .orElseThrow();
+    };
+  }
+
+  @Override
+  public long serial() {
+    return serial;
+  }
+
+  /**
+   * The state for a reader of the same run.
+   *
+   * @param changed the dossiers that differ between this state's view and the reader's
+   */
+  FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<Dossier> changed) {
+    LongHashSet anchors = new LongHashSet();
+    changed.stream().filter(Dossier::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
+    List<Dossier> again = changed.stream().filter(it -> anchors.contains(it.anchor())).toList();
+    Map<String, Entries> found = new ConcurrentHashMap<>();
+    again.stream()
+        .flatMap(dossier -> dossier.names().stream())
+        .forEach(
+            name ->
+                found.computeIfAbsent(
+                    name.office(),
+                    it -> byOffice.getOrDefault(it, NONE).entries().without(anchors)));
+    return with(reader, verdicts, found, again.stream());
+  }
+
+  /** A lone pair that is fixed has both records fixed, which spares a search of all segments. */
+  private static Map<Long, List<FormerFinding>> byRecord(
+      List<Dossier> dossiers, RunSubjects run, boolean fixed) {
+    Dossier first = dossiers.getFirst();
+    return (fixed && dossiers.size() == 1 && first.size() == 2 && first.histories().size() == 1
+            ? FormerFinding.allFixedIn(first, run).stream()
+            : dossiers.stream().flatMap(it -> FormerFinding.allIn(it, run).stream()))
+        .collect(Collectors.groupingBy(it -> it.record().hash()));
+  }
+
+  private FormerFindings with(
+      VerdictReader reader,
+      RunVerdicts verdicts,
+      Map<String, Entries> found,
+      Stream<Dossier> dossiers) {
+    Result result = reader.run().result();
+    dossiers
+        .parallel()
+        .forEach(
+            dossier -> {
+              for (FormerFinding it : FormerFinding.allIn(dossier, reader.run())) {
+                Subject.Name name = it.record();
+                Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
+                // One entry for each rule under which the result has the record, or one for none.
+                int[] numbers = result.records().versionsOf(name.office(), name.id()).toArray();
+                for (int number : numbers.length == 0 ? new int[] {ABSENT} : numbers) {
+                  entries.add(
+                      name.hash(), it.rule().hashCode(), dossier.anchor(), it.fixed(), number);
+                }
+              }
+            });
+    Map<String, OfOffice> all = new ConcurrentHashMap<>(byOffice);
+    found.entrySet().parallelStream()
+        .forEach(
+            it ->
+                all.put(
+                    it.getKey(),
+                    new OfOffice(
+                        it.getValue().sorted(),
+                        new BitSet(),
+                        new BitSet(),
+                        new int[0],
+                        new int[0])));
+    all.replaceAll((office, own) -> listed(own, found.containsKey(office), result, verdicts));
+    return new FormerFindings(reader.view().serial(), all);
+  }
+
+  private static OfOffice listed(OfOffice own, boolean isNew, Result result, RunVerdicts verdicts) {
+    Entries entries = own.entries();
+    BitSet confirmed = new BitSet();
+    BitSet decided = new BitSet();
+    entries.present.stream()
+        .forEach(
+            at -> {
+              int record = entries.numbers.get(at);
+              LiveSegment home = result.segments().ofRecord(record);
+              SegmentVerdicts.State state = verdicts.of(home).stateOf(home, record);
+              confirmed.set(
+                  at,
+                  state == SegmentVerdicts.State.CONFIRMED
+                      || state == SegmentVerdicts.State.PENDING);
+              decided.set(
+                  at,
+                  state != SegmentVerdicts.State.OPEN
+                      || home.rule().hashCode() != entries.rules.get(at));
+            });
+    if (!isNew && confirmed.equals(own.confirmed()) && decided.equals(own.decided())) {
+      return own;
+    }
+    IntArrayList fixed = new IntArrayList();
+    IntArrayList reopened = new IntArrayList();
+    for (int from = 0, to = 0; from < entries.records.size(); from = to) {
+      boolean isFixed = true;
+      for (;
+          to < entries.records.size() && entries.records.get(to) == entries.records.get(from);
+          to++) {
+        isFixed &= entries.fixed.get(to) && !confirmed.get(to);
+      }
+      IntArrayList list = isFixed ? fixed : reopened;
+      for (int at = from, last = -1; at < to; at++) {
+        if ((isFixed || !(entries.fixed.get(at) || decided.get(at)))
+            && (last < 0 || entries.rules.get(last) != entries.rules.get(at))) {
+          list.add(at);
+          last = at;
+        }
+      }
+    }
+    return new OfOffice(entries, confirmed, decided, fixed.toArray(), reopened.toArray());
+  }
+
+  /** Former findings in columns: the hashes of record and rule, and the dossier's anchor. */
+  private static final class Entries {
+    private final LongArrayList records = new LongArrayList();
+    private final IntArrayList rules = new IntArrayList();
+    private final LongArrayList anchors = new LongArrayList();
+    private final BitSet fixed = new BitSet();
+
+    /** The result's numbers for the records that are present in it. */
+    private final IntArrayList numbers = new IntArrayList();
+
+    private final BitSet present = new BitSet();
+
+    synchronized void add(long record, int rule, long anchor, boolean isFixed, int number) {
+      fixed.set(records.size(), isFixed);
+      present.set(records.size(), number != ABSENT);
+      records.add(record);
+      rules.add(rule);
+      anchors.add(anchor);
+      numbers.add(number);
+    }
+
+    Entries without(LongHashSet stale) {
+      return chosen(
+          IntStream.range(0, records.size()).filter(at -> !stale.contains(anchors.get(at))));
+    }
+
+    Entries sorted() {
+      return chosen(Arrays.stream(IndirectSort.mergesort(0, records.size(), this::compare)));
+    }
+
+    private int compare(int a, int b) {
+      int order = Long.compare(records.get(a), records.get(b));
+      order = order != 0 ? order : Integer.compare(rules.get(a), rules.get(b));
+      return order != 0 ? order : Long.compare(anchors.get(a), anchors.get(b));
+    }
+
+    private Entries chosen(IntStream places) {
+      Entries copy = new Entries();
+      places.forEach(
+          at ->
+              copy.add(
+                  records.get(at), rules.get(at), anchors.get(at), fixed.get(at), numbers.get(at)));
+      return copy;
+    }
+  }
+}

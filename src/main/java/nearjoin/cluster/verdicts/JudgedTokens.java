@@ -1,0 +1,145 @@
+package nearjoin.cluster.verdicts;
+
+import static nearjoin.cluster.resultstore.TokenDigests.UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out what a dossier's words are about, and whether a subject has those tokens. */
+final class JudgedTokens {
+  private final Dossier dossier;
+  private final ReadableResults results;
+  private final SubjectDigests digests;
+  private final List<VerdictEvent> learnt = new ArrayList<>();
+  private @Nullable List<Subject.Name> names;
+  private boolean waits;
+
+  JudgedTokens(Dossier dossier, ReadableResults results, SubjectDigests digests) {
+    this.dossier = dossier;
+    this.results = results;
+    this.digests = digests;
+  }
+
+  /** The events that record what it has found out. */
+  List<VerdictEvent> learnt() {
+    return learnt.stream().distinct().toList();
+  }
+
+  /** Whether something was left open because an office has yet to answer. */
+  boolean waits() {
+    return waits;
+  }
+
+  /**
+   * Finds the basis and the members that a word of 0.4.0 lacks, in the result that was judged or
+   * else the oldest that shows it. Says whether it has.
+   */
+  boolean locate(Word word) {
+    Optional<Sighting> found =
+        word.basis().isPresent()
+            ? Optional.empty()
+            : holding(word)
+                .min(Comparator.comparing(it -> it.run().number() != word.event().run()));
+    found.ifPresent(
+        it -> {
+          learnt.addAll(MemberList.lacking(dossier.view(), it));
+          learnt.add(word.noting(it.run().number(), it.basis()));
+        });
+    return found.isPresent();
+  }
+
+  /** The digest of the judged tokens under a reading, as {@link SubjectDigests#of} gives it. */
+  OptionalLong digest(Word word, Reading reading) {
+    Long stored = word.digests().get(reading);
+    if (stored != null) {
+      return OptionalLong.of(stored);
+    }
+    OptionalLong found = word.basis().map(it -> ask(it, reading)).orElse(OptionalLong.of(UNKNOWN));
+    if (found.equals(OptionalLong.of(UNKNOWN))) {
+      // A version's name vouches only for the fields that its run compared.
+      found =
+          holding(word)
+              .filter(it -> it.reading().covers(reading))
+              .reduce((_, later) -> later)
+              .map(it -> ask(it.basis(), reading))
+              .orElse(found);
+    }
+    if (found.orElse(UNKNOWN) != UNKNOWN) {
+      learnt.add(word.noting(word.run(), new Fact.Digest(reading, found.getAsLong())));
+    }
+    return found;
+  }
+
+  /** Learns whether the subject has the word's tokens, if the offices can tell. */
+  void compare(Word word, Sighting sighting) {
+    Fact.Basis now = sighting.basis();
+    names = sighting.names();
+    OptionalLong current = ask(now, now.reading());
+    OptionalLong judged = digest(word, now.reading());
+    if (current.orElse(UNKNOWN) == UNKNOWN || judged.isEmpty()) {
+      return;
+    }
+    Optional<Boolean> same =
+        judged.getAsLong() == UNKNOWN
+            ? underOtherReadings(word, now)
+            : Optional.of(judged.equals(current));
+    long versions = sighting.subject().versions();
+    same.ifPresent(
+        it -> learnt.add(word.noting(now.run(), new Fact.Compared(now.reading(), versions, it))));
+  }
+
+  /**
+   * For when the offices no longer have the judged text. A change in fields that count now rules
+   * the word out. Otherwise it holds if all those fields are known to be unchanged.
+   */
+  private Optional<Boolean> underOtherReadings(Word word, Fact.Basis now) {
+    Map<Reading, Long> known = new HashMap<>(word.digests());
+    word.bareLapse()
+        .filter(it -> it.detail() != UNKNOWN)
+        .ifPresent(it -> known.putIfAbsent(readingAt(it, word).orElse(now.reading()), it.detail()));
+    boolean same = false;
+    for (Map.Entry<Reading, Long> judged : known.entrySet()) {
+      long current = ask(now, judged.getKey()).orElse(UNKNOWN);
+      if (current == UNKNOWN) {
+        return Optional.empty();
+      } else if (current != judged.getValue() && now.reading().covers(judged.getKey())) {
+        return Optional.of(false);
+      }
+      same |= current == judged.getValue() && judged.getKey().covers(now.reading());
+    }
+    // What 0.4.0 let lapse stays so, unless it is shown to hold.
+    return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
+  }
+
+  /** Release 0.4.0 read the tokens as the run of the lapse did, or else as the judged one. */
+  private Optional<Reading> readingAt(VerdictEvent lapse, Word word) {
+    return Stream.of(lapse.run(), word.run())
+        .flatMap(run -> results.settingsOf(run).stream())
+        .flatMap(settings -> settings.ofRule(word.event().rule()).stream())
+        .map(Reading::of)
+        .findFirst();
+  }
+
+  private Stream<Sighting> holding(Word word) {
+    return results.all().stream()
+        .flatMap(run -> dossier.sightings(word, run).stream())
+        .filter(it -> word.fit(it) == Word.Fit.HOLDS);
+  }
+
+  private OptionalLong ask(Fact.Basis basis, Reading reading) {
+    names = names == null ? dossier.names() : names;
+    OptionalLong digest =
+        names.size() < dossier.size()
+            ? OptionalLong.of(UNKNOWN)
+            : digests.of(names, basis.shares(), reading);
+    waits |= digest.isEmpty();
+    return digest;
+  }
+}

@@ -1,0 +1,154 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.RuleTimeline.Period;
+import nearjoin.cluster.log.RuleTimeline.Terms;
+import nearjoin.results.NumberColumn;
+
+/**
+ * Whose words count under which rule. When a run drops rules and brings in others, the words under
+ * the old names count under the new ones, and the other way round for the runs before. Nothing is
+ * copied, so a correction or withdrawal under either name is the newest word under both.
+ *
+ * <p>A run that did not complete may have had an interim result. Its rules see the words of those
+ * that they would have replaced, and hand back what was said there.
+ */
+final class RuleSuccession {
+  private final List<Period> periods;
+
+  /** For each period and rule, the {@link Scope#others} that had passed to it by then. */
+  private final List<Map<String, Map<String, Long>>> inherited = new ArrayList<>();
+
+  private final Map<Place, Scope> scopes = new ConcurrentHashMap<>();
+
+  /**
+   * The words that count under a rule.
+   *
+   * @param others for each other rule, the run before which its words were given
+   */
+  record Scope(String rule, SortedMap<String, Long> others) {
+    boolean includes(VerdictEvent word) {
+      return word.rule().equals(rule) || word.runOnShow() < others.getOrDefault(word.rule(), 0L);
+    }
+  }
+
+  private record Place(String rule, int period) {}
+
+  RuleSuccession(List<Period> periods) {
+    this.periods = periods;
+    Map<String, Map<String, Long>> line = new HashMap<>();
+    Map<String, Long> droppedAt = new HashMap<>();
+    Set<String> current = Set.of();
+    Set<String> lately = new HashSet<>();
+    for (int at = 0; at < periods.size(); at++) {
+      Period period = periods.get(at);
+      Set<String> names = period.rules().stream().map(Terms::name).collect(Collectors.toSet());
+      Map<String, Map<String, Long>> next = new HashMap<>(line);
+      for (String added : without(names, current)) {
+        Set<String> sources = without(lately, names);
+        // A name may also return beside the rule that took its place.
+        for (String other : current) {
+          if (bound(line, other, added) >= droppedAt.getOrDefault(added, Long.MAX_VALUE)) {
+            sources.add(other);
+          }
+        }
+        for (String source : sources) {
+          inherit(next, added, line.getOrDefault(source, Map.of()));
+          inherit(next, added, Map.of(source, period.firstRun()));
+        }
+      }
+      inherited.add(next);
+      if (period.complete()) {
+        without(current, names).forEach(it -> droppedAt.put(it, period.firstRun()));
+        line = new HashMap<>(next);
+        current = names;
+        lately.clear();
+      } else {
+        long end = at + 1 < periods.size() ? periods.get(at + 1).firstRun() : Long.MAX_VALUE;
+        for (String dropped : without(current, names)) {
+          for (String added : without(names, current)) {
+            inherit(line, dropped, Map.of(added, end));
+          }
+        }
+      }
+      lately.addAll(names);
+    }
+  }
+
+  List<Period> periods() {
+    return periods;
+  }
+
+  Scope scopeOf(String rule, long run) {
+    return scopes.computeIfAbsent(new Place(rule, periodOf(run)), this::scopeOf);
+  }
+
+  /** Whether a change of settings between two runs can have ended a pair that a word is about. */
+  boolean mayEndPairs(VerdictEvent word, long from, long to) {
+    return termsFor(word, from)
+        .anyMatch(before -> termsFor(word, to).noneMatch(after -> after.keepsThePairsOf(before)));
+  }
+
+  /** The last complete run before this one has the settings of the run that is returned. */
+  long completeBefore(long run) {
+    int at = periodOf(run - 1);
+    while (at > 0 && !periods.get(at).complete()) {
+      at--;
+    }
+    return at < 0 ? run : periods.get(at).firstRun();
+  }
+
+  private Stream<Terms> termsFor(VerdictEvent word, long run) {
+    return periods.isEmpty()
+        ? Stream.empty()
+        : periods.get(Math.max(0, periodOf(run))).rules().stream()
+            .filter(it -> scopeOf(it.name(), run).includes(word));
+  }
+
+  private Scope scopeOf(Place place) {
+    SortedMap<String, Long> others = new TreeMap<>();
+    if (place.period() >= 0) {
+      others.putAll(inherited.get(place.period()).getOrDefault(place.rule(), Map.of()));
+      long run = periods.get(place.period()).firstRun();
+      for (var later : inherited.subList(place.period() + 1, inherited.size())) {
+        later.keySet().stream()
+            .filter(heir -> bound(later, heir, place.rule()) > run)
+            .forEach(heir -> others.put(heir, Long.MAX_VALUE));
+      }
+    }
+    others.remove(place.rule());
+    return new Scope(place.rule(), others);
+  }
+
+  /** It is -1 for a run that is older than all that are remembered. */
+  private int periodOf(long run) {
+    return NumberColumn.firstAtLeast(run + 1, periods.size(), at -> periods.get(at).firstRun()) - 1;
+  }
+
+  private static long bound(Map<String, Map<String, Long>> line, String heir, String source) {
+    return line.getOrDefault(heir, Map.of()).getOrDefault(source, 0L);
+  }
+
+  private static void inherit(
+      Map<String, Map<String, Long>> line, String heir, Map<String, Long> more) {
+    Map<String, Long> all = new HashMap<>(line.getOrDefault(heir, Map.of()));
+    more.forEach((source, before) -> all.merge(source, before, Math::max));
+    line.put(heir, all);
+  }
+
+  private static Set<String> without(Set<String> names, Set<String> others) {
+    Set<String> rest = new HashSet<>(names);
+    rest.removeAll(others);
+    return rest;
+  }
+}

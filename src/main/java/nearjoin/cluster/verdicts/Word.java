@@ -1,0 +1,226 @@
+package nearjoin.cluster.verdicts;
+
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import nearjoin.cluster.resultstore.TokenDigests;
+import nearjoin.records.tokens.Rule;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An auditor's verdict, assignment or withdrawal, with all that is known of the tokens that it is
+ * about. It changes only while {@link Words} goes through the events.
+ */
+final class Word {
+  private final VerdictEvent event;
+  private final long serial;
+  private Fact.@Nullable Basis basis;
+  private final Map<Reading, Long> digests = new HashMap<>();
+  private final Map<Versions, Boolean> compared = new HashMap<>();
+
+  /** Its own versions, and those to which 0.4.0 carried it without noting the reading. */
+  private final Set<Long> underAnyReading = new HashSet<>();
+
+  /** Its own versions, and those to which its history says that it was carried. */
+  private final Set<Long> announced = new HashSet<>();
+
+  private VerdictHistory.@Nullable Numbered lapse;
+  private final NavigableMap<Long, BitSet> excusedByRun = new TreeMap<>();
+  private boolean erased;
+
+  /** Whether a subject has the tokens that a word is about. */
+  enum Fit {
+    HOLDS,
+    DIFFERS,
+    UNKNOWN
+  }
+
+  private record Versions(Reading reading, long hash) {}
+
+  Word(VerdictHistory.Numbered given) {
+    event = given.event();
+    serial = given.serial();
+    basis = event.fact(Fact.Basis.class).orElse(null);
+    underAnyReading.add(event.versions());
+    announced.add(event.versions());
+  }
+
+  VerdictEvent event() {
+    return event;
+  }
+
+  long serial() {
+    return serial;
+  }
+
+  /** Null for a withdrawal. */
+  @Nullable Verdict verdict() {
+    return event.verdict();
+  }
+
+  boolean confirms() {
+    Verdict verdict = verdict();
+    return verdict != null && verdict.finding() == Verdict.Finding.DUPLICATE;
+  }
+
+  long run() {
+    return event.runOnShow();
+  }
+
+  /** Empty for a word of 0.4.0, until a kept run has told. */
+  Optional<Fact.Basis> basis() {
+    return Optional.ofNullable(basis);
+  }
+
+  Map<Reading, Long> digests() {
+    return Collections.unmodifiableMap(digests);
+  }
+
+  /** Whether one of its records has been erased since. */
+  boolean isErased() {
+    return erased;
+  }
+
+  /** The event by which it lapsed, unless it has been carried since. */
+  Optional<VerdictHistory.Numbered> lapse() {
+    return Optional.ofNullable(lapse);
+  }
+
+  /** Release 0.4.0 noted a digest with a lapse, but not its reading, nor who was excused. */
+  Optional<VerdictEvent> bareLapse() {
+    return lapse().map(VerdictHistory.Numbered::event).filter(it -> it.facts().isEmpty());
+  }
+
+  boolean hasLapsedBy(long run) {
+    return lapse != null && lapse.event().run() <= run;
+  }
+
+  Optional<BitSet> excusedIn(long run) {
+    return Optional.ofNullable(excusedByRun.floorEntry(run))
+        .map(it -> (BitSet) it.getValue().clone());
+  }
+
+  boolean isAnnouncedOn(long versions) {
+    return announced.contains(versions);
+  }
+
+  Fit fit(Sighting sighting) {
+    long versions = sighting.subject().versions();
+    return underAnyReading.contains(versions) ? Fit.HOLDS : fit(versions, sighting.basis());
+  }
+
+  private Fit fit(long versions, Fact.Basis other) {
+    if (basis != null && basis.spans(other.shares())) {
+      return Fit.HOLDS;
+    }
+    Boolean same = compared.get(new Versions(other.reading(), versions));
+    if (same != null) {
+      return same ? Fit.HOLDS : Fit.DIFFERS;
+    }
+    boolean cannotHold =
+        erased
+            || (basis == null
+                ? bareLapse().filter(it -> it.detail() == TokenDigests.UNKNOWN).isPresent()
+                : basis.isAcrossALossFrom(other.shares()));
+    return cannotHold ? Fit.DIFFERS : Fit.UNKNOWN;
+  }
+
+  /** Whether a later word is about the same tokens. */
+  boolean isReplacedBy(Word later) {
+    long versions = later.event.versions();
+    return later.basis == null
+        ? announced.contains(versions)
+        : underAnyReading.contains(versions) || fit(versions, later.basis) == Fit.HOLDS;
+  }
+
+  /** What is known of the tokens of a word that this one replaces is true of its own. */
+  void takeOverFrom(Word replaced) {
+    announced.addAll(replaced.announced);
+    if (basis == null) {
+      underAnyReading.addAll(replaced.announced);
+      return;
+    }
+    Reading reading = basis.reading();
+    replaced.underAnyReading.forEach(it -> compared.put(new Versions(reading, it), true));
+    replaced.compared.forEach(
+        (versions, same) -> {
+          if (versions.reading().equals(reading)) {
+            compared.put(versions, same);
+          }
+        });
+  }
+
+  /** Takes any later event of the voters' own that has this word's key. */
+  void apply(VerdictHistory.Numbered numbered) {
+    VerdictEvent later = numbered.event();
+    boolean carries = later.kind() == VerdictEvent.Kind.CARRIED && !later.isHidden();
+    long about = carries ? later.detail() : later.versions();
+    if (later.kind() == VerdictEvent.Kind.NOTES_ERASED) {
+      erased |= later.erasesARecord();
+      return;
+    } else if (later.facts().isEmpty() ? !announced.contains(about) : about != event.versions()) {
+      return;
+    }
+    if (carries) {
+      announced.add(later.versions());
+      if (later.facts().isEmpty()) {
+        underAnyReading.add(later.versions());
+      }
+    }
+    if (!later.isHidden()) {
+      lapse = carries ? null : numbered;
+      excusedByRun.clear();
+    }
+    for (Fact fact : later.facts()) {
+      switch (fact) {
+        case Fact.Basis found -> basis = found;
+        case Fact.Digest(Reading reading, long value) -> digests.put(reading, value);
+        case Fact.Compared(Reading reading, long versions, boolean same) ->
+            compared.put(new Versions(reading, versions), same);
+        case Fact.Excused(BitSet places) -> excusedByRun.put(later.run(), places);
+        case Fact.Assigned _, Fact.Members _ -> {}
+      }
+    }
+  }
+
+  /** An event that only records a fact about this word. */
+  VerdictEvent noting(long run, Fact fact) {
+    return VerdictEvent.noting(event.key(), event.versions(), run, fact);
+  }
+
+  VerdictEvent carriedTo(Sighting now) {
+    long versions = now.subject().versions();
+    Fact same = new Fact.Compared(now.reading(), versions, true);
+    return next(VerdictEvent.Kind.CARRIED, versions, event.versions(), now.run(), same);
+  }
+
+  VerdictEvent lapsedIn(RunSubjects run, BitSet excused) {
+    return next(VerdictEvent.Kind.LAPSED, event.versions(), 0, run, new Fact.Excused(excused));
+  }
+
+  private VerdictEvent next(
+      VerdictEvent.Kind kind, long versions, long detail, RunSubjects run, Fact fact) {
+    Instant at = Instant.ofEpochMilli(run.report().finishedAtMillis());
+    return new VerdictEvent(
+        event.key(),
+        kind,
+        versions,
+        detail,
+        event.size(),
+        List.of(),
+        run.number(),
+        "",
+        at,
+        null,
+        Rule.NONE,
+        List.of(fact));
+  }
+}

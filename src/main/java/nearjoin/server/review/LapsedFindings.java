@@ -1,0 +1,53 @@
+package nearjoin.server.review;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import nearjoin.cluster.verdicts.FormerFinding;
+import nearjoin.cluster.verdicts.FormerFindings;
+import nearjoin.cluster.verdicts.Indexed;
+import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.server.review.Findings.Finding;
+
+/** The records whose confirmation has lapsed: those that are fixed, or those that are reopened. */
+final class LapsedFindings implements FindingsByOffice.Source {
+  private final Indexed<FormerFindings> found;
+  private final Findings.State state;
+  private final Map<String, IntFunction<FormerFinding>> byOffice = new HashMap<>();
+
+  private LapsedFindings(Indexed<FormerFindings> found, Findings.State state) {
+    this.found = found;
+    this.state = state;
+  }
+
+  static LapsedFindings of(Review review, Findings.State state) throws InterruptedException {
+    review.requireComplete("which findings are " + Export.label(state));
+    VerdictReader reader = review.verdicts().reader();
+    reader.requireLapsesKnown();
+    return new LapsedFindings(reader.formerFindings(), state);
+  }
+
+  @Override
+  public int count(String office) {
+    return found.index().count(office, state == Findings.State.FIXED);
+  }
+
+  @Override
+  public Finding get(String office, int index) {
+    FormerFinding former =
+        byOffice
+            .computeIfAbsent(
+                office,
+                _ -> found.index().list(found.reader(), office, state == Findings.State.FIXED))
+            .apply(index);
+    return new Finding(
+        state,
+        office,
+        former.record().id(),
+        former.other().office(),
+        former.other().id(),
+        former.records(),
+        former.verdict(),
+        former.rule());
+  }
+}
