@@ -14,7 +14,8 @@ The announcement carries no data. The office fetches, one fetch at a time and by
 from a backup cannot reuse a version number. The command makes the secret and sends its hash, so a repeated request is the same request.
 
 **The trail** is kept where the call was answered. In the run log it would be replicated, but each read of a record would wait for a quorum and cross thin links, and an office
-that is cut off could not note its own reads. The price is that it has one copy. It stays open when the disk is full, and writes to the node's log, since the calls that mend
-a full disk are among those that it notes.
+that is cut off could not note its own reads. The price is that only that node has it, on its two disks. When neither takes an entry, the call is refused, so the trail
+has no gaps. The calls that mend a cluster are among those that it notes, but any voter can take them. Falling back to the node's log left gaps that `trail` could not report,
+and a marker of the gap would itself need room.
 
 **Why not.** Comparing any two records would give auditors back the power to read any record. They get the score, and the text only of records that are in a pair.

@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
 @Command(name = "trail", description = "List who changed the cluster, and who read which record.")
 final class TrailCommand extends ClusterCall {
   private static final int NAMED_RECORDS = 4;
+  private static final String NO_ANSWER = "begun; it may have taken effect";
 
   @Option(names = "--since", paramLabel = "TIME", description = "How far back. Default: 30d.")
   Duration since = Duration.ofDays(30);
@@ -96,7 +97,9 @@ final class TrailCommand extends ClusterCall {
               ? "read " + records(entry.path("read"))
               : "%s %s (%s)"
                   .formatted(
-                      entry.path("call").asText(), entry.path("body"), entry.path("status")));
+                      entry.path("call").asText(),
+                      entry.path("body"),
+                      entry.path("status").asText(NO_ANSWER)));
     }
     return table;
   }

@@ -1,5 +1,6 @@
 package nearjoin.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +9,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
 import nearjoin.server.trail.TrailEntry;
-import org.eclipse.jetty.http.HttpStatus;
 
 /** Takes a request from its route, through its credential, to its handler. */
 final class Dispatch {
@@ -52,7 +51,9 @@ final class Dispatch {
     Response response =
         route.access().needsCredential()
             ? callWithCredential(route, variables, exchange)
-            : route.handler().handle(new Request(exchange, variables, null, trail));
+            : route
+                .handler()
+                .handle(new Request(exchange, variables, null, new CallTrail(trail, exchange)));
     if (response.length() == Response.STREAMED) {
       exchange.admit(RequestSlots.Kind.DOWNLOADS);
     }
@@ -68,26 +69,41 @@ final class Dispatch {
           "This node does not know the credential. Send 'Authorization: Bearer SECRET'.");
     }
     Permit permit = new Permit(credentials, secret, caller);
+    CallTrail notes = new CallTrail(trail, exchange);
+    // A stranger's call is not noted, or anyone could fill the trail's disks.
+    return notes.notingRefusal(
+        caller.name(), () -> callAs(permit, route, variables, exchange, notes));
+  }
+
+  private static Response callAs(
+      Permit permit, Route route, Map<String, String> variables, Exchange exchange, CallTrail notes)
+      throws IOException, InterruptedException {
     Optional<String> ended = permit.whyEnded();
     if (ended.isPresent()) {
       return unauthenticated(ended.get());
     }
+    Credential caller = permit.holder();
     boolean changes = !route.method().equals("GET");
     boolean writes = changes && route.access() == Access.WRITE_RECORDS;
     exchange.admit(writes ? RequestSlots.Kind.WRITES : RequestSlots.Kind.CALLS);
-    Request request = new Request(exchange, variables, permit, trail);
     if (!route.access().admits(caller, variables.get("office"))) {
-      request.noteAnswer(HttpStatus.FORBIDDEN_403);
       return forbidden(caller, route, variables.getOrDefault("office", ""));
     }
+    Request request = new Request(exchange, variables, permit, notes);
     route.requireKnown(exchange.query().keySet());
-    if (!changes) {
+    Router.Handler handler;
+    if (changes) {
+      handler =
+          writes || !route.needsQuorum() ? route.handler() : confirmed(route.handler(), permit);
+    } else {
       // A voter that was cut off may have caught up while the read waited for a quorum.
-      return permit.guard(route.handler().handle(request));
+      handler = read -> permit.guard(route.handler().handle(read));
     }
-    Router.Handler handler =
-        writes || !route.needsQuorum() ? route.handler() : confirmed(route.handler(), permit);
-    return route.access() == Access.ADMIN ? noted(handler, request) : handler.handle(request);
+    if (route.access() != Access.ADMIN || !(changes || route.carriesFile())) {
+      return handler.handle(request);
+    }
+    JsonNode asked = route.carriesFile() ? null : request.peekJson();
+    return notes.notingChange(caller.name(), asked, () -> handler.handle(request));
   }
 
   /** A copy of the credentials may have missed a revocation, and so authorises no change. */
@@ -96,22 +112,6 @@ final class Dispatch {
       Optional<String> ended = permit.confirm();
       return ended.isPresent() ? unauthenticated(ended.get()) : handler.handle(request);
     };
-  }
-
-  /** A change that fails is noted too, since it may still take effect. */
-  private static Response noted(Router.Handler handler, Request request)
-      throws IOException, InterruptedException {
-    int status = HttpStatus.INTERNAL_SERVER_ERROR_500;
-    try {
-      Response response = handler.handle(request);
-      status = response.status();
-      return response;
-    } catch (NearjoinException e) {
-      status = Response.statusOf(e.code());
-      throw e;
-    } finally {
-      request.noteAnswer(status);
-    }
   }
 
   static Optional<String> secretOf(Exchange exchange) {

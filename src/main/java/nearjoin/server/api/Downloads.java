@@ -34,8 +34,12 @@ final class Downloads {
     return ticket;
   }
 
-  synchronized Response take(String ticket) {
+  /** The ticket stays good if {@code takeSlot} throws, so that the same link can be tried again. */
+  synchronized Response take(String ticket, Runnable takeSlot) {
     dropExpired();
+    if (waiting.containsKey(ticket)) {
+      takeSlot.run();
+    }
     Waiting taken = waiting.remove(ticket);
     return taken == null
         ? Response.error(ErrorCode.NOT_FOUND, "This link was used or has expired. Export again.")

@@ -1,5 +1,6 @@
 package nearjoin.server.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.security.cert.X509Certificate;
@@ -9,7 +10,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
 import nearjoin.cluster.log.Member;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.OfficeName;
@@ -20,7 +20,6 @@ import nearjoin.net.transport.Address;
 import nearjoin.server.enrolment.CertificateRenewer;
 import nearjoin.server.enrolment.Enrolment;
 import nearjoin.server.node.Node;
-import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Inviting an office, its enrolment with the token, and the renewal of its certificates. */
@@ -78,17 +77,16 @@ record EnrolmentEndpoints(Node node, NodeConfig config, Enrolment enrolment) {
     String office = request.path("office");
     String secret = request.secret();
     String by = "%s, invited by %s".formatted(office, enrolment.inviter(office, secret));
-    request.admit();
-    try {
-      EnrolmentAnswer answer =
-          enrolment.redeem(office, secret, request.json(EnrolmentRequest.class));
-      String serial = Certificates.serial(Certificates.parse(answer.node()));
-      request.noteAnswer(by, HttpStatus.OK_200, Json.object().put("serial", serial));
-      return Response.json(answer);
-    } catch (NearjoinException e) {
-      request.noteAnswer(by, Response.statusOf(e.code()), null);
-      throw e;
-    }
+    request.admit(RequestSlots.Kind.CALLS);
+    ObjectNode facts = Json.object();
+    CallTrail.Step redeem =
+        () -> {
+          EnrolmentAnswer answer =
+              enrolment.redeem(office, secret, request.json(EnrolmentRequest.class));
+          facts.put("serial", Certificates.serial(Certificates.parse(answer.node())));
+          return Response.json(answer);
+        };
+    return request.trail().notingChange(by, facts, redeem);
   }
 
   private Response renew(Request request) throws InterruptedException {

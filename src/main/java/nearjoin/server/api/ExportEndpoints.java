@@ -60,7 +60,11 @@ final class ExportEndpoints {
     router.get(
         "/v1/exports/{ticket}",
         Access.TICKET,
-        request -> Gzip.ifAccepted(request, downloads.take(request.path("ticket"))));
+        request ->
+            Gzip.ifAccepted(
+                request,
+                downloads.take(
+                    request.path("ticket"), () -> request.admit(RequestSlots.Kind.DOWNLOADS))));
   }
 
   private Response file(Request request) throws InterruptedException {

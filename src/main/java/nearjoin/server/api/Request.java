@@ -2,6 +2,8 @@ package nearjoin.server.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -10,13 +12,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
-import nearjoin.server.trail.TrailEntry;
 import org.jspecify.annotations.Nullable;
 
 /** One call, after its route was found and its credential checked. */
@@ -27,20 +26,12 @@ public final class Request {
   private final Map<String, String> variables;
   private final Map<String, String> query;
   private final @Nullable Permit permit;
-  private final Consumer<TrailEntry> trail;
-  private final Function<String, TrailEntry> entry;
-  private @Nullable JsonNode jsonBody;
+  private final CallTrail trail;
+  private @Nullable InputStream peeked;
 
   Request(
-      Exchange exchange,
-      Map<String, String> variables,
-      @Nullable Permit permit,
-      Consumer<TrailEntry> trail) {
+      Exchange exchange, Map<String, String> variables, @Nullable Permit permit, CallTrail trail) {
     this.trail = trail;
-    // A download is written after its request has ended, when the exchange is no longer readable.
-    String source = exchange.source();
-    String call = exchange.method() + " " + exchange.target();
-    entry = by -> TrailEntry.of(by, source, call);
     this.exchange = exchange;
     this.variables = variables;
     this.query = exchange.query();
@@ -126,16 +117,12 @@ public final class Request {
    * Adds to the audit trail that the caller is shown these records. Call it before showing them.
    */
   void noteRead(Map<String, List<String>> idsByOffice) {
-    trail.accept(entry.apply(caller().name()).reading(idsByOffice));
+    trail.noteRead(caller().name(), idsByOffice);
   }
 
-  /** Adds this call to the audit trail, with its body if the handler has read one as JSON. */
-  void noteAnswer(int status) {
-    noteAnswer(caller().name(), status, jsonBody);
-  }
-
-  void noteAnswer(String by, int status, @Nullable JsonNode facts) {
-    trail.accept(entry.apply(by).answered(status, facts));
+  /** For a public route that makes a change. {@link Dispatch} sees to those of other routes. */
+  CallTrail trail() {
+    return trail;
   }
 
   /** What the caller shows as a credential, or nothing. */
@@ -153,12 +140,15 @@ public final class Request {
   }
 
   /** For a public route whose caller has shown a secret of another kind: it gets time to finish. */
-  void admit() {
-    exchange.admit(RequestSlots.Kind.CALLS);
+  void admit(RequestSlots.Kind kind) {
+    exchange.admit(kind);
   }
 
   /** The body as a stream. It throws if the client breaks off, so a cut line is never seen. */
   public InputStream body() {
+    if (peeked != null) {
+      return peeked;
+    }
     return permit == null ? exchange.body() : permit.guard(exchange.body());
   }
 
@@ -176,6 +166,17 @@ public final class Request {
     return body;
   }
 
+  /** The body if it is a JSON object. The handler can still read it, and refuses any other. */
+  @Nullable JsonNode peekJson() throws IOException {
+    byte[] body = body(MAX_JSON_BYTES);
+    peeked = new ByteArrayInputStream(body);
+    try {
+      return Json.MAPPER.readTree(body) instanceof ObjectNode object ? object : null;
+    } catch (JsonProcessingException _) {
+      return null;
+    }
+  }
+
   /** The body as a JSON object. An empty body is the empty object. */
   public <T> T json(Class<T> type) throws IOException {
     return json(type, MAX_JSON_BYTES);
@@ -188,7 +189,6 @@ public final class Request {
       if (!tree.isObject()) {
         throw badInput("The body must be a JSON object.");
       }
-      jsonBody = tree;
       return JsonBinding.bind(tree, type);
     } catch (JsonProcessingException e) {
       throw badInput("The body is not valid JSON.");

@@ -17,6 +17,7 @@ public final class Route {
   private final Router.Handler handler;
   private final SortedSet<String> parameters = new TreeSet<>();
   private boolean needsQuorum = true;
+  private boolean carriesFile;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -42,6 +43,16 @@ public final class Route {
 
   boolean needsQuorum() {
     return needsQuorum;
+  }
+
+  /** For an admin's call that sends or fetches a file. The trail has the call, but not the file. */
+  Route withFile() {
+    carriesFile = true;
+    return this;
+  }
+
+  boolean carriesFile() {
+    return carriesFile;
   }
 
   Route takes(List<String> names) {

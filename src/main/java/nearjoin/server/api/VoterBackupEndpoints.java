@@ -13,9 +13,9 @@ record VoterBackupEndpoints(Control control) {
       (int) Math.min(2_000_000_000, Runtime.getRuntime().maxMemory() / 3);
 
   void addTo(Router router) {
-    router.get("/v1/voters/backup", Access.ADMIN, this::backup);
-    router.put("/v1/voters/backup", Access.ADMIN, this::take).takes("name");
-    router.post("/v1/voters/restore", Access.ADMIN, this::restore).takes("check");
+    router.get("/v1/voters/backup", Access.ADMIN, this::backup).withFile();
+    router.put("/v1/voters/backup", Access.ADMIN, this::take).withFile().takes("name");
+    router.post("/v1/voters/restore", Access.ADMIN, this::restore).withFile().takes("check");
   }
 
   private Response backup(Request request) throws InterruptedException {

@@ -806,10 +806,10 @@ paths:
         - {name: id, in: query, description: "With office, only reads of this record.", schema: {type: string}}
       responses:
         "200":
-          description: One entry a line, oldest first.
+          description: One entry a line, day by day. Changes that have no status yet come last.
           content:
             application/jsonl:
-              schema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}}}
+              schema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, change: {type: string, description: "In the files, ties a change's announcement to its answer."}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/pairs:
     get:

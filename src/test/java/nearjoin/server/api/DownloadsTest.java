@@ -16,10 +16,21 @@ class DownloadsTest {
   void aTicketIsGoodOnceAndForAMinute() {
     String used = downloads.offer(file);
     String late = downloads.offer(file);
-    assertThat(downloads.take(used)).isSameAs(file);
-    assertThat(downloads.take(used).status()).isEqualTo(404);
+    assertThat(downloads.take(used, () -> {})).isSameAs(file);
+    assertThat(downloads.take(used, () -> {}).status()).isEqualTo(404);
     nanos.set(Downloads.LIFETIME.toNanos() + 1);
-    assertThat(downloads.take(late).status()).isEqualTo(404);
+    assertThat(downloads.take(late, () -> {}).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aTicketOutlastsARefusalForWantOfASlot() {
+    String ticket = downloads.offer(file);
+    Runnable noSlot =
+        () -> {
+          throw RequestSlots.busy("64 downloads");
+        };
+    assertThatThrownBy(() -> downloads.take(ticket, noSlot)).hasMessageContaining("Try again");
+    assertThat(downloads.take(ticket, () -> {})).isSameAs(file);
   }
 
   @Test
