@@ -59,6 +59,12 @@ final class SourceOptions {
       description = "PostgreSQL: follow only the rows that policies show.")
   boolean rowSecurity;
 
+  @Option(
+      names = "--replaces",
+      paramLabel = "SOURCE",
+      description = "Take over this source's records, as after an edit of the query, URL or user.")
+  List<String> replaces = List.of();
+
   @Mixin RowOptionsMixin rows;
 
   SourceTable source(@Nullable Duration pause) throws IOException {
@@ -71,7 +77,9 @@ final class SourceOptions {
         new Database(url, user, password, new Database.Options(drivers, zone, rowSecurity)),
         relation(),
         rows.options(false),
-        maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge);
+        maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,
+        replaces,
+        true);
   }
 
   private SourceTable.Relation relation() {

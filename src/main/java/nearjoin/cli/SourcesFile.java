@@ -39,7 +39,7 @@ final class SourcesFile {
             "%s, source %d: %s".formatted(file, sources.size() + 1, e.getMessage()));
       }
     }
-    return sources;
+    return SourceTable.together(sources);
   }
 
   private static JsonNode parse(Path file) throws IOException {

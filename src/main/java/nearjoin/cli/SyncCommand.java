@@ -95,10 +95,11 @@ final class SyncCommand extends Subcommand {
   private void runRound(
       List<SourceTable> sources, OfficeClient target, Terminal terminal, boolean first)
       throws IOException, InterruptedException {
+    var mode = new Pass.Mode(dryRun, force, adopt, sources.stream().map(SourceTable::name).toList());
     int failures = 0;
     for (SourceTable source : sources) {
       try {
-        runPass(new Pass(source, target, new SourceClient(office, target.connection())), terminal);
+        runPass(new Pass(source, target, new SourceClient(office, target.connection())), mode, terminal);
       } catch (NearjoinException e) {
         if (++failures == sources.size() && first) {
           throw e;
@@ -111,10 +112,10 @@ final class SyncCommand extends Subcommand {
     }
   }
 
-  private void runPass(Pass pass, Terminal terminal) throws IOException, InterruptedException {
+  private void runPass(Pass pass, Pass.Mode mode, Terminal terminal) throws IOException, InterruptedException {
     Pass.Outcome outcome;
     try (var _ = new Ticker(terminal, () -> describe(pass.progress()))) {
-      outcome = pass.run(new Pass.Mode(dryRun, force, adopt));
+      outcome = pass.run(mode);
     }
     outcome.messages().forEach(terminal::progress);
     json.print(terminal, outcome, () -> terminal.line(describe(outcome)));

@@ -152,17 +152,27 @@ abstract class SyncContract {
   }
 
   @Test
-  void anEditedQueryTakesOverButAnotherTableWithTheSameIdsDoesNot() throws Exception {
-    syncDeeds().succeeded();
-    assertThat(sync("--query", "SELECT '7' AS id, 'wood' AS land", "--force").err())
-        .contains("1 of these ids belong to the source deeds-", "--id-prefix");
+  void aSourceTakesAnothersIdsOnlyIfItIsToldToReplaceIt() throws Exception {
+    String deeds = syncDeeds("--max-age", "2h", "--json").json().path("source").asText();
+    String edited = "SELECT * FROM deeds WHERE id <> '8'";
+    Cli.Outcome refused = sync("--query", edited, "--force");
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(refused.err()).contains("2 of these ids", "--id-prefix", "--replaces " + deeds);
+    assertThat(office.sequence()).isEqualTo(3);
 
-    sync("--query", "SELECT * FROM deeds WHERE id <> '8'").succeeded();
+    sync("--query", edited, "--replaces", deeds).succeeded();
     assertThat(office.records()).containsOnlyKeys("007", "7");
-    assertThat(office.sources.readAtMillis().keySet())
+    assertThat(office.sources.sources())
         .singleElement()
-        .asString()
-        .startsWith("query-");
+        .matches(source -> source.name().startsWith("query-") && source.maxAgeSeconds() == 7_200);
+  }
+
+  @Test
+  void aSourceShowsFromItsFirstFailureUntilItIsCorrected() throws Exception {
+    assertThat(sync("--table", "deds").exitCode()).isNotZero();
+    assertThat(office.sources.problem().orElseThrow()).contains("deds-", "failing");
+    syncDeeds().succeeded();
+    assertThat(office.sources.problem()).isEmpty();
   }
 
   @Test

@@ -87,6 +87,35 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void aTableStaysOneSourceWhenItsUrlGainsAnOption() throws Exception {
+    syncDeeds().succeeded();
+    givenUrl += "?socketTimeout=1800&options=-c%20statement_timeout=1h";
+    execute("DELETE FROM deeds WHERE id = '8'");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7");
+    assertThat(office.sources.sources()).hasSize(1);
+  }
+
+  @Test
+  void tablesOfOneNameInOtherSchemasAreOtherSources() throws Exception {
+    syncDeeds().succeeded();
+    for (String schema : List.of("east", "west", "south")) {
+      execute(
+          "CREATE USER %s PASSWORD '%s'".formatted(schema, PASSWORD),
+          "CREATE SCHEMA AUTHORIZATION %s CREATE TABLE deeds (id text)".formatted(schema),
+          "INSERT INTO %s.deeds VALUES ('%1$s')".formatted(schema));
+    }
+    givenUrl = server.url() + "?currentSchema=west";
+    syncDeeds().succeeded();
+    givenUrl = server.url() + "?options=-c%20search_path=south";
+    syncDeeds().succeeded();
+    givenUrl = server.url();
+    givenUser = "east";
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "east", "west", "south");
+  }
+
+  @Test
   void aServerThatIsNotNamedAsLoopbackMustUseTls() throws Exception {
     // The same server, under a spelling that only the resolver knows for this machine.
     givenUrl = server.url().replace("127.0.0.1", "127.1");

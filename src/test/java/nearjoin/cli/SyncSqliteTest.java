@@ -1,5 +1,11 @@
 package nearjoin.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.stream.Stream;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.LoneOffice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -83,6 +89,58 @@ class SyncSqliteTest extends SyncContract {
     assertThat(atOffice("sync", "--office", "north", "--config", config).err())
         .contains("source 1: There is no key 'password'")
         .doesNotContain("horse");
+  }
+
+  @Test
+  void whatAnEarlierReleaseKnewOfASourceCarriesOver() throws Exception {
+    upgradeFrom("[0, 4]");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "by hand");
+    assertThat(office.sources.sources()).singleElement().matches(it -> it.maxAgeSeconds() == 60);
+
+    execute("DELETE FROM deeds WHERE id = '7'");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "8", "by hand");
+  }
+
+  @Test
+  void recordsThatAnEarlierReleaseGaveToAnotherTableOfTheSameNameStay() throws Exception {
+    upgradeFrom("[2, 5]");
+    assertThat(syncDeeds().succeeded().err()).contains("keeps 2 records");
+    assertThat(office.records()).hasSize(5);
+  }
+
+  @Test
+  void aRecordThatIsTakenOverWhileItsRowIsBadGoesWithTheRow() throws Exception {
+    upgradeFrom("[0, 4]");
+    execute("UPDATE deeds SET owner = CAST(x'e8' AS TEXT) WHERE id = '7'");
+    assertThat(syncDeeds().err()).contains("The row '7' is skipped");
+    assertThat(office.records()).containsKey("7");
+
+    execute("DELETE FROM deeds WHERE id = '7'");
+    syncDeeds().succeeded();
+    assertThat(office.records()).doesNotContainKey("7");
+  }
+
+  /** An office with five records, and the source as release 0.4.0 named and stored it. */
+  private void upgradeFrom(String owned) throws Exception {
+    long hash = Hashing.xxh3_64().hashCharsToLong("[jdbc:sqlite:" + file() + ", deeds, ]");
+    String sources =
+        """
+        {"sources": [{"name": "deeds-%06x", "id_prefix": "", "read_at_millis": 5,
+          "max_age_seconds": 60, "failing": false, "owned": %s}], "loads": []}"""
+            .formatted(hash >>> 40, owned);
+    List<Change> writes =
+        Stream.of(
+                "{\"id\":\"007\",\"owner\":\"Díaz\"}",
+                "{\"id\":\"7\",\"owner\":\"Ada\"}",
+                "{\"id\":\"8\"}",
+                "{\"id\":\"row is gone\"}",
+                "{\"id\":\"by hand\"}")
+            .map(json -> Change.put(ValidRecord.parse(json.getBytes(UTF_8))))
+            .toList();
+    office.close();
+    office = new LoneOffice(home, "north", store -> store.write(writes), sources);
   }
 
   private Path file() {

@@ -1,5 +1,7 @@
 package nearjoin.client.sync;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,6 +28,7 @@ public final class Database {
   public record Options(List<Path> drivers, @Nullable String zone, boolean rowSecurity) {}
 
   private final Dialect dialect;
+  private final String user;
   private final Properties login = new Properties();
 
   public Database(String url, @Nullable String user, @Nullable String password, Options options)
@@ -45,6 +48,7 @@ public final class Database {
     } else {
       dialect = SuppliedDialect.load(new ServerUrl(url), options.drivers);
     }
+    this.user = new ServerUrl(url).option("user").orElse(Objects.requireNonNullElse(user, ""));
     if (user != null) {
       login.setProperty("user", user);
     }
@@ -55,6 +59,11 @@ public final class Database {
 
   Dialect dialect() {
     return dialect;
+  }
+
+  /** The user is part of it, since one name can be another table, or other rows, for each user. */
+  List<String> identity() {
+    return Stream.concat(dialect.identity().stream(), Stream.of(user)).toList();
   }
 
   Dialect.Session connect() throws SQLException {

@@ -1,5 +1,6 @@
 package nearjoin.client.sync;
 
+import java.util.List;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -32,8 +33,13 @@ interface Dialect {
 
   Session connect(Properties login) throws SQLException;
 
-  /** Tells this database from others, wherever the command runs. */
-  String identity();
+  /** Where the database is, in the same words wherever the command runs. */
+  String address();
+
+  /** The parts of the address that choose the database, without those that tune the connection. */
+  default List<String> identity() {
+    return List.of(address());
+  }
 
   /** Runs first in the transaction. */
   default void prepare(Statement statement) throws SQLException {}

@@ -1,5 +1,7 @@
 package nearjoin.client.sync;
 
+import java.util.Optional;
+import nearjoin.client.OfficeClient;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -26,12 +28,12 @@ import org.sqlite.SQLiteConfig;
 final class Differences implements AutoCloseable {
   private static final int CACHE_KIB = 64 * 1024;
 
-  /** One owner's records: how many there are, how many have a row, and how many equal it. */
-  record Share(long records, long withRow, long unchanged) {
-    static final Share NONE = new Share(0, 0, 0);
+  /** One owner's records: how many there are, and how many have a row. */
+  record Share(long records, long withRow) {
+    static final Share NONE = new Share(0, 0);
 
     Share plus(Share more) {
-      return new Share(records + more.records, withRow + more.withRow, unchanged + more.unchanged);
+      return new Share(records + more.records, withRow + more.withRow);
     }
   }
 
@@ -42,6 +44,7 @@ final class Differences implements AutoCloseable {
   private final PreparedStatement find;
   private final PreparedStatement markSeen;
   private final PreparedStatement addWrite;
+  private final PreparedStatement addBadRow;
   private long added;
   private long changed;
 
@@ -55,27 +58,28 @@ final class Differences implements AutoCloseable {
     scratch.setAutoCommit(false);
     try (Statement setup = scratch.createStatement()) {
       setup.execute(
-          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, sequence INT, owner TEXT, seen INT) WITHOUT ROWID");
+          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner TEXT, seen INT) WITHOUT ROWID");
       setup.execute("CREATE TABLE writes (json BLOB)");
+      setup.execute("CREATE TABLE bad_rows (id TEXT)");
     }
     addHeld =
         scratch.prepareStatement(
-            "INSERT INTO ids VALUES (?1, ?2, ?3, ?4, FALSE) ON CONFLICT DO UPDATE SET sequence = ?3, owner = ?4");
+            "INSERT INTO ids VALUES (?, ?, ?, FALSE)");
     find = scratch.prepareStatement("SELECT digest, owner, seen FROM ids WHERE id = ?");
     markSeen =
         scratch.prepareStatement(
             "INSERT INTO ids (id, seen) VALUES (?, TRUE) ON CONFLICT DO UPDATE SET seen = TRUE");
     addWrite = scratch.prepareStatement("INSERT INTO writes VALUES (?)");
+    addBadRow = scratch.prepareStatement("INSERT INTO bad_rows VALUES (?)");
   }
 
   void officeHolds(Listed record, String owner) {
     try {
       addHeld.setString(1, record.id());
       addHeld.setLong(2, record.digest());
-      addHeld.setLong(3, record.sequence());
-      addHeld.setString(4, owner);
+      addHeld.setString(3, owner);
       addHeld.executeUpdate();
-      shares.merge(owner, new Share(1, 0, 0), Share::plus);
+      shares.merge(owner, new Share(1, 0), Share::plus);
     } catch (SQLException e) {
       throw failure(e);
     }
@@ -84,7 +88,13 @@ final class Differences implements AutoCloseable {
   /** A row that gives no valid record leaves the office's record of that id as it is. */
   void sourceHas(String id, @Nullable ValidRecord record) {
     try {
-      if (see(id, record) && record != null) {
+      if (!see(id, record)) {
+        return;
+      }
+      if (record == null) {
+        addBadRow.setString(1, id);
+        addBadRow.executeUpdate();
+      } else {
         addWrite.setBytes(1, record.toJson());
         addWrite.executeUpdate();
       }
@@ -99,13 +109,20 @@ final class Differences implements AutoCloseable {
 
   /** Makes an owner's records this source's own. */
   void reassign(String owner) throws SQLException {
+    reassign(owner, self);
+  }
+
+  void reassign(String owner, String heir) throws SQLException {
+    if (!shares.containsKey(owner)) {
+      return;
+    }
     try (PreparedStatement update =
         scratch.prepareStatement("UPDATE ids SET owner = ? WHERE owner = ?")) {
-      update.setString(1, self);
+      update.setString(1, heir);
       update.setString(2, owner);
       update.executeUpdate();
     }
-    shares.merge(self, shareOf(owner), Share::plus);
+    shares.merge(heir, shareOf(owner), Share::plus);
     shares.remove(owner);
   }
 
@@ -117,14 +134,28 @@ final class Differences implements AutoCloseable {
         withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);
   }
 
-  /** Deletions go last, so that a record whose id changed is never absent. */
-  void sendTo(Uploader uploader) throws SQLException, InterruptedException {
+  void sendRows(Uploader uploader, OfficeClient office) throws SQLException, InterruptedException {
     try (Statement all = scratch.createStatement();
         ResultSet writes = all.executeQuery("SELECT json FROM writes")) {
       while (writes.next()) {
         uploader.putJson(writes.getBytes(1));
       }
     }
+    // A record that is taken over while its row is bad is claimed with the content that it has.
+    try (PreparedStatement own =
+        scratch.prepareStatement("SELECT id FROM bad_rows JOIN ids USING (id) WHERE owner = ?")) {
+      own.setString(1, self);
+      for (ResultSet kept = own.executeQuery(); kept.next(); ) {
+        Optional<byte[]> record = office.get(kept.getString(1));
+        if (record.isPresent()) {
+          uploader.putJson(record.get());
+        }
+      }
+    }
+    uploader.finish();
+  }
+
+  void sendDeletions(Uploader uploader) throws SQLException, InterruptedException {
     try (PreparedStatement own =
         scratch.prepareStatement("SELECT id FROM ids WHERE NOT seen AND owner = ?")) {
       own.setString(1, self);
@@ -133,25 +164,6 @@ final class Differences implements AutoCloseable {
       }
     }
     uploader.finish();
-  }
-
-  /** One range for each stretch of writes in which no other record under the prefix is live. */
-  SequenceRanges owned() throws SQLException {
-    LongStream.Builder bounds = LongStream.builder();
-    boolean inRange = false;
-    long previous = 0;
-    try (PreparedStatement all =
-        scratch.prepareStatement(
-            "SELECT sequence, seen OR owner = ? FROM ids WHERE sequence NOT NULL ORDER BY sequence")) {
-      all.setString(1, self);
-      for (ResultSet records = all.executeQuery(); records.next(); previous = records.getLong(1)) {
-        if (records.getBoolean(2) != inRange) {
-          bounds.add(previous);
-          inRange = !inRange;
-        }
-      }
-    }
-    return new SequenceRanges((inRange ? bounds.add(previous) : bounds).build().toArray());
   }
 
   @Override
@@ -166,26 +178,27 @@ final class Differences implements AutoCloseable {
         cause);
   }
 
-  /** Marks the id as seen in the source, and returns whether the office's record differs. */
+  /** Marks the id as seen in the source, and returns whether its record has to be sent: because it differs, or so that the office logs it as this source's. */
   private boolean see(String id, @Nullable ValidRecord record) throws SQLException {
-    boolean differs = record != null;
+    boolean send = record != null;
     find.setString(1, id);
     try (ResultSet known = find.executeQuery()) {
       if (!known.next()) {
-        added += differs ? 1 : 0;
+        added += send ? 1 : 0;
       } else if (known.getBoolean(3)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
             "Two rows have the id '%s'. Name a unique column with --id-column, or several with --key."
                 .formatted(id));
       } else {
-        differs = record != null && known.getLong(1) != Fields.digest(record.fields());
+        boolean differs = record != null && known.getLong(1) != Fields.digest(record.fields());
         changed += differs ? 1 : 0;
-        shares.merge(known.getString(2), new Share(0, 1, differs ? 0 : 1), Share::plus);
+        shares.merge(known.getString(2), new Share(0, 1), Share::plus);
+        send = differs || !known.getString(2).equals(self);
       }
     }
     markSeen.setString(1, id);
     markSeen.executeUpdate();
-    return differs;
+    return send;
   }
 }

@@ -1,74 +1,142 @@
 package nearjoin.client.sync;
 
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import nearjoin.client.OfficeClient.Listed;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.Source;
 
 /**
- * Which of an office's records a source may delete: those that it had a row for at its last good
- * pass, and that nobody has written since.
+ * Whose each of an office's records is. The office's log says so; a source takes another's records
+ * only where its operator has said that it replaces that one.
  */
 final class Ownership {
-  /** Owners are named, and a record from {@code load} or the API has this name. */
+  /** Owners are named. This stands for {@code load}, the API and every forgotten source. */
   static final String NOBODY = "";
 
+  /** The records that release 0.4.0 noted as this source's. No source has such a name. */
+  private static final String FORMER_SELF = "?";
+
+  private final SourceTable table;
   private final String name;
-  private final String idPrefix;
   private final List<Source> sources;
+  private final Optional<Source> self;
+  private final Set<String> replaced = new LinkedHashSet<>();
+  private final Map<Long, String> namesByTag = new HashMap<>();
 
   Ownership(SourceTable table, List<Source> sources) {
-    name = table.name();
-    idPrefix = table.idPrefix();
+    this.table = table;
     this.sources = sources;
+    name = table.name();
+    self = named(name).or(() -> table.formerName().flatMap(this::named));
+    replaced.addAll(table.replaces());
+    self.ifPresent(known -> replaced.addAll(known.replaces()));
+    replaced.remove(name);
+    replaced.forEach(this::learnTag);
+    sources.forEach(source -> learnTag(source.name()));
+    learnTag(name);
   }
 
-  boolean isKnown() {
-    return sources.stream().anyMatch(source -> source.name().equals(name));
+  boolean hasPassed() {
+    return self.filter(known -> known.stage() == Source.Stage.READ).isPresent();
   }
 
-  String ownerOf(String id, long sequence) {
-    String owner = NOBODY;
-    for (Source source : sources) {
-      if (!owner.equals(name)
-          && id.startsWith(source.idPrefix())
-          && source.owned().contains(sequence)) {
-        owner = source.name();
-      }
+  String ownerOf(Listed record) {
+    if (record.sourceTag() != 0) {
+      return namesByTag.getOrDefault(record.sourceTag(), NOBODY);
     }
-    return owner;
+    if (self.isPresent() && inRanges(self.get(), record)) {
+      return FORMER_SELF;
+    }
+    return sources.stream()
+        .filter(source -> inRanges(source, record))
+        .map(Source::name)
+        .findFirst()
+        .orElse(NOBODY);
   }
 
   /**
-   * Takes over from the sources that this one continues, as after an edit of its query or a move of
-   * its database, and returns their names. Refuses any other whose ids it would overwrite.
+   * Gives this source the records that it may have, and returns the names of the sources that it
+   * replaces. Throws if it has a row for a record of any other.
    */
-  List<String> takeOver(Differences differences, Pass.Mode mode) throws SQLException {
-    List<String> replaced = new ArrayList<>();
-    if (mode.adopt()) {
-      differences.reassign(NOBODY);
-    }
-    for (Source other : sources) {
-      Differences.Share share = differences.shareOf(other.name());
-      if (other.name().equals(name) || (share.withRow() == 0 && !mode.adopt())) {
-        continue;
-      }
-      boolean samePrefix = other.idPrefix().equals(idPrefix);
-      long alike = mode.force() ? share.withRow() : share.unchanged();
-      if (samePrefix && (mode.adopt() || 2 * alike > share.records())) {
-        differences.reassign(other.name());
+  List<String> takeOver(Differences differences, boolean adopt) throws SQLException {
+    for (Source other : others()) {
+      long shared = differences.shareOf(other.name()).withRow();
+      if (adopt && other.idPrefix().equals(table.idPrefix())) {
         replaced.add(other.name());
-      } else if (share.withRow() > 0 && !mode.adopt()) {
+      } else if (shared > 0 && !replaced.contains(other.name())) {
         throw new NearjoinException(
             ErrorCode.OVER_LIMIT,
             """
             %d of these ids belong to the source %s, so nothing was changed. Keep two tables apart \
-            with --id-prefix. If this one is to replace it, make one pass with --adopt --force."""
-                .formatted(share.withRow(), other.name()));
+            with --id-prefix. If this one takes its place, as after an edit of the query, URL or user, \
+            add --replaces %2$s."""
+                .formatted(shared, other.name()));
       }
     }
-    return replaced;
+    for (String other : replaced) {
+      differences.reassign(other);
+    }
+    // Release 0.4.0 could give two tables one name, and these may be the other one's records.
+    Differences.Share former = differences.shareOf(FORMER_SELF);
+    if (2 * former.withRow() >= former.records()) {
+      differences.reassign(FORMER_SELF);
+    } else {
+      differences.reassign(FORMER_SELF, NOBODY);
+    }
+    if (adopt) {
+      differences.reassign(NOBODY);
+    }
+    return List.copyOf(replaced);
+  }
+
+  /**
+   * On a source's first good pass, the failed tries that were most likely this one, mistyped. One
+   * that is real comes back with its next try.
+   */
+  List<String> mistakes(List<String> followed) {
+    return others().stream()
+        .filter(other -> !hasPassed() && other.isMistakeFor(name, table.idPrefix()))
+        .map(Source::name)
+        .filter(other -> !followed.contains(other))
+        .toList();
+  }
+
+  /** An earlier form of a source with no id in common, as when it is empty, shows in no other way. */
+  Optional<String> note(List<String> followed) {
+    return others().stream()
+        .filter(other -> !hasPassed() && other.stage() != Source.Stage.TRIED)
+        .filter(other -> other.idPrefix().equals(table.idPrefix()))
+        .map(Source::name)
+        .filter(other -> !followed.contains(other) && !replaced.contains(other))
+        .findFirst()
+        .map(
+            other ->
+                "The office also follows %s under this prefix. If %s takes its place, add --replaces %1$s."
+                    .formatted(other, name));
+  }
+
+  private List<Source> others() {
+    return sources.stream().filter(source -> !self.equals(Optional.of(source))).toList();
+  }
+
+  private Optional<Source> named(String wanted) {
+    return sources.stream().filter(source -> source.name().equals(wanted)).findAny();
+  }
+
+  private void learnTag(String source) {
+    namesByTag.put(Source.tagOf(source), source);
+  }
+
+  private static boolean inRanges(Source source, Listed record) {
+    return source.owned() != null
+        && record.id().startsWith(source.idPrefix())
+        && source.owned().contains(record.sequence());
   }
 }

@@ -1,5 +1,9 @@
 package nearjoin.client.sync;
 
+import java.util.ArrayList;
+import nearjoin.client.Guard;
+import nearjoin.records.sources.PassUnderWay;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,8 +28,9 @@ public final class Pass {
    *
    * @param force whether it may delete or replace most of its records
    * @param adopt whether all records under its prefix become its own
+   * @param followed the names of all the sources that this command follows
    */
-  public record Mode(boolean dryRun, boolean force, boolean adopt) {}
+  public record Mode(boolean dryRun, boolean force, boolean adopt, List<String> followed) {}
 
   /**
    * How a pass ended.
@@ -46,7 +51,7 @@ public final class Pass {
   private final LongAdder listed = new LongAdder();
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder saved = new LongAdder();
-  private long lastListed;
+  private final List<String> messages = new ArrayList<>();
 
   public Pass(SourceTable source, OfficeClient office, SourceClient register) {
     this.source = source;
@@ -59,30 +64,37 @@ public final class Pass {
     return new Progress(listed.sum(), rowsRead.sum(), saved.sum());
   }
 
-  public Outcome run(Mode mode) throws IOException, InterruptedException {
-    Ownership ownership = new Ownership(source, register.list());
+  /** The office hears of the pass before the database does, so even one that hangs shows. */
+  public Outcome run(Mode mode) throws InterruptedException {
+    if (office.size().mark() == null) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "The office's node is of an older release, which cannot guard a pass. Upgrade it first.");
+    }
+    if (mode.dryRun) {
+      return readAndSend(mode);
+    }
+    announce(false, List.of());
     try {
-      return readAndSend(ownership, mode);
+      return readAndSend(mode);
     } catch (NearjoinException e) {
-      if (ownership.isKnown() && !mode.dryRun) {
-        reportFailure(e);
-      }
+      reportFailure(e);
       throw e;
     }
   }
 
-  private Outcome readAndSend(Ownership ownership, Mode mode)
-      throws IOException, InterruptedException {
+  private Outcome readAndSend(Mode mode) throws InterruptedException {
     for (int reading = 0; reading < MAX_READINGS; reading++) {
-      lastListed = 0;
       rowsRead.reset();
       try (Differences differences = new Differences(source.name())) {
-        listOffice(differences, ownership);
+        Guard guard = Guard.forSource(source.name(), office.size());
+        Ownership ownership = listOffice(differences);
         SourceReader reader = new SourceReader(source, differences, rowsRead);
-        if (reader.read()) {
-          SyncPlan plan = carryOut(differences, ownership, mode);
-          List<String> messages = reader.messages();
+        if (reader.read(reading > 0)) {
+          messages.addAll(reader.messages());
+          SyncPlan plan = carryOut(differences, ownership, guard, mode);
           plan.note().ifPresent(messages::add);
+          ownership.note(mode.followed).ifPresent(messages::add);
           return new Outcome(source.name(), rowsRead.sum(), plan, reader.skipped(), messages);
         }
       } catch (SQLException e) {
@@ -93,12 +105,30 @@ public final class Pass {
         ErrorCode.NOT_READY,
         """
         The database's file changed each time that it was read, so nothing was changed. \
-        Have its application keep a connection open, or sync at a quieter time.""");
+        Run sync as the file's owner, or have its application keep a connection open.""");
   }
 
-  private SyncPlan carryOut(Differences differences, Ownership ownership, Mode mode)
-      throws SQLException, IOException, InterruptedException {
-    List<String> replaced = ownership.takeOver(differences, mode);
+  private Ownership listOffice(Differences differences) throws InterruptedException {
+    Ownership ownership = new Ownership(source, register.list());
+    try {
+      office.list(
+          0,
+          record -> {
+            listed.increment();
+            if (record.id().startsWith(source.idPrefix())) {
+              differences.officeHolds(record, ownership.ownerOf(record));
+            }
+          });
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.UNREACHABLE, "The list of the office's records broke off. " + e.getMessage(), e);
+    }
+    return ownership;
+  }
+
+  private SyncPlan carryOut(Differences differences, Ownership ownership, Guard guard, Mode mode)
+      throws SQLException, InterruptedException {
+    List<String> replaced = ownership.takeOver(differences, mode.adopt);
     SyncPlan plan = differences.plan();
     if (mode.dryRun) {
       return plan;
@@ -106,37 +136,32 @@ public final class Pass {
     if (plan.isDrastic() && !mode.force) {
       throw plan.tooDrastic();
     }
-    send(differences);
-    // The sequence numbers of what was just written.
-    listOffice(differences, ownership);
-    Duration maxAge = source.maxAge();
+    announce(true, replaced);
+    long spared = send(differences, guard);
+    if (guard.left() > 0) {
+      messages.add(
+          "%d records were written by others during the pass, and are left as they are, such as '%s'."
+              .formatted(guard.left(), guard.leftIds().getFirst()));
+    }
+    long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    List<String> mistakes = ownership.mistakes(mode.followed);
     register.passed(
         source.name(),
-        new GoodPass(
-            source.idPrefix(),
-            Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
-            maxAge == null ? null : maxAge.toSeconds(),
-            differences.owned(),
-            replaced));
-    return plan;
+        new GoodPass(source.idPrefix(), millis, maxAgeSeconds(), mistakes, guard.mark()));
+    return plan.sparing(spared);
   }
 
-  private void listOffice(Differences differences, Ownership ownership)
-      throws IOException, InterruptedException {
-    office.list(
-        lastListed,
-        record -> {
-          listed.increment();
-          lastListed = record.sequence();
-          if (record.id().startsWith(source.idPrefix())) {
-            differences.officeHolds(record, ownership.ownerOf(record.id(), record.sequence()));
-          }
-        });
-  }
-
-  private void send(Differences differences) throws SQLException, InterruptedException {
-    try (Uploader uploader = new Uploader(office, saved::add)) {
-      differences.sendTo(uploader);
+  /**
+   * Deletions go last, so that a record whose id changed is never absent. Returns how many of them
+   * the office left out.
+   */
+  private long send(Differences differences, Guard guard)
+      throws SQLException, InterruptedException {
+    try (Uploader uploader = new Uploader(office.under(guard), saved::add)) {
+      differences.sendRows(uploader, office);
+      long rowsLeft = guard.left();
+      differences.sendDeletions(uploader);
+      return guard.left() - rowsLeft;
     } catch (NearjoinException e) {
       throw new NearjoinException(
           e.code(),
@@ -144,6 +169,18 @@ public final class Pass {
               .formatted(e.getMessage(), saved.sum()),
           e);
     }
+  }
+
+  private void announce(boolean writing, List<String> replaced) throws InterruptedException {
+    String formerName = source.formerName().orElse(null);
+    register.underWay(
+        source.name(),
+        new PassUnderWay(source.idPrefix(), maxAgeSeconds(), formerName, writing, replaced));
+  }
+
+  private @Nullable Long maxAgeSeconds() {
+    Duration maxAge = source.maxAge();
+    return maxAge == null ? null : maxAge.toSeconds();
   }
 
   private void reportFailure(NearjoinException failure) throws InterruptedException {

@@ -1,5 +1,6 @@
 package nearjoin.client.sync;
 
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 record PostgresDialect(ServerUrl url, @Nullable String zone, boolean rowSecurity)
     implements Dialect {
   static final String SCHEME = "jdbc:postgresql:";
+
+  /** Settings with a dot are an application's own, on which its policies and views may rest. */
+  private static final Pattern CHOOSING_SETTING =
+      Pattern.compile("(?i)(search[_-]path|role|\\w+\\.\\w+)=(\\\\.|\\S)*");
 
   /**
    * The driver puts this machine's zone in place of the database's, so a deed filed at midnight
@@ -58,8 +63,20 @@ record PostgresDialect(ServerUrl url, @Nullable String zone, boolean rowSecurity
   }
 
   @Override
-  public String identity() {
+  public String address() {
     return url.text();
+  }
+
+  /** Of the settings in the option {@code options}, only some choose the tables or rows. */
+  @Override
+  public List<String> identity() {
+    List<String> parts =
+        new ArrayList<>(url.keeping("(pg)?(host|port|dbname)|service|currentSchema"));
+    CHOOSING_SETTING
+        .matcher(url.option("options").orElse(""))
+        .results()
+        .forEach(setting -> parts.add(setting.group()));
+    return parts;
   }
 
   @Override

@@ -1,5 +1,11 @@
 package nearjoin.client.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,6 +15,11 @@ record ServerUrl(String text) {
   private static final Pattern HOSTS = Pattern.compile("(?://|@)([^/?;]*)");
   private static final Pattern LOOPBACK =
       Pattern.compile("(?i)(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])?(:[0-9]+)?");
+
+  private static final Pattern OPTION = Pattern.compile("[?&;]([^=&;]+)=?([^&;]*)");
+
+  /** One of the URL's options. */
+  record Option(String name, String value) {}
 
   /** By its text alone, since a name may resolve differently when the driver looks it up. */
   boolean leavesThisMachine() {
@@ -20,6 +31,38 @@ record ServerUrl(String text) {
 
   /** Whether it sets an option whose name matches the pattern, in any letter case. */
   boolean hasOption(String names) {
-    return Pattern.compile("(?i)[?&;](" + names + ")(=|&|$)").matcher(text).find();
+    return option(names).isPresent();
+  }
+
+  /** The value of the last such option. */
+  Optional<String> option(String names) {
+    return options(names).stream().map(Option::value).reduce((_, last) -> last);
+  }
+
+  List<Option> options(String names) {
+    return OPTION
+        .matcher(text)
+        .results()
+        .filter(found -> found.group(1).matches("(?i)" + names))
+        .map(found -> new Option(found.group(1), decode(found.group(2))))
+        .toList();
+  }
+
+  /** The URL without options, then those whose names match, in a fixed order and spelling. */
+  List<String> keeping(String names) {
+    return Stream.concat(
+            Stream.of(text.split("[?;]", 2)[0]),
+            options(names).stream()
+                .map(option -> option.name.toLowerCase(Locale.ROOT) + "=" + option.value)
+                .sorted())
+        .toList();
+  }
+
+  private static String decode(String value) {
+    try {
+      return URLDecoder.decode(value, UTF_8);
+    } catch (IllegalArgumentException notEncoded) {
+      return value;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.client.sync;
 
+import nearjoin.records.sources.PassUnderWay;
 import java.util.List;
 import java.util.Map;
 import nearjoin.client.Connection;
@@ -21,6 +22,10 @@ public record SourceClient(String office, Connection connection) {
         .valueStream()
         .map(source -> Json.MAPPER.convertValue(source, Source.class))
         .toList();
+  }
+
+  void underWay(String name, PassUnderWay pass) throws InterruptedException {
+    connection.send("POST", Target.of("offices", office, "sources", name, "passes"), pass);
   }
 
   void passed(String name, GoodPass pass) throws InterruptedException {

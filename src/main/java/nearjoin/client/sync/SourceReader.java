@@ -27,7 +27,7 @@ final class SourceReader {
   }
 
   /** False if the database changed under a reading without locks, which is then worthless. */
-  boolean read() {
+  boolean read(boolean again) {
     try {
       Dialect.Session session = source.database().connect();
       try (Connection connection = session.connection()) {

@@ -1,5 +1,13 @@
 package nearjoin.client.sync;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -13,15 +21,73 @@ import org.jspecify.annotations.Nullable;
  * The rows that an office follows.
  *
  * @param maxAge how old its last good pass may be before runs wait for the office
+ * @param replaces the sources whose records it takes over
+ * @param hasFormerName false where release 0.4.0 gave another source the same name
  */
 public record SourceTable(
-    Database database, Relation relation, RowOptions rows, @Nullable Duration maxAge) {
-  /** Under which the office knows it, such as {@code deeds-3fa2c1}. */
+    Database database,
+    Relation relation,
+    RowOptions rows,
+    @Nullable Duration maxAge,
+    List<String> replaces,
+    boolean hasFormerName) {
+  private static final int LABEL_CHARS = 40;
+
+  /** Checks the sources of one file against each other. */
+  public static List<SourceTable> together(List<SourceTable> sources) {
+    List<String> names = sources.stream().map(SourceTable::name).toList();
+    List<Optional<String>> formerNames = sources.stream().map(SourceTable::formerName).toList();
+    List<SourceTable> checked = new ArrayList<>();
+    for (SourceTable source : sources) {
+      int twin = names.indexOf(source.name());
+      if (twin < checked.size()) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "Sources %d and %d have the same rows and ids.".formatted(twin + 1, checked.size() + 1));
+      } else if (!Collections.disjoint(source.replaces, names)) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "Source %d replaces a source that the file still follows.".formatted(checked.size() + 1));
+      }
+      boolean alone = Collections.frequency(formerNames, source.formerName()) == 1;
+      checked.add(
+          new SourceTable(
+              source.database, source.relation, source.rows, source.maxAge, source.replaces, alone));
+    }
+    return checked;
+  }
+
+  /**
+   * Under which the office knows it, such as {@code deeds-3fa2c1d09b47}. The hash is of all that
+   * decides which rows it has and which ids they get. The record log holds this name's tag, so the
+   * way to make it never changes.
+   */
   public String name() {
-    String label = relation instanceof Table(String name) ? name : "query";
-    String origin = List.of(database.dialect().identity(), relation.text(), idPrefix()).toString();
+    List<Object> origin =
+        List.of(
+            database.identity(),
+            relation.text().replaceFirst("[;\\s]*\\z", "").strip(),
+            idPrefix(),
+            rows.id().keys().toString().toLowerCase(Locale.ROOT));
+    long hash = Hashing.xxh3_64().hashBytesToLong(Json.bytes(origin));
+    return "%s-%012x".formatted(label(), hash >>> 16);
+  }
+
+  /** Its name in release 0.4.0. */
+  Optional<String> formerName() {
+    String origin = List.of(database.dialect().address(), relation.text(), idPrefix()).toString();
     long hash = Hashing.xxh3_64().hashCharsToLong(origin);
-    return "%.40s-%06x".formatted(label.replaceAll("[^\\p{L}\\p{N}]", "_"), hash >>> 40);
+    return Optional.of("%s-%06x".formatted(label(), hash >>> 40)).filter(_ -> hasFormerName);
+  }
+
+  private String label() {
+    String label = relation instanceof Table(String name) ? name : "query";
+    return label
+        .replaceAll("[^\\p{L}\\p{N}]", "_")
+        .codePoints()
+        .limit(LABEL_CHARS)
+        .mapToObj(Character::toString)
+        .collect(Collectors.joining());
   }
 
   String idPrefix() {

@@ -46,7 +46,7 @@ record SqliteDialect(String url) implements Dialect {
   }
 
   @Override
-  public String identity() {
+  public String address() {
     return SCHEME + file();
   }
 

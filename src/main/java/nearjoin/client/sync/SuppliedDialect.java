@@ -44,8 +44,17 @@ record SuppliedDialect(ServerUrl url, Driver driver) implements Dialect {
   }
 
   @Override
-  public String identity() {
+  public String address() {
     return url.text();
+  }
+
+  /** An unknown driver's option may choose the database, unless its name says otherwise. */
+  @Override
+  public List<String> identity() {
+    return url.keeping(
+        isMariaDbOrMySql()
+            ? "database|dbname|host|port|localSocket|pipe|initSql"
+            : "(?!user$|.*(ssl|tls|crypt|trust|cert|keystore|timeout|keepalive|fetch|retry|application)).*");
   }
 
   @Override

@@ -22,6 +22,10 @@ public record SyncPlan(long held, long added, long changed, long deleted, long u
     return (lost == held && held > 0) || lost > Math.max(ALWAYS_PLAUSIBLE, held / 10);
   }
 
+  SyncPlan sparing(long records) {
+    return new SyncPlan(held, added, changed, deleted - records, unowned);
+  }
+
   NearjoinException tooDrastic() {
     return new NearjoinException(
         ErrorCode.OVER_LIMIT,

@@ -1,5 +1,6 @@
 package nearjoin.records.sources;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,17 +8,14 @@ import org.jspecify.annotations.Nullable;
  * What {@code sync} tells an office once the office equals the source.
  *
  * @param durationMillis since the pass began; the two machines need not agree on the time
- * @param replaces the sources that this one has taken over from, such as its own earlier query
+ * @param maxAgeSeconds null leaves the source's limit as it is
+ * @param replaces sources to forget
+ * @param mark the office's position after the pass's last write
  */
+@JsonIgnoreProperties("owned")
 public record GoodPass(
     String idPrefix,
     long durationMillis,
     @Nullable Long maxAgeSeconds,
-    SequenceRanges owned,
-    List<String> replaces) {
-
-  public Source toSource(String name, long nowMillis) {
-    long readAtMillis = nowMillis - Math.max(0, durationMillis);
-    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, false, owned);
-  }
-}
+    List<String> replaces,
+    @Nullable String mark) {}

@@ -6,7 +6,10 @@ import java.util.Arrays;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
-/** A set of sequence numbers, as the ascending bounds of ranges: {@code [0, 5]} is 1 to 5. */
+/**
+ * How release 0.4.0 noted a source's records: a set of sequence numbers, as the ascending bounds of
+ * ranges. {@code [0, 5]} is 1 to 5.
+ */
 public final class SequenceRanges {
   public static final SequenceRanges NONE = new SequenceRanges(new long[0]);
 
@@ -26,17 +29,6 @@ public final class SequenceRanges {
 
   public boolean contains(long sequence) {
     return boundsBelow(sequence) % 2 == 1;
-  }
-
-  /** Without the numbers above {@code last}. */
-  SequenceRanges upTo(long last) {
-    int kept = boundsBelow(last);
-    if (kept % 2 == 0) {
-      return new SequenceRanges(Arrays.copyOf(bounds, kept));
-    }
-    long[] cut = Arrays.copyOf(bounds, kept + 1);
-    cut[kept] = last;
-    return new SequenceRanges(cut);
   }
 
   long last() {

@@ -4,16 +4,20 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table or query that {@code sync} follows, as its office knows it. Times are the office's.
  *
- * @param readAtMillis when its last good pass began
+ * @param readAtMillis when its last good pass began, or else its first try
  * @param maxAgeSeconds how old that pass may be, or null if the source states no limit
  * @param failing whether a pass has failed since
- * @param owned the writes whose records it may delete
+ * @param replaces the forgotten sources whose records are its own, should a broken pass have left any or a restore bring any back
+ * @param owned the writes that release 0.4.0 noted as its own, until its next good pass
  */
 public record Source(
     @JsonProperty("name") String name,
@@ -21,49 +25,110 @@ public record Source(
     @JsonProperty("read_at_millis") long readAtMillis,
     @JsonProperty("max_age_seconds") @Nullable Long maxAgeSeconds,
     @JsonProperty("failing") boolean failing,
-    @JsonProperty("owned") SequenceRanges owned) {
+    @JsonProperty("stage") Stage stage,
+    @JsonProperty("replaces") List<String> replaces,
+    @JsonProperty("owned") @Nullable SequenceRanges owned) {
+
+  /** How far a source has ever come. */
+  public enum Stage {
+    @JsonProperty("tried")
+    TRIED,
+    /** The office may hold part of it. */
+    @JsonProperty("writing")
+    WRITING,
+    @JsonProperty("read")
+    READ
+  }
 
   /** Without a stated limit, silence may mean a single import, but a failure does not. */
   private static final Duration MAX_AGE_WHILE_FAILING = Duration.ofDays(1);
+
+  /** Release 0.4.0 stored neither of these. */
+  public Source {
+    stage = Objects.requireNonNullElse(stage, Stage.READ);
+    replaces = Objects.requireNonNullElse(replaces, List.of());
+  }
 
   /** What stands for a source in the record log. It is odd, so never the tag for no source. */
   public static long tagOf(String name) {
     return Hashing.xxh3_64().hashCharsToLong(name) | 1;
   }
 
+  static Source untried(String name, String idPrefix, long nowMillis) {
+    return new Source(name, idPrefix, nowMillis, null, false, Stage.TRIED, List.of(), null);
+  }
+
   /** Why no run may count on this source, and what to do about it. */
   Optional<String> staleness(long nowMillis) {
     Long limit =
-        maxAgeSeconds == null && failing
+        maxAgeSeconds == null && (failing || stage == Stage.TRIED)
             ? Long.valueOf(MAX_AGE_WHILE_FAILING.toSeconds())
             : maxAgeSeconds;
-    if (limit == null || (nowMillis - readAtMillis) / 1000.0 <= limit) {
+    String reason;
+    if (stage == Stage.WRITING) {
+      reason = "has not finished its first pass";
+    } else if (limit != null && (nowMillis - readAtMillis) / 1000.0 > limit) {
+      reason = lastRead() + ", over its limit of " + limit + " s";
+    } else {
       return Optional.empty();
     }
     return Optional.of(
-        """
-        The source %s was last read at %s, over its limit of %d s, so runs wait. \
-        Mend its `sync`, or drop it with `sync --forget %1$s`."""
-            .formatted(name, readAt(), limit));
+        "The source %s %s, so runs wait. Mend its `sync`, or drop it with `sync --forget %1$s`."
+            .formatted(name, reason));
   }
 
   Optional<String> failure() {
-    return failing
-        ? Optional.of(
-            "The `sync` of %s is failing; it was last read at %s.".formatted(name, readAt()))
-        : Optional.empty();
+    if (stage == Stage.READ) {
+      return Optional.of("The `sync` of %s is failing; it %s.".formatted(name, lastRead()))
+          .filter(_ -> failing);
+    }
+    return Optional.of(
+        "The `sync` of %s %s; it %s. If it is not meant, drop it with `sync --forget %1$s`."
+            .formatted(name, failing ? "is failing" : "has begun", lastRead()));
+  }
+
+  /** Whether it only ever failed to read, and differs from another as a typing error may. */
+  public boolean isMistakeFor(String otherName, String otherPrefix) {
+    return stage == Stage.TRIED
+        && failing
+        && (idPrefix.equals(otherPrefix) || labelOf(name).equals(labelOf(otherName)));
+  }
+
+  Source underWay(String newName, PassUnderWay pass, @Nullable Long limit) {
+    return new Source(
+        newName,
+        idPrefix,
+        readAtMillis,
+        limit,
+        failing,
+        stage == Stage.TRIED && pass.writing() ? Stage.WRITING : stage,
+        Stream.concat(replaces.stream(), pass.replaced().stream()).distinct().toList(),
+        owned);
+  }
+
+  /** A source that is followed again has its own records. */
+  Source beside(String other) {
+    List<String> rest = replaces.stream().filter(gone -> !gone.equals(other)).toList();
+    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, stage, rest, owned);
   }
 
   Source failed() {
-    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, true, owned);
+    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, true, stage, replaces, owned);
   }
 
-  /** After a restore, later sequence numbers are given out again, to anybody's records. */
-  Source rolledBackTo(long sequence) {
-    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, owned.upTo(sequence));
+  /** The same, where nothing shows any more that the writes of those numbers were its own. */
+  Source withoutRanges() {
+    SequenceRanges none = owned == null ? null : SequenceRanges.NONE;
+    return new Source(name, idPrefix, readAtMillis, maxAgeSeconds, failing, stage, replaces, none);
   }
 
-  private Instant readAt() {
-    return Instant.ofEpochSecond(readAtMillis / 1000);
+  private static String labelOf(String name) {
+    return name.substring(0, name.lastIndexOf('-') + 1);
+  }
+
+  private String lastRead() {
+    Instant time = Instant.ofEpochSecond(readAtMillis / 1000);
+    return (stage == Stage.READ ? "was last read at " : "has had no good pass since its first try at ")
+        + time;
   }
 }

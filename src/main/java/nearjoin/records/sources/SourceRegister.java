@@ -1,5 +1,9 @@
 package nearjoin.records.sources;
 
+import java.util.ArrayList;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -22,33 +26,69 @@ public final class SourceRegister {
   private static final int MAX_SOURCES = 100;
   private static final int REMEMBERED_LOADS = 1_000;
 
+  /**
+   * The file.
+   *
+   * @param upgradedAt the store's position when it first opened with ranges of release 0.4.0
+   */
   private record Saved(
       @JsonProperty("sources") List<Source> sources,
-      @JsonProperty("loads") List<LoadedFiles> loads) {}
+      @JsonProperty("loads") List<LoadedFiles> loads,
+      @JsonProperty("upgraded_at") @Nullable Position upgradedAt) {}
 
   private final JsonFile<Saved> file;
   private final InstantSource clock;
+  private final RecordStore store;
   private final Runnable afterImport;
   private volatile Saved saved;
 
   /**
-   * Forgets what lies beyond the store's {@code sequence}, as it may after a restore.
+   * Forgets what lies beyond the store's end, as it may after a restore.
    *
    * @param afterImport runs once a load or a good pass has been noted
    */
   public SourceRegister(
-      SealedFile file, Stamp stamp, InstantSource clock, long sequence, Runnable afterImport) {
+      SealedFile file, Stamp stamp, InstantSource clock, RecordStore store, Runnable afterImport) {
     this.afterImport = afterImport;
     this.file = new JsonFile<>(file, stamp, Saved.class);
     this.clock = clock;
-    saved = this.file.read().orElse(new Saved(List.of(), List.of()));
-    if (saved.sources.stream().anyMatch(source -> source.owned().last() > sequence)
-        || saved.loads.stream().anyMatch(load -> load.sequence() > sequence)) {
-      saved =
-          new Saved(
-              saved.sources.stream().map(source -> source.rolledBackTo(sequence)).toList(),
-              saved.loads.stream().filter(load -> load.sequence() <= sequence).toList());
+    this.store = store;
+    Saved found = this.file.read().orElse(new Saved(List.of(), List.of(), null));
+    Position now = store.position();
+    Position upgradedAt = found.upgradedAt;
+    if (upgradedAt == null && found.sources.stream().anyMatch(source -> source.owned() != null)) {
+      upgradedAt = now;
+    }
+    saved =
+        new Saved(
+            rangesHold(found)
+                ? found.sources
+                : found.sources.stream().map(Source::withoutRanges).toList(),
+            found.loads.stream().filter(load -> load.sequence() <= now.sequence()).toList(),
+            upgradedAt);
+    if (!saved.equals(found)) {
       this.file.tryToWrite(saved);
+    }
+  }
+
+  /**
+   * The ranges of release 0.4.0 also cover the numbers of other writers' dead versions. So they are
+   * worth nothing once the store has gone back, which may have brought those to life.
+   */
+  private boolean rangesHold(Saved found) {
+    Position now = store.position();
+    if (found.upgradedAt == null) {
+      return now.incarnation() == 0
+          && found.sources.stream()
+              .map(Source::owned)
+              .allMatch(owned -> owned == null || owned.last() <= now.sequence());
+    }
+    try {
+      store.requireHistory(found.upgradedAt);
+      return true;
+    } catch (NearjoinException e) {
+      // The store drops its history before a position only on its way through that position.
+      return e.code() == ErrorCode.STATE_LOST;
     }
   }
 
@@ -63,21 +103,59 @@ public final class SourceRegister {
   /** When each source's last good pass began. */
   public SortedMap<String, Long> readAtMillis() {
     SortedMap<String, Long> times = new TreeMap<>();
-    sources().forEach(source -> times.put(source.name(), source.readAtMillis()));
+    sources().stream()
+        .filter(source -> source.stage() == Source.Stage.READ)
+        .forEach(source -> times.put(source.name(), source.readAtMillis()));
     return times;
   }
 
-  /** Notes a good pass, and forgets the sources that this one has taken over from. */
-  public void put(Source source, Collection<String> replaced) {
-    replace(source, replaced);
+  /** Notes a source from its first try on. One that release 0.4.0 knew takes its new name. */
+  public synchronized void underWay(String name, PassUnderWay pass) {
+    List<String> gone = new ArrayList<>(pass.replaced());
+    Source before =
+        named(name)
+            .or(() -> named(pass.formerName()).filter(former -> former.owned() != null))
+            .orElseGet(() -> Source.untried(name, pass.idPrefix(), clock.millis()));
+    gone.addFirst(before.name());
+    Source after = before.underWay(name, pass, limitOf(pass.maxAgeSeconds(), gone));
+    if (!sources().contains(after)) {
+      replace(after, gone);
+    }
+  }
+
+  public void passed(String name, GoodPass pass) {
+    notePass(name, pass);
     afterImport.run();
   }
 
-  private synchronized void replace(Source source, Collection<String> replaced) {
+  private synchronized void notePass(String name, GoodPass pass) {
+    List<String> gone = new ArrayList<>(pass.replaces());
+    gone.addFirst(name);
+    long readAtMillis = clock.millis() - Math.max(0, pass.durationMillis());
+    List<String> replaces = named(name).map(Source::replaces).orElse(List.of());
+    Long limit = limitOf(pass.maxAgeSeconds(), gone);
+    replace(
+        new Source(
+            name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null),
+        gone);
+  }
+
+  /** A pass that states no limit, such as one by hand, keeps that of the source that it continues. */
+  private @Nullable Long limitOf(@Nullable Long stated, List<String> continued) {
+    return stated != null
+        ? stated
+        : continued.stream()
+            .flatMap(name -> named(name).map(Source::maxAgeSeconds).stream())
+            .findFirst()
+            .orElse(null);
+  }
+
+  private void replace(Source source, Collection<String> replaced) {
     List<Source> others =
         sources().stream()
             .filter(
                 other -> !other.name().equals(source.name()) && !replaced.contains(other.name()))
+            .map(other -> other.beside(source.name()))
             .toList();
     if (others.size() >= MAX_SOURCES) {
       throw new NearjoinException(
@@ -131,19 +209,22 @@ public final class SourceRegister {
     return sources().stream().map(problem).flatMap(Optional::stream).findFirst();
   }
 
+  private Optional<Source> named(@Nullable String name) {
+    return sources().stream().filter(source -> source.name().equals(name)).findAny();
+  }
+
   private Source find(String name) {
-    return sources().stream()
-        .filter(source -> source.name().equals(name))
-        .findAny()
+    return named(name)
         .orElseThrow(
             () ->
                 new NearjoinException(
                     ErrorCode.NOT_FOUND,
-                    "The office has no such source. It has " + readAtMillis().keySet() + "."));
+                    "The office has no such source. It has %s."
+                        .formatted(sources().stream().map(Source::name).toList())));
   }
 
   private void save(List<Source> sources, List<LoadedFiles> loads) {
-    Saved next = new Saved(sources, loads);
+    Saved next = new Saved(sources, loads, saved.upgradedAt);
     file.write(next);
     saved = next;
   }

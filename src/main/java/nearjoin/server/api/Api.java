@@ -49,7 +49,7 @@ public final class Api {
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);
-    new SourceEndpoints(node.office(), node.sources()).addTo(router);
+    new SourceEndpoints(node.office(), () -> checkedStore(node), node.sources()).addTo(router);
     new RunEndpoints(node.control()).addTo(router);
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);

@@ -1,5 +1,7 @@
 package nearjoin.server.api;
 
+import nearjoin.records.sources.PassUnderWay;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Map;
 import nearjoin.common.error.ErrorCode;
@@ -14,12 +16,13 @@ import nearjoin.records.sources.SourceRegister;
 final class SourceEndpoints {
   private static final String OFFICE = "/v1/offices/{office}";
   private static final int MAX_NAME_CHARS = 100;
-  private static final int MAX_PASS_BYTES = 1 << 20;
 
   private final String office;
+  private final RecordEndpoints.CheckedStore store;
   private final SourceRegister register;
 
-  SourceEndpoints(String office, SourceRegister register) {
+  SourceEndpoints(String office, RecordEndpoints.CheckedStore store, SourceRegister register) {
+    this.store = store;
     this.office = office;
     this.register = register;
   }
@@ -28,6 +31,7 @@ final class SourceEndpoints {
     router.get(OFFICE + "/sources", Access.WRITE_RECORDS, this::list);
     router.put(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::passed);
     router.delete(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::forget);
+    router.post(OFFICE + "/sources/{source}/passes", Access.WRITE_RECORDS, this::underWay);
     router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
     router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
     router.post(OFFICE + "/loads", Access.WRITE_RECORDS, this::loaded);
@@ -38,11 +42,21 @@ final class SourceEndpoints {
     return Response.json(Map.of("sources", register.sources()));
   }
 
-  private Response passed(Request request) throws IOException {
+  private Response underWay(Request request) throws IOException {
     request.requireOffice(office);
-    GoodPass pass = request.json(GoodPass.class, MAX_PASS_BYTES);
-    register.put(
-        pass.toSource(name(request.path("source")), register.nowMillis()), pass.replaces());
+    PassUnderWay pass = request.json(PassUnderWay.class);
+    pass.replaced().forEach(SourceEndpoints::name);
+    register.underWay(name(request.path("source")), pass);
+    return done();
+  }
+
+  private Response passed(Request request) throws IOException, InterruptedException {
+    request.requireOffice(office);
+    GoodPass pass = request.json(GoodPass.class);
+    if (pass.mark() != null) {
+      Mark.requireIn(store.get(), pass.mark());
+    }
+    register.passed(name(request.path("source")), pass);
     return done();
   }
 
@@ -67,16 +81,22 @@ final class SourceEndpoints {
                 () -> new NearjoinException(ErrorCode.NOT_FOUND, office + " knows no such load.")));
   }
 
-  private Response loaded(Request request) throws IOException {
+  private Response loaded(Request request) throws IOException, InterruptedException {
     request.requireOffice(office);
     LoadedFiles load = request.json(LoadedFiles.class);
+    if (load.sequence() > store.get().position().sequence()) {
+      throw new NearjoinException(
+          ErrorCode.RECORDS_LOST,
+          "%s has no write %d, so it may lack part of this load. Load again."
+              .formatted(office, load.sequence()));
+    }
     register.add(new LoadedFiles(name(load.digest()), load.modifiedMillis(), load.sequence()));
     return done();
   }
 
   /** Names go into messages, metrics and suggested commands, and need no escapes in any. */
-  private static String name(String text) {
-    if (!text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*") || text.length() > MAX_NAME_CHARS) {
+  private static String name(@Nullable String text) {
+    if (text == null || !text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*") || text.length() > MAX_NAME_CHARS) {
       throw Request.badInput(
           "A name has up to " + MAX_NAME_CHARS + " letters, digits, dots, dashes and underscores.");
     }

@@ -18,9 +18,8 @@ record OfficeInputs(SourceRegister sources, TokenCensus census) {
     var counts =
         new SealedFile(context.disk(), context.data().resolve("token-census"), TokenCensus.FORMAT);
     TokenCensus census = new TokenCensus(counts, context.stamp(), store);
-    long sequence = store.position().sequence();
     return new OfficeInputs(
-        new SourceRegister(sources, context.stamp(), context.clock(), sequence, census::countAhead),
+        new SourceRegister(sources, context.stamp(), context.clock(), store, census::countAhead),
         census);
   }
 

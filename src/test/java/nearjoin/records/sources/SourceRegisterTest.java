@@ -6,38 +6,65 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.identity.Stamps;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SourceRegisterTest {
   @TempDir Path folder;
+  private final List<RecordStore> stores = new ArrayList<>();
   private String office = "north";
   private Instant now = Instant.EPOCH;
 
+  @AfterEach
+  void close() {
+    stores.forEach(RecordStore::close);
+  }
+
   @Test
-  void afterARestoreNumbersThatAreGivenOutAgainBelongToNobody() {
-    SourceRegister before = open(0);
-    before.put(source(0, 4, 6, 9), List.of());
+  void afterARestoreLaterLoadsAreForgotten() {
+    SourceRegister before = open(9);
     before.add(new LoadedFiles("early", 0, 6));
     before.add(new LoadedFiles("late", 0, 9));
 
     open(7);
 
     SourceRegister after = open(20);
-    assertThat(after.sources().getFirst().owned().bounds()).containsExactly(0, 4, 6, 7);
     assertThat(after.load("early")).isPresent();
     assertThat(after.load("late")).isEmpty();
-    assertThat(open(6).sources().getFirst().owned().bounds()).containsExactly(0, 4);
+  }
+
+  @Test
+  void theRangesOfAnEarlierReleaseHoldUntilTheStoreGoesBack() {
+    String json =
+        """
+        {"sources": [{"name": "deeds-3fa2c1", "id_prefix": "", "read_at_millis": 5,
+          "max_age_seconds": 60, "failing": false, "owned": [0, 4]}], "loads": []}""";
+    file().write(Stamps.of(office).write(new ByteWriter()).text(json).toBytes());
+
+    open(9).underWay("deeds", new PassUnderWay("", null, "deeds-3fa2c1", true, null));
+
+    SourceRegister upgraded = open(12);
+    assertThat(upgraded.readAtMillis()).hasToString("{deeds=5}");
+    assertThat(upgraded.sources().getFirst().maxAgeSeconds()).isEqualTo(60);
+    assertThat(upgraded.sources().getFirst().owned().bounds()).containsExactly(0, 4);
+    assertThat(open(6).sources().getFirst().owned().bounds()).isEmpty();
   }
 
   @Test
   void withoutALimitOnlyAFailingSourceGrowsStale() {
     SourceRegister register = open(0);
-    register.put(source(), List.of());
+    register.passed("deeds", pass(null));
     now = now.plus(Duration.ofDays(2));
     register.requireFresh();
 
@@ -46,18 +73,61 @@ class SourceRegisterTest {
   }
 
   @Test
-  void anotherOfficesFileGivesNoRightToDelete() {
-    open(9).put(source(0, 9), List.of());
+  void aPassThatStatesNoLimitKeepsTheLimit() {
+    SourceRegister register = open(0);
+    register.passed("deeds", pass(10L));
+    register.underWay("deeds", new PassUnderWay("", null, null, true, null));
+    register.passed("deeds", pass(null));
+    now = now.plusSeconds(11);
+    assertThatThrownBy(register::requireFresh).hasMessageContaining("limit of 10 s");
+  }
+
+  @Test
+  void aSourceShowsAndAgesFromItsFirstTry() {
+    SourceRegister register = open(0);
+    for (int seconds = 0; seconds < 12; seconds += 4) {
+      register.underWay("deeds", new PassUnderWay("", 10L, null, false, null));
+      assertThat(register.problem().orElseThrow()).contains("no good pass");
+      register.requireFresh();
+      now = now.plusSeconds(4);
+    }
+    assertThatThrownBy(register::requireFresh).hasMessageContaining("no good pass");
+    assertThat(register.readAtMillis()).isEmpty();
+  }
+
+  @Test
+  void runsWaitWhileTheOfficeHoldsPartOfASource() {
+    SourceRegister register = open(0);
+    register.underWay("deeds", new PassUnderWay("", null, null, true, null));
+    assertThatThrownBy(open(0)::requireFresh).hasMessageContaining("not finished its first pass");
+    register.passed("deeds", pass(null));
+    assertThat(register.problem()).isEmpty();
+  }
+
+  @Test
+  void anotherOfficesFileIsPassedOver() {
+    open(0).passed("deeds", pass(null));
     office = "south";
-    assertThat(open(9).sources()).isEmpty();
+    assertThat(open(0).sources()).isEmpty();
   }
 
-  private static Source source(long... owned) {
-    return new Source("deeds", "", 0, null, false, new SequenceRanges(owned));
+  private static GoodPass pass(@Nullable Long maxAgeSeconds) {
+    return new GoodPass("", 0, maxAgeSeconds, List.of(), null);
   }
 
-  private SourceRegister open(long sequence) {
-    var file = new SealedFile(Disk.REAL, folder.resolve("sources"), SourceRegister.FORMAT);
-    return new SourceRegister(file, Stamps.of(office), () -> now, sequence, () -> {});
+  /** Beside a store that has the first so many writes of one history. */
+  private SourceRegister open(int writes) {
+    RecordStore store =
+        RecordStore.open(
+            Disk.REAL, Stamps.of(office), List.of(folder.resolve("store" + stores.size())));
+    stores.add(store);
+    for (int id = 0; id < writes; id++) {
+      store.write(List.of(Change.put(ValidRecord.parse("" + id, new byte[] {'{', '}'}))));
+    }
+    return new SourceRegister(file(), Stamps.of(office), () -> now, store, () -> {});
+  }
+
+  private SealedFile file() {
+    return new SealedFile(Disk.REAL, folder.resolve("sources"), SourceRegister.FORMAT);
   }
 }

@@ -1,5 +1,10 @@
 package nearjoin.server.api;
 
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import nearjoin.common.identity.Stamp;
+import nearjoin.common.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -31,24 +36,41 @@ import nearjoin.records.store.RecordStore;
 /** An office's real store behind its real endpoints, with no cluster around it. */
 public final class LoneOffice implements AutoCloseable {
   public final SourceRegister sources;
+  private final Stamp stamp;
   private final FaultyDisk disk = new FaultyDisk(1);
-  private final Path storeFolder;
+  private volatile Path storeFolder;
   private final Path secretFile;
-  private final RecordStore store;
+  private volatile RecordStore store;
   private final ApiServer server;
+  private volatile Consumer<String> watcher = _ -> {};
   private volatile CountDownLatch awake = new CountDownLatch(0);
 
   public LoneOffice(Path parent, String name) throws IOException {
+    this(parent, name, _ -> {}, null);
+  }
+
+  /**
+   * An office that has been at work before.
+   *
+   * @param past makes its earlier writes
+   * @param sourcesJson what its file of sources holds
+   */
+  public LoneOffice(Path parent, String name, Consumer<RecordStore> past, @Nullable String sourcesJson) throws IOException {
     Path folder = Files.createTempDirectory(parent, name);
     Path credentials = folder.resolve("credentials.json");
     String secret = CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, name));
     secretFile = Files.writeString(folder.resolve("secret"), secret);
+    stamp = Stamps.of(name);
     storeFolder = folder.resolve("store");
     store = RecordStore.open(disk, Stamps.of(name), List.of(storeFolder));
     Router router = new Router();
     router.get("/v1/node", Access.ANY_ROLE, _ -> Response.json(Map.of("office", name)));
     var file = new SealedFile(disk, folder.resolve("sources"), SourceRegister.FORMAT);
-    sources = new SourceRegister(file, Stamps.of(name), InstantSource.system(), 0, () -> {});
+    past.accept(store);
+    if (sourcesJson != null) {
+      file.write(stamp.write(new ByteWriter()).text(sourcesJson).toBytes());
+    }
+    sources = new SourceRegister(file, Stamps.of(name), InstantSource.system(), store, () -> {});
     new RecordEndpoints(
             name,
             this::storeOnceAwake,
@@ -57,14 +79,65 @@ public final class LoneOffice implements AutoCloseable {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");
             })
         .addTo(router);
-    new SourceEndpoints(name, sources).addTo(router);
+    new SourceEndpoints(name, this::storeOnceAwake, sources).addTo(router);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);
+    server = new ApiServer(anyPort, null, new CredentialFile(credentials), watched(router));
   }
 
   /** The options that point a command at this office, as its writer. */
   public List<Object> options() {
     return List.of("--url", "http://127.0.0.1:" + server.port(), "--credential-file", secretFile);
+  }
+
+  /** Tells the watcher of each call, as in {@code PUT /v1/offices/{office}/records/{id}}, first. */
+  public void beforeEachCall(Consumer<String> watcher) {
+    this.watcher = watcher;
+  }
+
+  private Router watched(Router plain) {
+    Router router = new Router();
+    for (Route route : plain.routes()) {
+      Router.Handler handler =
+          request -> {
+            watcher.accept(route.method() + " " + route.path());
+            return route.handler().handle(request);
+          };
+      Route copy =
+          switch (route.method()) {
+            case "GET" -> router.get(route.path(), route.access(), handler);
+            case "PUT" -> router.put(route.path(), route.access(), handler);
+            case "POST" -> router.post(route.path(), route.access(), handler);
+            default -> router.delete(route.path(), route.access(), handler);
+          };
+      copy.takes(List.copyOf(route.parameters()));
+    }
+    return router;
+  }
+
+  public RecordStore store() {
+    return store;
+  }
+
+  /** A copy of the store's folder, as it is now. */
+  public Path snapshot() throws IOException {
+    return copyOf(storeFolder);
+  }
+
+  /** The records go back. The file of sources does not. */
+  public void rollBackTo(Path snapshot) throws IOException {
+    store.close();
+    storeFolder = copyOf(snapshot);
+    store = RecordStore.open(disk, stamp, List.of(storeFolder));
+  }
+
+  private static Path copyOf(Path folder) throws IOException {
+    Path copy = Files.createTempDirectory(folder.getParent(), "store");
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return copy;
   }
 
   /** Calls about records wait until {@link #resume}, as they do in a paused node. */

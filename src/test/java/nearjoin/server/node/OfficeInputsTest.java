@@ -86,8 +86,7 @@ class OfficeInputsTest {
   }
 
   private static void pass(SourceRegister sources, Duration ago) {
-    GoodPass pass = new GoodPass("", ago.toMillis(), 3_600L, SequenceRanges.NONE, List.of());
-    sources.put(pass.toSource("deeds", sources.nowMillis()), List.of());
+    sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null));
   }
 
   private static void put(TestCluster cluster, String id, String owner) {
