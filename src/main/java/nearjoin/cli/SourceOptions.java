@@ -1,7 +1,5 @@
 package nearjoin.cli;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,14 +65,12 @@ final class SourceOptions {
 
   @Mixin RowOptionsMixin rows;
 
-  SourceTable source(@Nullable Duration pause) throws IOException {
+  SourceTable source(@Nullable Duration pause) {
     if (url == null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
-    String password =
-        passwordFile == null ? null : Files.readString(passwordFile).lines().findFirst().orElse("");
     return new SourceTable(
-        new Database(url, user, password, new Database.Options(drivers, zone, rowSecurity)),
+        new Database(url, user, passwordFile, new Database.Options(drivers, zone, rowSecurity)),
         relation(),
         rows.options(false),
         maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import nearjoin.client.sync.SourceTable;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -18,19 +20,31 @@ import picocli.CommandLine;
 
 /**
  * All of an office's sources in one JSON file. A source's keys are the command's own options, so
- * the two cannot drift apart. Keys beside {@code sources} hold for each source that lacks them.
+ * the two cannot drift apart. Keys beside {@code sources} hold for each source.
  */
 final class SourcesFile {
+  /** A source adds to these lists. Replacing them could save a column that must stay out. */
+  private static final Set<String> ADDING_KEYS =
+      Set.of("exclude", "null", "strip_zeros", "date_columns");
+
   private SourcesFile() {}
 
-  static List<SourceTable> read(Path file, @Nullable Duration pause) throws IOException {
+  /** {@code maxAge} is the command line's, and takes the place of the one at the top. */
+  static List<SourceTable> read(Path file, @Nullable Duration maxAge, @Nullable Duration pause)
+      throws IOException {
     if (!(parse(file) instanceof ObjectNode shared) || !shared.path("sources").has(0)) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, file + " needs a list of 'sources'.");
     }
+    if (maxAge != null) {
+      shared.put("max_age", maxAge.toSeconds() + "s");
+    }
     List<SourceTable> sources = new ArrayList<>();
     for (JsonNode own : shared.remove("sources")) {
+      if (!own.isObject()) {
+        throw new NearjoinException(ErrorCode.BAD_INPUT, file + ": Each source is a JSON object.");
+      }
       ObjectNode keys = shared.deepCopy();
-      own.forEachEntry(keys::set);
+      own.forEachEntry((key, value) -> override(keys, key, value));
       try {
         sources.add(options(keys, file).source(pause));
       } catch (CommandLine.ParameterException | NearjoinException e) {
@@ -40,6 +54,21 @@ final class SourcesFile {
       }
     }
     return SourceTable.together(sources);
+  }
+
+  private static void override(ObjectNode keys, String key, JsonNode own) {
+    if (ADDING_KEYS.contains(key.replace('-', '_')) && !own.isNull()) {
+      keys.set(key, keys.arrayNode().addAll(valuesOf(keys.path(key))).addAll(valuesOf(own)));
+    } else {
+      keys.set(key, own);
+    }
+  }
+
+  /** Null leaves a key unset. */
+  private static List<JsonNode> valuesOf(JsonNode node) {
+    return (node.isArray() ? node.valueStream() : Stream.of(node))
+        .filter(value -> !value.isNull() && !value.isMissingNode())
+        .toList();
   }
 
   private static JsonNode parse(Path file) throws IOException {
@@ -67,7 +96,11 @@ final class SourcesFile {
           if (parser.getCommandSpec().findOption(option) == null) {
             throw new NearjoinException(ErrorCode.BAD_INPUT, "There is no key '" + key + "'.");
           }
-          for (JsonNode value : values.isArray() ? values : List.of(values)) {
+          for (JsonNode value : valuesOf(values)) {
+            if (value.isContainerNode()) {
+              throw new NearjoinException(
+                  ErrorCode.BAD_INPUT, "The key '" + key + "' takes a value or a list of values.");
+            }
             arguments.add(option + "=" + value.asText());
           }
         });

@@ -17,7 +17,10 @@ import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** Runs one pass of a sync, or one after another. */
 @Command(
@@ -70,7 +73,13 @@ final class SyncCommand extends Subcommand {
     require(
         Stream.of(rows.url, config, forgotten).filter(Objects::nonNull).count() == 1,
         "Give one of --database, --config and --forget.");
+    if (rows.url == null) {
+      refuseSourceOptions();
+    }
     if (forgotten != null) {
+      require(
+          !dryRun && !force && !adopt && pause == null,
+          "--forget goes without --dry-run, --force, --adopt and --every. Nothing was forgotten.");
       try (ClusterClient client = cluster.client()) {
         new SourceClient(office, client.office(office).connection()).forget(forgotten);
       }
@@ -78,7 +87,7 @@ final class SyncCommand extends Subcommand {
       return;
     }
     List<SourceTable> sources =
-        config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, pause);
+        config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
     try (ClusterClient client = cluster.client()) {
       OfficeClient target = client.office(office);
       // Only the first round may end the command: its failure is most likely a mistake in the
@@ -91,15 +100,32 @@ final class SyncCommand extends Subcommand {
     }
   }
 
+  /** They would be ignored, and the rows saved in another way than was asked for. */
+  private void refuseSourceOptions() {
+    ParseResult given = spec.commandLine().getParseResult();
+    for (OptionSpec option : CommandSpec.forAnnotatedObject(new SourceOptions()).options()) {
+      String name = option.longestName();
+      require(
+          !given.hasMatchedOption(name) || (config != null && name.equals("--max-age")),
+          config == null
+              ? name + " does not go with --forget."
+              : name + " does not go with --config. Give it as a key in the file.");
+    }
+  }
+
   /** One source's failure does not hold up the others. */
   private void runRound(
       List<SourceTable> sources, OfficeClient target, Terminal terminal, boolean first)
       throws IOException, InterruptedException {
-    var mode = new Pass.Mode(dryRun, force, adopt, sources.stream().map(SourceTable::name).toList());
+    var mode =
+        new Pass.Mode(dryRun, force, adopt, sources.stream().map(SourceTable::name).toList());
     int failures = 0;
     for (SourceTable source : sources) {
       try {
-        runPass(new Pass(source, target, new SourceClient(office, target.connection())), mode, terminal);
+        runPass(
+            new Pass(source, target, new SourceClient(office, target.connection())),
+            mode,
+            terminal);
       } catch (NearjoinException e) {
         if (++failures == sources.size() && first) {
           throw e;
@@ -112,7 +138,8 @@ final class SyncCommand extends Subcommand {
     }
   }
 
-  private void runPass(Pass pass, Pass.Mode mode, Terminal terminal) throws IOException, InterruptedException {
+  private void runPass(Pass pass, Pass.Mode mode, Terminal terminal)
+      throws IOException, InterruptedException {
     Pass.Outcome outcome;
     try (var _ = new Ticker(terminal, () -> describe(pass.progress()))) {
       outcome = pass.run(mode);

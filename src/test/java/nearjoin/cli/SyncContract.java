@@ -200,6 +200,14 @@ abstract class SyncContract {
   }
 
   @Test
+  void theDecimalCommaIsForTextAndNotForTypedNumbers() throws Exception {
+    sync("--query", "SELECT 1 AS id, '12.500,50' AS price, 1.125 AS hectares", "--decimal-comma")
+        .succeeded();
+    assertThat(office.records())
+        .containsEntry("1", "{\"price\":\"12500.50\",\"hectares\":\"1.125\"}");
+  }
+
+  @Test
   void aBadRowIsNamedAndCostsNeitherItsRecordNorTheOtherRows() throws Exception {
     syncDeeds().succeeded();
     execute(

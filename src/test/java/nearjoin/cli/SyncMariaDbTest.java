@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database whose driver the operator supplies: Debian's MariaDB, with Debian's driver. */
 class SyncMariaDbTest extends SyncContract {
@@ -84,6 +86,49 @@ class SyncMariaDbTest extends SyncContract {
   void needsItsDriverNamed() {
     assertThat(atOffice("sync", "--office", "north", "--database", url, "--table", "deeds").err())
         .contains("--driver JAR");
+  }
+
+  @Test
+  void valuesAreTheDatabasesOwnText() throws Exception {
+    execute(
+        "CREATE TABLE typed (id year, day date, at datetime, sum decimal(20, 10), sold bool, `b``t` bit)",
+        "INSERT INTO typed VALUES (2019, '1950-06-00', '1582-10-10 02:30:00', 0, 2, 1)");
+    sync("--table", "typed").succeeded();
+    assertThat(office.records().get("2019"))
+        .isEqualTo(
+            """
+            {"day":"1950-06-00","at":"1582-10-10 02:30:00","sum":"0.0000000000","sold":"2","b`t":"1"}""");
+  }
+
+  @Test
+  void skipsARowWhoseTextIsNotUtf8() throws Exception {
+    execute("INSERT INTO deeds VALUES ('1', _utf8mb3 x'EDA080'), ('2', _utf8mb3 x'EFBFBD')");
+    assertThat(syncDeeds().err()).contains("The row '1' is skipped", "not UTF-8");
+    assertThat(office.records()).containsKey("2").doesNotContainKey("1");
+  }
+
+  @Test
+  void aColumnThatIsLeftOutIsNeverRead() throws Exception {
+    String query = "SELECT id, (SELECT id FROM deeds d WHERE d.id >= deeds.id) AS fails FROM deeds";
+    sync("--query", query, "--exclude", "fails").succeeded();
+  }
+
+  @Test
+  void aConnectionThatBreaksAmongTheFirstRowsFailsOnlyThePass() throws Exception {
+    givenUrl = url + "?socketTimeout=1000";
+    String query =
+        "SELECT seq AS id, REPEAT('x', 20000) AS text, SLEEP(IF(seq = 9, 60, 0)) AS z FROM seq_1_to_9";
+    assertThat(sync("--query", query).exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(office.sources.problem().orElseThrow()).contains("failing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"sslMode=verify-full", "sslmode=VERIFY_IDENTITY", "sslMode=trust", "ssl=true"})
+  void aUrlThatAsksForTlsGetsItUnderAnySpelling(String option) throws Exception {
+    givenUrl = url + "?" + option;
+    assertThat(syncDeeds().err()).containsIgnoringCase("ssl not enabled");
+    assertThat(office.records()).isEmpty();
   }
 
   @Test

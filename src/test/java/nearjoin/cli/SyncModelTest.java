@@ -132,9 +132,18 @@ class SyncModelTest {
     office.beforeEachCall(expected::before);
     List<Object> command =
         List.of(
-            "sync", "--office", "north", "--database", url, "--table", table.name, "--force",
-            "--id-prefix", table.prefix);
-    Cli.Outcome outcome = Cli.run(Stream.concat(command.stream(), office.options().stream()).toArray());
+            "sync",
+            "--office",
+            "north",
+            "--database",
+            url,
+            "--table",
+            table.name,
+            "--force",
+            "--id-prefix",
+            table.prefix);
+    Cli.Outcome outcome =
+        Cli.run(Stream.concat(command.stream(), office.options().stream()).toArray());
     assertThat(outcome.exitCode())
         .as(outcome.err())
         .isEqualTo(clashes ? ExitCode.OVER_LIMIT : expected.exitCode);

@@ -9,16 +9,21 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SyncPostgresTest extends SyncContract {
   private static final String PASSWORD = "correct horse";
   private static PostgresServer server;
   private String givenPassword = PASSWORD;
   private String givenUser = "clerk";
+  private String ownUrl = server.url();
   private String givenUrl = server.url();
 
   @BeforeAll
@@ -35,7 +40,7 @@ class SyncPostgresTest extends SyncContract {
 
   @Override
   Connection connect() throws SQLException {
-    return DriverManager.getConnection(server.url(), "clerk", PASSWORD);
+    return DriverManager.getConnection(ownUrl, "clerk", PASSWORD);
   }
 
   @Override
@@ -69,6 +74,101 @@ class SyncPostgresTest extends SyncContract {
     sync("--query", query).succeeded();
     assertThat(office.records().get("1"))
         .isEqualTo("{\"lots\":[\"3\",null,\"5\"],\"kind\":\"deed\",\"filed\":\"2021-07-09\"}");
+  }
+
+  @Test
+  void innerArraysAreListsTooAndArraysOfBytesAreRefused() throws Exception {
+    String query =
+        """
+        SELECT 1 AS id, '{{"Ann, Vale",NULL},{"NULL",Bo}}'::text[] AS parties, '{t,f}'::bool[] AS sold,
+          ARRAY['{"a": 1}'::jsonb] AS more, '{{1.250}}'::numeric[] AS shares, '{}'::int[] AS none,
+          ARRAY['x'::bytea] AS scans""";
+    assertThat(sync("--query", query).err()).contains("'scans' holds bytes");
+    sync("--query", query, "--exclude", "scans", "--decimal-comma").succeeded();
+    assertThat(office.records().get("1"))
+        .isEqualTo(
+            """
+            {"parties":[["Ann, Vale",null],["NULL","Bo"]],"sold":[true,false],"more":[{"a":1}],\
+            "shares":[["1.250"]],"none":[]}""");
+  }
+
+  @Test
+  void aJsonValueInAnIdIsItsTextOrItsDigits() throws Exception {
+    String query =
+        "SELECT lot::jsonb, 1 AS a, 2 AS a FROM unnest(ARRAY['11', '\"14-B\"', '[1]']) lot";
+    assertThat(sync("--query", query, "--id-column", "lot").err())
+        .contains("text or a whole number");
+    assertThat(office.records())
+        .containsOnlyKeys("11", "14-B")
+        .containsValue("{\"a\":\"1\",\"a (2)\":\"2\"}");
+  }
+
+  @Test
+  void anOffsetIsEastOfGreenwich() throws Exception {
+    String query = "SELECT 1 AS id, '2019-03-14 00:00+01'::timestamptz AS filed";
+    for (String zone : List.of("+01:00", "utc+1", "Etc/GMT-1")) {
+      sync("--query", query, "--zone", zone).succeeded();
+      assertThat(office.records().get("1")).contains("2019-03-14 00:00:00+01");
+    }
+    sync("--query", query, "--zone", "-03:30", "--force").succeeded();
+    assertThat(office.records().get("1")).contains("2019-03-13 19:30:00-03:30");
+    assertThat(sync("--query", query, "--zone", "CET+1").err()).contains("such as +01:00");
+  }
+
+  @Test
+  void theServersZoneIsFoundOrAskedFor() throws Exception {
+    useNewDatabase("zoned", "UTF8");
+    execute("ALTER SYSTEM SET timezone = 'Europe/Berlin'", "SELECT pg_reload_conf()");
+    execute(
+        "CREATE TABLE deeds AS SELECT 1 AS id, '2019-03-14 00:00+01'::timestamptz AS filed",
+        "CREATE VIEW days AS SELECT id, filed::date FROM deeds",
+        "CREATE USER zoneless PASSWORD '" + PASSWORD + "'",
+        "GRANT SELECT ON deeds, days TO zoneless");
+    syncDeeds().succeeded();
+    assertThat(office.records().get("1")).contains("2019-03-14 00:00:00+01");
+
+    givenUser = "zoneless";
+    assertThat(syncDeeds("--id-prefix", "a").err()).contains("--zone");
+    assertThat(sync("--table", "days", "--id-prefix", "b").err()).contains("--zone");
+    sync("--table", "days", "--id-prefix", "c", "--exclude", "filed").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "c1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SQL_ASCII, \\xe9, \\xc3\\xa9", "WIN1252, \\x81, \\xe9"})
+  void aRowOfInvalidTextIsNamedAndSkipped(String encoding, String bad, String good)
+      throws Exception {
+    useNewDatabase(encoding.toLowerCase(Locale.ROOT), encoding);
+    execute(
+        "CREATE TABLE deeds (id int, owner text, heirs text[])",
+        "INSERT INTO deeds VALUES (1, E'Jos%s', '{Bo}'), (2, E'Jos%s', NULL), (3, NULL, ARRAY[E'%2$s'])"
+            .formatted(good, bad));
+    Cli.Outcome outcome = syncDeeds();
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err())
+        .contains("'2' is skipped. Its 'owner'", "'3' is skipped. Its 'heirs'");
+    assertThat(office.records()).isEqualTo(Map.of("1", "{\"owner\":\"José\",\"heirs\":[\"Bo\"]}"));
+  }
+
+  @Test
+  void aColumnThatIsLeftOutIsNeverRead() throws Exception {
+    execute("CREATE USER few PASSWORD '" + PASSWORD + "'", "GRANT SELECT (id) ON deeds TO few");
+    givenUser = "few";
+    syncDeeds("--exclude", "owner").succeeded();
+    assertThat(office.records()).hasSize(3);
+  }
+
+  @Test
+  void aServerWithNoFreeConnectionIsWorthAnotherTry() throws Exception {
+    execute("CREATE USER crowded CONNECTION LIMIT 0 PASSWORD '" + PASSWORD + "'");
+    givenUser = "crowded";
+    assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+  }
+
+  private void useNewDatabase(String name, String encoding) throws SQLException {
+    execute("CREATE DATABASE %s TEMPLATE template0 ENCODING '%s'".formatted(name, encoding));
+    ownUrl = server.url().replaceFirst("postgres$", name);
+    givenUrl = ownUrl;
   }
 
   @Test
@@ -120,12 +220,16 @@ class SyncPostgresTest extends SyncContract {
     // The same server, under a spelling that only the resolver knows for this machine.
     givenUrl = server.url().replace("127.0.0.1", "127.1");
     assertThat(syncDeeds().err()).contains("does not support SSL");
-    givenUrl += "?sslmode=disable";
+    String remote = givenUrl;
+    givenUrl = remote + "?sslMode=verify-full";
+    assertThat(syncDeeds().err()).contains("would ignore 'sslMode'");
+    givenUrl = remote + "?sslmode=disable";
     syncDeeds().succeeded();
   }
 
   @Test
   void rowsAreStreamed() throws Exception {
+    givenUrl += "?preferQueryMode=simple";
     // A driver that read ahead to the end would meet the division by zero before the repeated id.
     String query = "SELECT 1 AS id, 1 / (5000 - n) AS x FROM generate_series(1, 5000) n";
     assertThat(sync("--query", query).err()).contains("Two rows have the id");

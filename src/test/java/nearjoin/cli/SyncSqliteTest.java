@@ -1,19 +1,20 @@
 package nearjoin.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.stream.Stream;
-import nearjoin.records.store.Change;
-import nearjoin.records.tokens.ValidRecord;
-import nearjoin.server.api.LoneOffice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.Test;
 
 class SyncSqliteTest extends SyncContract {
@@ -36,7 +37,9 @@ class SyncSqliteTest extends SyncContract {
 
   @Test
   void refusesAColumnOfBytes() throws Exception {
-    execute("ALTER TABLE deeds ADD scan blob");
+    execute(
+        "ALTER TABLE deeds ADD scan blob DEFAULT ''",
+        "UPDATE deeds SET scan = x'ff' WHERE id = '8'");
     assertThat(syncDeeds().err()).contains("'scan' holds bytes");
   }
 
@@ -89,6 +92,60 @@ class SyncSqliteTest extends SyncContract {
     assertThat(atOffice("sync", "--office", "north", "--config", config).err())
         .contains("source 1: There is no key 'password'")
         .doesNotContain("horse");
+  }
+
+  @Test
+  void aSourceAddsToTheListsAtTheTopAndNullUnsetsAKey() throws Exception {
+    execute("ALTER TABLE deeds ADD tax_number DEFAULT 5");
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "exclude": ["tax_number"], "id_prefix": "x", "sources": [
+              {"table": "deeds", "exclude": "owner", "id_prefix": null}]}"""
+                .formatted(file()));
+    assertThat(atOffice("sync", "--office", "north", "--config", config, "--null", "Ada").err())
+        .contains("--null does not go with --config");
+    atOffice("sync", "--office", "north", "--config", config, "--max-age", "5h").succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("007", "{}", "7", "{}", "8", "{}"));
+    assertThat(office.sources.sources().getFirst().maxAgeSeconds()).isEqualTo(18_000);
+  }
+
+  @Test
+  void aFileMayNotHoldOneSourceTwice() throws Exception {
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "table": "deeds", "sources": [{}, {"exclude": "owner"}]}"""
+                .formatted(file()));
+    assertThat(atOffice("sync", "--office", "north", "--config", config).err())
+        .contains("Sources 1 and 2");
+  }
+
+  @Test
+  void aDryRunForgetsNothing() throws Exception {
+    String name = syncDeeds("--json").json().path("source").asText();
+    assertThat(atOffice("sync", "--office", "north", "--forget", name, "--dry-run").exitCode())
+        .isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(office.sources.sources()).hasSize(1);
+  }
+
+  @Test
+  void theOfficeHearsOfAMissingPasswordFile() throws Exception {
+    syncDeeds().succeeded();
+    assertThat(syncDeeds("--password-file", home.resolve("gone")).exitCode())
+        .isEqualTo(ExitCode.NOT_FOUND);
+    assertThat(office.sources.problem().orElseThrow()).contains("failing");
+  }
+
+  @Test
+  void aLockedDatabaseIsWorthAnotherTry() throws Exception {
+    try (Connection writer = connect();
+        var statement = writer.createStatement()) {
+      statement.execute("BEGIN EXCLUSIVE");
+      assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    }
   }
 
   @Test

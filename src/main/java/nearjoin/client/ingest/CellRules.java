@@ -73,6 +73,10 @@ public record CellRules(
         List.of(), dateColumns.isEmpty() ? null : dates, dateColumns, false, zerosStripped);
   }
 
+  CellRules withoutDecimalComma() {
+    return new CellRules(nulls, dates, dateColumns, false, zerosStripped);
+  }
+
   /** Call it on one column's rules. Empty for no value. */
   String apply(String cell) {
     if (nulls.contains(cell)) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
@@ -17,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** How the rows of a table become records: some columns are the id, and the others are fields. */
 public final class Columns {
+  /**
+   * A database's text for a typed number, or a list of those. Its decimal mark is known, so {@code
+   * --decimal-comma} leaves it alone.
+   */
+  public record Numbers(Object value) {}
+
   private record Field(int column, String name, CellRules rules) {}
 
   private final List<String> names;
@@ -104,10 +109,15 @@ public final class Columns {
     var record = Json.object();
     for (Field field : fields) {
       Object value = row.get(field.column);
+      CellRules rules = field.rules;
+      if (value instanceof Numbers(Object plain)) {
+        value = plain;
+        rules = rules.withoutDecimalComma();
+      }
       if (value instanceof String cell) {
-        value = field.rules.apply(cell);
-      } else if (value != null && !field.rules.equals(CellRules.NONE)) {
-        value = JsonText.withStrings(value, field.rules::apply);
+        value = rules.apply(cell);
+      } else if (value != null && !rules.equals(CellRules.NONE)) {
+        value = JsonText.withStrings(value, rules::apply);
       }
       if (value != null && !value.equals("")) {
         record.putPOJO(field.name, value);
@@ -126,13 +136,29 @@ public final class Columns {
   }
 
   private String keyPart(int column, @Nullable Object value) {
-    String cell = Objects.toString(value, "").strip();
+    String cell = keyText(column, value).strip();
     CellRules rules = options.cells().in(names.get(column));
     String part = rules.byName().apply(cell);
     if (!part.equals(rules.apply(cell))) {
       keptAsWritten.add(names.get(column));
     }
     return part;
+  }
+
+  private String keyText(int column, @Nullable Object value) {
+    return switch (value) {
+      case null -> "";
+      case Numbers(Object plain) -> keyText(column, plain);
+      case String _, Boolean _ -> value.toString();
+      default ->
+          JsonText.textOrWholeNumber(value)
+              .orElseThrow(
+                  () ->
+                      new NearjoinException(
+                          ErrorCode.BAD_INPUT,
+                          "Its '%s' is part of the id, so it must be text or a whole number."
+                              .formatted(names.get(column))));
+    };
   }
 
   /** Letter case counts only between columns that differ in nothing else. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import nearjoin.common.json.Json;
@@ -68,6 +69,18 @@ final class JsonText {
   /** The text of one of {@link #members}. */
   static String plain(Object member) {
     return (member instanceof RawValue raw ? raw.rawValue() : member).toString();
+  }
+
+  /** Empty if the value's JSON form is anything else. */
+  static Optional<String> textOrWholeNumber(Object value) {
+    try (JsonParser parser = FACTORY.createParser(Json.MAPPER.writeValueAsString(value))) {
+      JsonToken token = parser.nextToken();
+      return token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT
+          ? Optional.of(parser.getText())
+          : Optional.empty();
+    } catch (IOException malformed) {
+      return Optional.empty();
+    }
   }
 
   /** Respells the strings in a value, at any depth. One that is emptied becomes null. */

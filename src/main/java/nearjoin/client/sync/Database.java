@@ -1,15 +1,18 @@
 package nearjoin.client.sync;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -28,33 +31,34 @@ public final class Database {
   public record Options(List<Path> drivers, @Nullable String zone, boolean rowSecurity) {}
 
   private final Dialect dialect;
-  private final String user;
-  private final Properties login = new Properties();
+  private final @Nullable String user;
+  private final String userInEffect;
+  private final @Nullable Path passwordFile;
+  private @Nullable String password;
 
-  public Database(String url, @Nullable String user, @Nullable String password, Options options)
-      throws IOException {
+  /** It touches neither the database nor any file, so every failure of those is a pass's. */
+  public Database(String url, @Nullable String user, @Nullable Path passwordFile, Options options) {
     if (PASSWORD_IN_URL.matcher(url).find()) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           "A password in the URL shows in the list of processes. Use --user and --password-file.");
     }
+    ServerUrl server = new ServerUrl(url);
     if (url.startsWith(PostgresDialect.SCHEME)) {
-      dialect = new PostgresDialect(new ServerUrl(url), options.zone, options.rowSecurity);
+      dialect = new PostgresDialect(server, new PostgresZone(options.zone), options.rowSecurity);
     } else if (options.zone != null || options.rowSecurity) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "--zone and --row-security are for PostgreSQL.");
     } else if (url.startsWith(SqliteDialect.SCHEME)) {
       dialect = new SqliteDialect(url);
+    } else if (url.matches(MariaDbDialect.SCHEMES)) {
+      dialect = new MariaDbDialect(server, new SuppliedDriver(server, options.drivers));
     } else {
-      dialect = SuppliedDialect.load(new ServerUrl(url), options.drivers);
+      dialect = new SuppliedDialect(server, new SuppliedDriver(server, options.drivers));
     }
-    this.user = new ServerUrl(url).option("user").orElse(Objects.requireNonNullElse(user, ""));
-    if (user != null) {
-      login.setProperty("user", user);
-    }
-    if (password != null) {
-      login.setProperty("password", password);
-    }
+    this.user = user;
+    this.passwordFile = passwordFile;
+    userInEffect = server.option("user").orElse(Objects.requireNonNullElse(user, ""));
   }
 
   Dialect dialect() {
@@ -63,23 +67,52 @@ public final class Database {
 
   /** The user is part of it, since one name can be another table, or other rows, for each user. */
   List<String> identity() {
-    return Stream.concat(dialect.identity().stream(), Stream.of(user)).toList();
+    return Stream.concat(dialect.identity().stream(), Stream.of(userInEffect)).toList();
   }
 
-  Dialect.Session connect() throws SQLException {
-    return dialect.connect((Properties) login.clone());
+  Dialect.Session connect(boolean again) throws SQLException, InterruptedException {
+    Properties login = new Properties();
+    if (user != null) {
+      login.setProperty("user", user);
+    }
+    if (passwordFile != null) {
+      login.setProperty("password", passwordIn(passwordFile));
+    }
+    return dialect.connect(login, again);
   }
 
   /**
-   * A statement in a read-only transaction, whose rows are streamed. PostgreSQL's driver reads a
-   * whole result into memory unless auto-commit is off and a fetch size is set.
+   * A statement in a read-only transaction. PostgreSQL's driver reads a whole result into memory
+   * unless auto-commit is off.
    */
   Statement beginReading(Connection connection) throws SQLException {
     connection.setReadOnly(true);
     connection.setAutoCommit(false);
     Statement statement = connection.createStatement();
-    statement.setFetchSize(500);
     dialect.prepare(statement);
     return statement;
+  }
+
+  static NearjoinException unreadable(Path file, IOException cause) {
+    return switch (cause) {
+      case NoSuchFileException _ ->
+          new NearjoinException(ErrorCode.NOT_FOUND, "No such file: " + file, cause);
+      case AccessDeniedException _ ->
+          new NearjoinException(ErrorCode.NOT_ALLOWED, "Permission denied: " + file, cause);
+      default ->
+          new NearjoinException(ErrorCode.DISK_FAILED, file + " cannot be read: " + cause, cause);
+    };
+  }
+
+  /** It is read only once, since it may be a pipe. */
+  private synchronized String passwordIn(Path file) {
+    try {
+      if (password == null) {
+        password = Files.readString(file).lines().findFirst().orElse("");
+      }
+      return password;
+    } catch (IOException e) {
+      throw unreadable(file, e);
+    }
   }
 }

@@ -1,17 +1,28 @@
 package nearjoin.client.sync;
 
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Properties;
+import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
+import nearjoin.client.ingest.Columns.Numbers;
+import nearjoin.client.sync.SourceTable.Relation;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between kinds of database. The defaults rest on JDBC alone. */
 interface Dialect {
+  /** How long a server may send nothing, unless the URL says otherwise. */
+  int SILENCE_SECONDS = 600;
+
+  int CONNECT_SECONDS = 30;
+
   /** Reads one column of the current row, as text or as something with a JSON form. */
   interface Getter {
     @Nullable Object get(ResultSet row, int column) throws SQLException;
@@ -31,7 +42,11 @@ interface Dialect {
    */
   record Session(Connection connection, BooleanSupplier unchanged) {}
 
-  Session connect(Properties login) throws SQLException;
+  /** A query whose first columns are the wanted ones, and a getter for each of those. */
+  record Selection(String sql, List<Getter> getters) {}
+
+  /** {@code again} says that the database changed under the last session. */
+  Session connect(Properties login, boolean again) throws SQLException, InterruptedException;
 
   /** Where the database is, in the same words wherever the command runs. */
   String address();
@@ -41,19 +56,69 @@ interface Dialect {
     return List.of(address());
   }
 
+  /** Whether the driver is known to give up on a silent server. */
+  default boolean timesOut() {
+    return true;
+  }
+
   /** Runs first in the transaction. */
   default void prepare(Statement statement) throws SQLException {}
 
-  default Getter getter(int type, String typeName) {
-    return switch (type) {
-      case Types.BINARY, Types.VARBINARY, Types.LONGVARBINARY, Types.BLOB ->
-          (_, _) -> Unreadable.BYTES;
-      case Types.CHAR, Types.NCHAR ->
-          (row, column) -> {
-            String padded = row.getString(column);
-            return padded == null ? null : padded.stripTrailing();
-          };
-      default -> ResultSet::getString;
+  /** Reads no row. */
+  default List<Column> describe(Statement statement, Relation relation) throws SQLException {
+    String nothing = "SELECT * FROM " + relation.toFrom(statement) + " source WHERE 1 = 0";
+    try (ResultSet none = statement.executeQuery(nothing)) {
+      return Column.allOf(none.getMetaData());
+    }
+  }
+
+  /** Only the wanted columns leave the database, since the others may be scans or secrets. */
+  default Selection select(
+      Statement statement, Relation relation, List<Column> all, List<Column> wanted)
+      throws SQLException {
+    String quote = statement.getConnection().getMetaData().getIdentifierQuoteString().strip();
+    StringJoiner list = new StringJoiner(", ");
+    for (Column column : wanted) {
+      String name = quote + column.name().replace(quote, quote + quote) + quote;
+      list.add(expression(column, "source." + name));
+    }
+    return new Selection(
+        "SELECT " + list + " FROM " + relation.toFrom(statement) + " source",
+        wanted.stream().map(this::getter).toList());
+  }
+
+  /** What to select for a column, given the SQL that names it. */
+  default String expression(Column column, String reference) {
+    return reference;
+  }
+
+  /** What to pass to the driver so that it holds no more than this many rows at a time. */
+  default int fetchSize(int rows) throws SQLException {
+    return rows;
+  }
+
+  default Getter getter(Column column) {
+    if (column.holdsBytes()) {
+      return (_, _) -> Unreadable.BYTES;
+    }
+    return (row, at) -> {
+      String text = row.getString(at);
+      if (text == null) {
+        return null;
+      } else if (column.holdsFractions()) {
+        return new Numbers(text);
+      }
+      return column.type() == Types.CHAR || column.type() == Types.NCHAR
+          ? text.stripTrailing()
+          : text;
     };
+  }
+
+  /** For drivers that get UTF-8, and silently put U+FFFD for what is not valid. */
+  static boolean wasMended(ResultSet row, int column) throws SQLException {
+    String text = row.getString(column);
+    return text != null
+        && text.indexOf('\uFFFD') >= 0
+        && !Arrays.equals(text.getBytes(UTF_8), row.getBytes(column));
   }
 }

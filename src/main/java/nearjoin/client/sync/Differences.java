@@ -1,7 +1,5 @@
 package nearjoin.client.sync;
 
-import java.util.Optional;
-import nearjoin.client.OfficeClient;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,12 +7,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.Optional;
+import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Listed;
 import nearjoin.client.ingest.Uploader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.records.sources.SequenceRanges;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +60,7 @@ final class Differences implements AutoCloseable {
       setup.execute("CREATE TABLE writes (json BLOB)");
       setup.execute("CREATE TABLE bad_rows (id TEXT)");
     }
-    addHeld =
-        scratch.prepareStatement(
-            "INSERT INTO ids VALUES (?, ?, ?, FALSE)");
+    addHeld = scratch.prepareStatement("INSERT INTO ids VALUES (?, ?, ?, FALSE)");
     find = scratch.prepareStatement("SELECT digest, owner, seen FROM ids WHERE id = ?");
     markSeen =
         scratch.prepareStatement(
@@ -178,7 +174,10 @@ final class Differences implements AutoCloseable {
         cause);
   }
 
-  /** Marks the id as seen in the source, and returns whether its record has to be sent: because it differs, or so that the office logs it as this source's. */
+  /**
+   * Marks the id as seen in the source, and returns whether its record has to be sent: because it
+   * differs, or so that the office logs it as this source's.
+   */
   private boolean see(String id, @Nullable ValidRecord record) throws SQLException {
     boolean send = record != null;
     find.setString(1, id);

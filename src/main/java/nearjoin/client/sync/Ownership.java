@@ -108,7 +108,9 @@ final class Ownership {
         .toList();
   }
 
-  /** An earlier form of a source with no id in common, as when it is empty, shows in no other way. */
+  /**
+   * An earlier form of a source with no id in common, as when it is empty, shows in no other way.
+   */
   Optional<String> note(List<String> followed) {
     return others().stream()
         .filter(other -> !hasPassed() && other.stage() != Source.Stage.TRIED)

@@ -1,19 +1,19 @@
 package nearjoin.client.sync;
 
-import java.util.ArrayList;
-import nearjoin.client.Guard;
-import nearjoin.records.sources.PassUnderWay;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.Uploader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.GoodPass;
+import nearjoin.records.sources.PassUnderWay;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One comparison of a source with its office. The whole source is read before anything is sent, so
@@ -121,7 +121,9 @@ public final class Pass {
           });
     } catch (IOException e) {
       throw new NearjoinException(
-          ErrorCode.UNREACHABLE, "The list of the office's records broke off. " + e.getMessage(), e);
+          ErrorCode.UNREACHABLE,
+          "The list of the office's records broke off. " + e.getMessage(),
+          e);
     }
     return ownership;
   }

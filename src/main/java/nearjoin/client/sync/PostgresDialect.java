@@ -1,6 +1,5 @@
 package nearjoin.client.sync;
 
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,53 +12,55 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import nearjoin.client.ingest.Columns.Numbers;
+import nearjoin.client.sync.SourceTable.Relation;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL.
  *
- * @param zone in which instants are written, or null for the database's own
  * @param rowSecurity whether rows that a policy hides may be taken for deleted
  */
-record PostgresDialect(ServerUrl url, @Nullable String zone, boolean rowSecurity)
-    implements Dialect {
+record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) implements Dialect {
   static final String SCHEME = "jdbc:postgresql:";
 
   /** Settings with a dot are an application's own, on which its policies and views may rest. */
   private static final Pattern CHOOSING_SETTING =
       Pattern.compile("(?i)(search[_-]path|role|\\w+\\.\\w+)=(\\\\.|\\S)*");
 
-  /**
-   * The driver puts this machine's zone in place of the database's, so a deed filed at midnight
-   * would move to the day before. Of the server's own settings only the log's zone still shows,
-   * which initdb sets alike.
-   */
-  private static final String SET_ZONE =
-      """
-      SELECT set_config('TimeZone', coalesce(
-        ?,
-        (SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) AS setting
-         WHERE setting ILIKE 'timezone=%'
-           AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-           AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-         ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
-        current_setting('log_timezone')), true)""";
+  /** Otherwise the driver has no cursors, or makes its own text of values. The last one counts. */
+  private static final String FIXED_OPTIONS = "preferQueryMode=extended&binaryTransfer=false";
 
+  /** The URL's options override these properties. */
   @Override
-  public Session connect(Properties login) throws SQLException {
+  public Session connect(Properties login, boolean again) throws SQLException {
+    for (ServerUrl.Option option : url.options("ssl|sslmode")) {
+      if (!option.name().matches("ssl|sslmode")) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "PostgreSQL's driver would ignore '%s'. Write it in small letters."
+                .formatted(option.name()));
+      }
+    }
     login.setProperty("ApplicationName", "nearjoin sync");
-    login.setProperty("loginTimeout", "30");
-    login.setProperty("socketTimeout", "600");
-    if (url.leavesThisMachine() && !url.hasOption("sslmode")) {
+    login.setProperty("loginTimeout", Integer.toString(CONNECT_SECONDS));
+    login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS));
+    if (url.leavesThisMachine()) {
       login.setProperty("sslmode", "verify-full");
       Path ownRoots = Path.of(System.getProperty("user.home"), ".postgresql", "root.crt");
-      if (!url.hasOption("sslrootcert|sslcert") && Files.notExists(ownRoots)) {
+      if (!url.hasOption("sslmode|sslrootcert|sslcert") && Files.notExists(ownRoots)) {
         login.setProperty("sslfactory", "org.postgresql.ssl.DefaultJavaSSLFactory");
       }
     }
-    return new Session(DriverManager.getConnection(url.text(), login), () -> true);
+    String fixed = url.text() + (url.text().contains("?") ? "&" : "?") + FIXED_OPTIONS;
+    return new Session(DriverManager.getConnection(fixed, login), () -> true);
   }
 
   @Override
@@ -85,21 +86,69 @@ record PostgresDialect(ServerUrl url, @Nullable String zone, boolean rowSecurity
       // As pg_dump does: a query then fails where a policy would hide rows from it.
       statement.execute("SET LOCAL row_security = off");
     }
-    try (PreparedStatement setZone = statement.getConnection().prepareStatement(SET_ZONE)) {
-      setZone.setString(1, zone);
-      setZone.execute();
+  }
+
+  /** A statement that is only prepared needs no right to the columns that will be left out. */
+  @Override
+  public List<Column> describe(Statement statement, Relation relation) throws SQLException {
+    if (relation instanceof SourceTable.Query) {
+      // Prepared, its question marks would be parameters instead of operators.
+      return Dialect.super.describe(statement, relation);
+    }
+    String all = "SELECT * FROM " + relation.toFrom(statement);
+    try (PreparedStatement prepared = statement.getConnection().prepareStatement(all)) {
+      return Column.allOf(prepared.getMetaData());
     }
   }
 
+  /** Columns go by their places, since a query may give two of them one name. */
   @Override
-  public Getter getter(int type, String typeName) {
-    return switch (typeName) {
+  public Selection select(
+      Statement statement, Relation relation, List<Column> all, List<Column> wanted)
+      throws SQLException {
+    String from =
+        " FROM %s source (%s)"
+            .formatted(relation.toFrom(statement), list(all, PostgresDialect::alias));
+    String plain = "SELECT " + list(wanted, PostgresDialect::alias) + from;
+    zone.set(statement, rowSecurity ? null : relation, wanted, plain);
+
+    Optional<String> valid = PostgresEncoding.validText(statement);
+    if (valid.isEmpty()) {
+      return new Selection(plain, wanted.stream().map(this::getter).toList());
+    }
+    // One value that the server cannot turn into UTF-8 would end the query. So it stays there, and
+    // a last column has a 0 in its place.
+    Function<Column, String> isValid =
+        column ->
+            "coalesce(%s::text COLLATE \"C\" ~ %s, true)".formatted(alias(column), valid.get());
+    String sql =
+        "SELECT %s, array_to_string(ARRAY[%s]::int[], '')%s"
+            .formatted(
+                list(
+                    wanted,
+                    it -> "CASE WHEN %s THEN %s END".formatted(isValid.apply(it), alias(it))),
+                list(wanted, isValid),
+                from);
+    return new Selection(
+        sql, wanted.stream().map(it -> unlessInvalid(getter(it), wanted.size() + 1)).toList());
+  }
+
+  @Override
+  public Getter getter(Column column) {
+    return switch (column.typeName()) {
       // Nested, so that its keys are not taken for values.
       case "json", "jsonb" -> fromText(RawValue::new);
       case "bool" -> fromText("t"::equals);
-      default ->
-          type == Types.ARRAY ? PostgresDialect::elements : Dialect.super.getter(type, typeName);
+      case "_bytea" -> (_, _) -> Unreadable.BYTES;
+      default -> column.type() == Types.ARRAY ? this::array : Dialect.super.getter(column);
     };
+  }
+
+  private static Getter unlessInvalid(Getter getter, int flagsColumn) {
+    return (row, at) ->
+        row.getString(flagsColumn).charAt(at - 1) == '0'
+            ? Unreadable.BAD_TEXT
+            : getter.get(row, at);
   }
 
   private static Getter fromText(Function<String, Object> converter) {
@@ -109,17 +158,33 @@ record PostgresDialect(ServerUrl url, @Nullable String zone, boolean rowSecurity
     };
   }
 
-  private static @Nullable Object elements(ResultSet row, int column) throws SQLException {
+  private @Nullable Object array(ResultSet row, int column) throws SQLException {
     Array array = row.getArray(column);
     if (array == null) {
       return null;
     }
-    List<@Nullable String> elements = new ArrayList<>();
+    Column element = new Column(0, "", array.getBaseType(), array.getBaseTypeName());
+    List<@Nullable Object> elements = new ArrayList<>();
     try (ResultSet each = array.getResultSet()) {
-      while (each.next()) {
-        elements.add(each.getString(2));
+      // The elements of an array of several dimensions are arrays.
+      boolean nested = each.next() && each.getMetaData().getColumnType(2) == Types.ARRAY;
+      Getter getter = nested ? this::array : getter(element);
+      for (boolean more = each.getRow() > 0; more; more = each.next()) {
+        Object value = getter.get(each, 2);
+        if (value instanceof Unreadable) {
+          return value;
+        }
+        elements.add(value instanceof Numbers(Object plain) ? plain : value);
       }
     }
-    return elements;
+    return element.holdsFractions() ? new Numbers(elements) : elements;
+  }
+
+  private static String alias(Column column) {
+    return "c" + column.place();
+  }
+
+  private static String list(List<Column> columns, Function<Column, String> sql) {
+    return columns.stream().map(sql).collect(Collectors.joining(", "));
   }
 }

@@ -1,12 +1,13 @@
 package nearjoin.client.sync;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import nearjoin.client.ingest.Columns;
-import nearjoin.client.ingest.RowOptions;
 import nearjoin.client.sync.Dialect.Getter;
 import nearjoin.client.sync.Dialect.Unreadable;
 import nearjoin.common.error.ErrorCode;
@@ -15,30 +16,39 @@ import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A query's rows, one at a time. Most values are the database's own text for them. */
-final class Rows {
-  private final ResultSet results;
-  private final List<String> names = new ArrayList<>();
-  private final List<Getter> getters = new ArrayList<>();
-  private final Columns columns;
-  private final List<@Nullable Object> row = new ArrayList<>();
+final class Rows implements AutoCloseable {
+  /** The first fetch is small, since nothing is known yet of the rows' size. */
+  private static final int FIRST_FETCH_ROWS = 8;
 
-  Rows(ResultSet results, Dialect dialect, RowOptions options) throws SQLException {
-    this.results = results;
-    ResultSetMetaData metadata = results.getMetaData();
-    for (int column = 1; column <= metadata.getColumnCount(); column++) {
-      names.add(metadata.getColumnLabel(column));
-    }
-    columns = new Columns(names, options);
+  private static final int MAX_FETCH_ROWS = 128;
+  private static final int FETCH_CHARS = 4 << 20;
+
+  private final Dialect dialect;
+  private final List<String> names;
+  private final Columns columns;
+  private final List<Column> wanted;
+  private final List<Getter> getters;
+  private final ResultSet results;
+  private final List<@Nullable Object> row;
+  private int fetchSize;
+  private long largestRowChars = 1;
+
+  Rows(Statement statement, SourceTable source) throws SQLException {
+    dialect = source.database().dialect();
+    List<Column> all = dialect.describe(statement, source.relation());
+    names = all.stream().map(Column::name).toList();
+    columns = new Columns(names, source.rows());
     if (!columns.lacking().isEmpty()) {
       throw badInput(
           "There is no column %s. The columns are %s.".formatted(columns.lacking(), names));
     }
-    for (int column = 1; column <= names.size(); column++) {
-      getters.add(
-          columns.uses(column - 1)
-              ? dialect.getter(metadata.getColumnType(column), metadata.getColumnTypeName(column))
-              : (_, _) -> null);
-    }
+    wanted = all.stream().filter(column -> columns.uses(column.place())).toList();
+    Dialect.Selection selection = dialect.select(statement, source.relation(), all, wanted);
+    getters = selection.getters();
+    row = new ArrayList<>(Collections.nCopies(all.size(), null));
+    fetchSize = dialect.fetchSize(FIRST_FETCH_ROWS);
+    statement.setFetchSize(fetchSize);
+    results = statement.executeQuery(selection.sql());
   }
 
   List<String> notes() {
@@ -49,9 +59,8 @@ final class Rows {
     if (!results.next()) {
       return false;
     }
-    row.clear();
-    for (Getter getter : getters) {
-      row.add(getter.get(results, row.size() + 1));
+    for (int at = 0; at < wanted.size(); at++) {
+      row.set(wanted.get(at).place(), getters.get(at).get(results, at + 1));
     }
     int bytes = row.indexOf(Unreadable.BYTES);
     if (bytes >= 0) {
@@ -59,6 +68,7 @@ final class Rows {
           "The column '%s' holds bytes, not text. Leave it out with --exclude."
               .formatted(names.get(bytes)));
     }
+    fitFetchToRows();
     return true;
   }
 
@@ -70,9 +80,34 @@ final class Rows {
   ValidRecord record(String id) {
     int bad = row.indexOf(Unreadable.BAD_TEXT);
     if (bad >= 0) {
-      throw badInput("Its '%s' is not UTF-8 text.".formatted(names.get(bad)));
+      throw badInput(
+          "Its '%s' is not UTF-8 text, nor can it be made so.".formatted(names.get(bad)));
     }
     return columns.toRecord(id, row);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    results.close();
+  }
+
+  private void fitFetchToRows() throws SQLException {
+    largestRowChars = Math.max(largestRowChars, charsOf(row));
+    int fitting = dialect.fetchSize(Math.clamp(FETCH_CHARS / largestRowChars, 1, MAX_FETCH_ROWS));
+    if (fitting != fetchSize) {
+      fetchSize = fitting;
+      results.setFetchSize(fitting);
+    }
+  }
+
+  private static long charsOf(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case RawValue json -> charsOf(json.rawValue());
+      case Columns.Numbers numbers -> charsOf(numbers.value());
+      case List<?> values -> values.stream().mapToLong(Rows::charsOf).sum();
+      case null, default -> 1;
+    };
   }
 
   private static NearjoinException badInput(String message) {

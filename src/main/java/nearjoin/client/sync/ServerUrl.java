@@ -1,14 +1,15 @@
 package nearjoin.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URLDecoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
-import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A JDBC URL that may name a server. */
 record ServerUrl(String text) {
@@ -19,7 +20,11 @@ record ServerUrl(String text) {
   private static final Pattern OPTION = Pattern.compile("[?&;]([^=&;]+)=?([^&;]*)");
 
   /** One of the URL's options. */
-  record Option(String name, String value) {}
+  record Option(String name, String value) {
+    boolean isOff() {
+      return value.matches("(?i)false|0|no|off|disabled?");
+    }
+  }
 
   /** By its text alone, since a name may resolve differently when the driver looks it up. */
   boolean leavesThisMachine() {

@@ -1,12 +1,12 @@
 package nearjoin.client.sync;
 
-import nearjoin.records.sources.PassUnderWay;
 import java.util.List;
 import java.util.Map;
 import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import nearjoin.common.json.Json;
 import nearjoin.records.sources.GoodPass;
+import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.Source;
 
 /** An office's register of its sources. */

@@ -1,14 +1,14 @@
 package nearjoin.client.sync;
 
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceConfigurationError;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ingest.Findings;
-import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 
@@ -17,6 +17,7 @@ final class SourceReader {
   private final SourceTable source;
   private final Differences differences;
   private final LongAdder rowsRead;
+  private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
   private final Findings badRows = new Findings();
   private final List<String> notes = new ArrayList<>();
 
@@ -26,23 +27,22 @@ final class SourceReader {
     this.rowsRead = rowsRead;
   }
 
-  /** False if the database changed under a reading without locks, which is then worthless. */
-  boolean read(boolean again) {
+  /**
+   * False if the database changed under a reading without locks, which is then worthless.
+   *
+   * @param again whether that happened to the last reading
+   */
+  boolean read(boolean again) throws InterruptedException {
     try {
-      Dialect.Session session = source.database().connect();
-      try (Connection connection = session.connection()) {
-        readRows(connection);
-      } catch (SQLException | NearjoinException e) {
-        if (session.unchanged().getAsBoolean()) {
-          throw e;
-        }
-      }
-      return session.unchanged().getAsBoolean();
+      return source.database().dialect().timesOut()
+          ? connectAndRead(again)
+          : watchdog.watch(() -> connectAndRead(again), rowsRead::sum);
     } catch (SQLException e) {
-      throw new NearjoinException(
-          codeOf(e),
-          "The database could not be read, so nothing was changed. " + e.getMessage() + advice(e),
-          e);
+      throw DatabaseFailure.of(e);
+    } catch (NearjoinException e) {
+      throw e;
+    } catch (RuntimeException | LinkageError | ServiceConfigurationError e) {
+      throw DatabaseFailure.ofDriver(e);
     }
   }
 
@@ -56,10 +56,22 @@ final class SourceReader {
     return all;
   }
 
+  private boolean connectAndRead(boolean again) throws SQLException, InterruptedException {
+    Dialect.Session session = source.database().connect(again);
+    try (Connection connection = session.connection()) {
+      watchdog.guard(connection);
+      readRows(connection);
+    } catch (SQLException | NearjoinException e) {
+      if (session.unchanged().getAsBoolean()) {
+        throw e;
+      }
+    }
+    return session.unchanged().getAsBoolean();
+  }
+
   private void readRows(Connection connection) throws SQLException {
     try (Statement statement = source.database().beginReading(connection);
-        ResultSet results = statement.executeQuery(source.relation().toSelect(statement))) {
-      Rows rows = new Rows(results, source.database().dialect(), source.rows());
+        Rows rows = new Rows(statement, source)) {
       notes.addAll(rows.notes());
       while (rows.next()) {
         rowsRead.increment();
@@ -81,24 +93,5 @@ final class SourceReader {
     if (id != null) {
       differences.sourceHas(id, record);
     }
-  }
-
-  private static String advice(SQLException failure) {
-    String message = String.valueOf(failure.getMessage());
-    if (message.contains("row-level security")) {
-      return "\nHidden rows would be taken for deleted. If the policy is meant to choose the rows, add --row-security.";
-    }
-    return message.matches("(?s).*(SSL|TLS).*")
-        ? "\nA server on another machine must show a trusted certificate; docs/sync.md says how to name its authority."
-        : "";
-  }
-
-  /** By the class of the standard SQLSTATE, which SQLite's driver leaves out. */
-  private static ErrorCode codeOf(SQLException failure) {
-    return switch (failure.getSQLState()) {
-      case String state when state.matches("08004|28.*|42501") -> ErrorCode.NOT_ALLOWED;
-      case String state when state.matches("(08|57).*") -> ErrorCode.UNREACHABLE;
-      case null, default -> ErrorCode.BAD_INPUT;
-    };
   }
 }

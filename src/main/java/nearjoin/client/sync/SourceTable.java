@@ -1,20 +1,20 @@
 package nearjoin.client.sync;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.stream.Collectors;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
-import nearjoin.common.json.Json;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import nearjoin.client.ingest.RowOptions;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,16 +43,23 @@ public record SourceTable(
       if (twin < checked.size()) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
-            "Sources %d and %d have the same rows and ids.".formatted(twin + 1, checked.size() + 1));
+            "Sources %d and %d have the same rows and ids."
+                .formatted(twin + 1, checked.size() + 1));
       } else if (!Collections.disjoint(source.replaces, names)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
-            "Source %d replaces a source that the file still follows.".formatted(checked.size() + 1));
+            "Source %d replaces a source that the file still follows."
+                .formatted(checked.size() + 1));
       }
       boolean alone = Collections.frequency(formerNames, source.formerName()) == 1;
       checked.add(
           new SourceTable(
-              source.database, source.relation, source.rows, source.maxAge, source.replaces, alone));
+              source.database,
+              source.relation,
+              source.rows,
+              source.maxAge,
+              source.replaces,
+              alone));
     }
     return checked;
   }
@@ -98,26 +105,27 @@ public record SourceTable(
   public sealed interface Relation {
     String text();
 
-    String toSelect(Statement statement) throws SQLException;
+    /** What stands for it after {@code FROM}, before an alias. */
+    String toFrom(Statement statement) throws SQLException;
   }
 
   /** A table or view, as {@code name} or {@code schema.name}. */
   public record Table(String text) implements Relation {
     @Override
-    public String toSelect(Statement statement) throws SQLException {
+    public String toFrom(Statement statement) throws SQLException {
       StringJoiner quoted = new StringJoiner(".");
       for (String part : text.split("\\.", -1)) {
         quoted.add(statement.enquoteIdentifier(part, false));
       }
-      return "SELECT * FROM " + quoted;
+      return quoted.toString();
     }
   }
 
   /** As a subquery it is a single statement, which one snapshot and one cursor can serve. */
   public record Query(String text) implements Relation {
     @Override
-    public String toSelect(Statement statement) {
-      return "SELECT * FROM (" + text.replaceFirst(";\\s*$", "") + "\n) source";
+    public String toFrom(Statement statement) {
+      return "(" + text.replaceFirst(";\\s*$", "") + "\n)";
     }
   }
 }

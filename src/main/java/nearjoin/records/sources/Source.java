@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param readAtMillis when its last good pass began, or else its first try
  * @param maxAgeSeconds how old that pass may be, or null if the source states no limit
  * @param failing whether a pass has failed since
- * @param replaces the forgotten sources whose records are its own, should a broken pass have left any or a restore bring any back
+ * @param replaces the forgotten sources whose records are its own, should a broken pass have left
+ *     any or a restore bring any back
  * @param owned the writes that release 0.4.0 noted as its own, until its next good pass
  */
 public record Source(
@@ -128,7 +129,9 @@ public record Source(
 
   private String lastRead() {
     Instant time = Instant.ofEpochSecond(readAtMillis / 1000);
-    return (stage == Stage.READ ? "was last read at " : "has had no good pass since its first try at ")
+    return (stage == Stage.READ
+            ? "was last read at "
+            : "has had no good pass since its first try at ")
         + time;
   }
 }

@@ -1,11 +1,8 @@
 package nearjoin.records.sources;
 
-import java.util.ArrayList;
-import nearjoin.records.store.Position;
-import nearjoin.records.store.RecordStore;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +15,9 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import org.jspecify.annotations.Nullable;
 
 /** An office's sources and its latest loads. A change is on disk before it shows. */
 public final class SourceRegister {
@@ -140,7 +140,9 @@ public final class SourceRegister {
         gone);
   }
 
-  /** A pass that states no limit, such as one by hand, keeps that of the source that it continues. */
+  /**
+   * A pass that states no limit, such as one by hand, keeps that of the source that it continues.
+   */
   private @Nullable Long limitOf(@Nullable Long stated, List<String> continued) {
     return stated != null
         ? stated

@@ -1,14 +1,14 @@
 package nearjoin.server.api;
 
-import nearjoin.records.sources.PassUnderWay;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Map;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.LoadedFiles;
+import nearjoin.records.sources.PassUnderWay;
 import nearjoin.records.sources.SourceRegister;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this node's office remembers of the tables that it follows, and the files that it loaded.
@@ -96,7 +96,9 @@ final class SourceEndpoints {
 
   /** Names go into messages, metrics and suggested commands, and need no escapes in any. */
   private static String name(@Nullable String text) {
-    if (text == null || !text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*") || text.length() > MAX_NAME_CHARS) {
+    if (text == null
+        || !text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*")
+        || text.length() > MAX_NAME_CHARS) {
       throw Request.badInput(
           "A name has up to " + MAX_NAME_CHARS + " letters, digits, dots, dashes and underscores.");
     }

@@ -1,10 +1,5 @@
 package nearjoin.server.api;
 
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import nearjoin.common.identity.Stamp;
-import nearjoin.common.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -20,18 +15,23 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Patience;
+import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.Stamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
+import org.jspecify.annotations.Nullable;
 
 /** An office's real store behind its real endpoints, with no cluster around it. */
 public final class LoneOffice implements AutoCloseable {
@@ -55,7 +55,9 @@ public final class LoneOffice implements AutoCloseable {
    * @param past makes its earlier writes
    * @param sourcesJson what its file of sources holds
    */
-  public LoneOffice(Path parent, String name, Consumer<RecordStore> past, @Nullable String sourcesJson) throws IOException {
+  public LoneOffice(
+      Path parent, String name, Consumer<RecordStore> past, @Nullable String sourcesJson)
+      throws IOException {
     Path folder = Files.createTempDirectory(parent, name);
     Path credentials = folder.resolve("credentials.json");
     String secret = CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, name));

@@ -11,7 +11,6 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.json.Json;
 import nearjoin.records.sources.GoodPass;
-import nearjoin.records.sources.SequenceRanges;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.MatchSettings;

@@ -1,0 +1,103 @@
+package nearjoin.client.sync;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.util.List;
+import java.util.Locale;
+import java.util.Properties;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * MariaDB or MySQL, through version 2 or 3 of MariaDB's driver, or through MySQL's. Each ignores
+ * the options of the others, and lets the URL's override the properties.
+ */
+record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
+  static final String SCHEMES = "(?s)jdbc:(mariadb|mysql)(\\+srv)?:.*";
+
+  @Override
+  public Session connect(Properties login, boolean again) throws SQLException {
+    List<ServerUrl.Option> wishes = url.options("ssl|useSsl|sslMode");
+    long off = wishes.stream().filter(ServerUrl.Option::isOff).count();
+    if (off > 0 && off < wishes.size()) {
+      throw badInput("The URL turns TLS both on and off.");
+    } else if (off == 0 && (!wishes.isEmpty() || url.leavesThisMachine())) {
+      requireTls(login);
+    }
+    login.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1000));
+    login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS * 1000));
+    return new Session(driver.get().connect(url.text(), login), () -> true);
+  }
+
+  @Override
+  public String address() {
+    return url.text();
+  }
+
+  @Override
+  public List<String> identity() {
+    return url.keeping("database|dbname|host|port|localSocket|pipe|initSql");
+  }
+
+  @Override
+  public void prepare(Statement statement) throws SQLException {
+    // MariaDB's driver takes Connection.setReadOnly only as a hint for choosing a replica.
+    statement.execute("START TRANSACTION READ ONLY");
+  }
+
+  /**
+   * The drivers make their text from Java's dates and numbers, and so 1950-06-00 becomes May 31.
+   */
+  @Override
+  public String expression(Column column, String reference) {
+    if (column.holdsText() || column.holdsBytes()) {
+      return reference;
+    }
+    boolean bits = column.type() == Types.BIT || column.type() == Types.BOOLEAN;
+    return "CAST(" + reference + (bits ? " + 0" : "") + " AS CHAR)";
+  }
+
+  /** MySQL's driver reads all rows at once under any other size. */
+  @Override
+  public int fetchSize(int rows) throws SQLException {
+    return driver.get().getClass().getName().startsWith("com.mysql.") ? Integer.MIN_VALUE : 1;
+  }
+
+  @Override
+  public Getter getter(Column column) {
+    Getter plain = Dialect.super.getter(column);
+    return column.holdsText()
+        ? (row, at) -> Dialect.wasMended(row, at) ? Unreadable.BAD_TEXT : plain.get(row, at)
+        : plain;
+  }
+
+  /** Says what the URL asks for in the words of every driver. */
+  private void requireTls(Properties login) {
+    boolean trusting =
+        url.options("trustServerCertificate").stream().anyMatch(option -> !option.isOff())
+            || url.options("verifyServerCertificate").stream().anyMatch(ServerUrl.Option::isOff);
+    String mode = url.option("sslMode").orElse(trusting ? "trust" : "verify-full");
+    login.setProperty("useSsl", "true");
+    switch (mode.toLowerCase(Locale.ROOT).replace('_', '-')) {
+      case "verify-full", "verify-identity", "true", "1" ->
+          login.setProperty("sslMode", "VERIFY_IDENTITY");
+      case "verify-ca" -> {
+        login.setProperty("sslMode", "VERIFY_CA");
+        login.setProperty("disableSslHostnameVerification", "true");
+      }
+      case "trust", "required" -> {
+        login.setProperty("sslMode", "REQUIRED");
+        login.setProperty("trustServerCertificate", "true");
+      }
+      case "preferred" -> login.remove("useSsl");
+      default ->
+          throw badInput(
+              "sslMode is verify-full, verify-ca, trust or disable; found '" + mode + "'.");
+    }
+  }
+
+  private static NearjoinException badInput(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
+  }
+}
