@@ -90,8 +90,8 @@ final class SyncCommand extends Subcommand {
         config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
     try (ClusterClient client = cluster.client()) {
       OfficeClient target = client.office(office);
-      // Only the first round may end the command: its failure is most likely a mistake in the
-      // options.
+      // Only the first round may end the command: unless its failure is of a kind that passes, it is
+      // most likely a mistake in the options.
       runRound(sources, target, terminal, true);
       while (pause != null) {
         Thread.sleep(pause);
@@ -127,7 +127,7 @@ final class SyncCommand extends Subcommand {
             mode,
             terminal);
       } catch (NearjoinException e) {
-        if (++failures == sources.size() && first) {
+        if (++failures == sources.size() && first && (pause == null || !e.code().mayPass())) {
           throw e;
         }
         ("The pass of " + source.name() + " failed. " + e.getMessage())

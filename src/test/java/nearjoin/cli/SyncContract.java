@@ -152,6 +152,15 @@ abstract class SyncContract {
   }
 
   @Test
+  void aRowThatIsArchivedByALoadStaysThoughItWasEqual() throws Exception {
+    syncDeeds().succeeded();
+    load("id,owner\n7,Ada\n");
+    execute("DELETE FROM deeds WHERE id IN ('7', '8')");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7");
+  }
+
+  @Test
   void aSourceTakesAnothersIdsOnlyIfItIsToldToReplaceIt() throws Exception {
     String deeds = syncDeeds("--max-age", "2h", "--json").json().path("source").asText();
     String edited = "SELECT * FROM deeds WHERE id <> '8'";

@@ -101,6 +101,13 @@ class SyncMariaDbTest extends SyncContract {
   }
 
   @Test
+  void theServersLimitOnResultsHidesNoRow() throws Exception {
+    givenUrl = url + "?sessionVariables=sql_select_limit=2";
+    syncDeeds().succeeded();
+    assertThat(office.records()).hasSize(3);
+  }
+
+  @Test
   void skipsARowWhoseTextIsNotUtf8() throws Exception {
     execute("INSERT INTO deeds VALUES ('1', _utf8mb3 x'EDA080'), ('2', _utf8mb3 x'EFBFBD')");
     assertThat(syncDeeds().err()).contains("The row '1' is skipped", "not UTF-8");

@@ -89,6 +89,8 @@ public final class Database {
     connection.setReadOnly(true);
     connection.setAutoCommit(false);
     Statement statement = connection.createStatement();
+    // A limit in the URL would pass for deleted rows.
+    statement.setMaxRows(0);
     dialect.prepare(statement);
     return statement;
   }

@@ -46,6 +46,15 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
     statement.execute("START TRANSACTION READ ONLY");
   }
 
+  /** Without a limit of its own, the server's {@code sql_select_limit} cuts it short in silence. */
+  @Override
+  public Selection select(
+      Statement statement, SourceTable.Relation relation, List<Column> all, List<Column> wanted)
+      throws SQLException {
+    Selection plain = Dialect.super.select(statement, relation, all, wanted);
+    return new Selection(plain.sql() + " LIMIT " + Long.MAX_VALUE, plain.getters());
+  }
+
   /**
    * The drivers make their text from Java's dates and numbers, and so 1950-06-00 becomes May 31.
    */

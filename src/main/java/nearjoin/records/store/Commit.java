@@ -37,8 +37,12 @@ final class Commit {
       long version = old.get().sequence();
       long source = unsavedSources.getOrDefault(version, saved.index().sourceOf(version));
       boolean same = Arrays.equals(old.get().fields(), change.fields());
-      if (same && (guard.source() == WriteGuard.NO_SOURCE || guard.source() == source)) {
+      if (same && guard.source() == source) {
         return new Receipt(version, false);
+      } else if (same && guard.source() == WriteGuard.NO_SOURCE) {
+        // Its writer wants it kept. A new version is safe even from a pass that is under way.
+        append(change, old, WriteGuard.NO_SOURCE);
+        return new Receipt(position.sequence(), false);
       } else if (!guard.mayTouch(version, source)) {
         return new Receipt(version, false, true);
       } else if (same) {
