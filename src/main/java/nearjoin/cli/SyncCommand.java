@@ -90,7 +90,8 @@ final class SyncCommand extends Subcommand {
         config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
     try (ClusterClient client = cluster.client()) {
       OfficeClient target = client.office(office);
-      // Only the first round may end the command: unless its failure is of a kind that passes, it is
+      // Only the first round may end the command: unless its failure is of a kind that passes, it
+      // is
       // most likely a mistake in the options.
       runRound(sources, target, terminal, true);
       while (pause != null) {

@@ -92,7 +92,7 @@ paths:
           description: One record a line.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: the `tag` of the source whose record it is, if any."}}}
+              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: a hash of the name of the source whose record it is, if any."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/differences:
     post:
@@ -117,7 +117,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/office"
       responses:
-        "200": {description: "`sources`, each with `name`, `id_prefix`, `read_at_millis`, `max_age_seconds`, `failing` and `owned`."}
+        "200": {description: "`sources`, each with `name`, `id_prefix`, `read_at_millis`, `max_age_seconds`, `failing`, `stage` (`tried`, `writing`, or `read` once it has had a good pass), `replaces`, and `owned`, which is null unless its last good pass was under release 0.4.0."}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}:
     put:
@@ -134,8 +134,9 @@ paths:
               properties:
                 id_prefix: {type: string}
                 duration_millis: {type: integer, description: Since the pass began to read.}
-                max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, runs wait for the office."}
-                owned: {type: array, items: {type: integer}, description: "The sequence numbers of the source's records, as bounds of ranges: [0, 5] is 1 to 5."}
+                max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, runs wait for the office. Null keeps the source's limit."}
+                mark: {type: string, description: "The position after the pass's last write. If the office has lost it, the pass does not count."}
+                owned: {type: array, deprecated: true, description: "Ignored: a write names its source."}
                 replaces: {type: array, items: {type: string}, description: Sources to forget.}
       responses:
         "200": {description: Saved.}
@@ -148,6 +149,28 @@ paths:
         - {name: source, in: path, required: true, schema: {type: string}}
       responses:
         "200": {description: Forgotten.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sources/{source}/passes:
+    post:
+      summary: Note that a source's pass is under way, so that the office knows it from its first try
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id_prefix, writing]
+              properties:
+                id_prefix: {type: string}
+                max_age_seconds: {type: [integer, "null"], description: "Null keeps the source's limit."}
+                former_name: {type: string, description: Its name in release 0.4.0.}
+                writing: {type: boolean, description: "The pass is about to write. If it is the source's first, runs wait for its end."}
+                replaces: {type: array, items: {type: string}, description: "Sources to forget, whose records become this one's."}
+      responses:
+        "200": {description: Saved.}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}/failure:
     post:
