@@ -4,8 +4,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import nearjoin.client.ingest.Columns;
 import nearjoin.client.sync.Dialect.Getter;
@@ -45,7 +44,7 @@ final class Rows implements AutoCloseable {
     wanted = all.stream().filter(column -> columns.uses(column.place())).toList();
     Dialect.Selection selection = dialect.select(statement, source.relation(), all, wanted);
     getters = selection.getters();
-    row = new ArrayList<>(Collections.nCopies(all.size(), null));
+    row = Arrays.asList(new @Nullable Object[all.size()]);
     fetchSize = dialect.fetchSize(FIRST_FETCH_ROWS);
     statement.setFetchSize(fetchSize);
     results = statement.executeQuery(selection.sql());

@@ -24,7 +24,7 @@ public final class SourceRegister {
   public static final FileFormat FORMAT = new FileFormat("sources", 1);
 
   private static final int MAX_SOURCES = 100;
-  private static final int REMEMBERED_LOADS = 1_000;
+  private static final int REMEMBERED_LOADS = 10_000;
 
   /**
    * The file.
