@@ -17,6 +17,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 
 /**
  * All of an office's sources in one JSON file. A source's keys are the command's own options, so
@@ -93,7 +94,8 @@ final class SourcesFile {
         (key, values) -> {
           String option = "--" + key.replace('_', '-');
           // The parser's own message would show the value, which may be a password.
-          if (parser.getCommandSpec().findOption(option) == null) {
+          OptionSpec known = parser.getCommandSpec().findOption(option);
+          if (known == null) {
             throw new NearjoinException(ErrorCode.BAD_INPUT, "There is no key '" + key + "'.");
           }
           for (JsonNode value : valuesOf(values)) {
@@ -101,7 +103,10 @@ final class SourcesFile {
               throw new NearjoinException(
                   ErrorCode.BAD_INPUT, "The key '" + key + "' takes a value or a list of values.");
             }
-            arguments.add(option + "=" + value.asText());
+            // In a JSON list, a comma separates nothing.
+            boolean whole = values.isArray() && !known.splitRegex().isEmpty();
+            arguments.add(
+                option + "=" + (whole ? ListItem.escaped(value.asText()) : value.asText()));
           }
         });
     parser.parseArgs(arguments.toArray(String[]::new));

@@ -3,7 +3,9 @@ package nearjoin.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
@@ -63,6 +65,11 @@ final class SyncCommand extends Subcommand {
   @Mixin ClusterOptions cluster;
   @Mixin JsonOption json;
 
+  /** A source's entry in the JSON of a round, in place of its outcome. */
+  record Failed(String source, Cause error) {
+    record Cause(ErrorCode code, @Nullable String message) {}
+  }
+
   @Override
   void execute(Terminal terminal) throws IOException, InterruptedException {
     // In a service's command line they would lift the guards at every restart.
@@ -86,13 +93,11 @@ final class SyncCommand extends Subcommand {
       terminal.line(office + " has forgotten " + forgotten + ", and keeps its records.");
       return;
     }
+    NativeCode.prepare();
     List<SourceTable> sources =
         config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
     try (ClusterClient client = cluster.client()) {
       OfficeClient target = client.office(office);
-      // Only the first round may end the command: unless its failure is of a kind that passes, it
-      // is
-      // most likely a mistake in the options.
       runRound(sources, target, terminal, true);
       while (pause != null) {
         Thread.sleep(pause);
@@ -114,43 +119,58 @@ final class SyncCommand extends Subcommand {
     }
   }
 
-  /** One source's failure does not hold up the others. */
+  /**
+   * One source's failure does not hold up the others. The first one ends a single round. It ends a
+   * service only if all of its first round failed for good, which shows a mistake in the options.
+   */
   private void runRound(
       List<SourceTable> sources, OfficeClient target, Terminal terminal, boolean first)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     var mode =
         new Pass.Mode(dryRun, force, adopt, sources.stream().map(SourceTable::name).toList());
-    int failures = 0;
+    List<Object> results = new ArrayList<>();
+    List<NearjoinException> failures = new ArrayList<>();
     for (SourceTable source : sources) {
       try {
-        runPass(
-            new Pass(source, target, new SourceClient(office, target.connection())),
-            mode,
-            terminal);
+        Pass pass = new Pass(source, target, new SourceClient(office, target.connection()));
+        results.add(runPass(pass, mode, terminal));
       } catch (NearjoinException e) {
-        if (++failures == sources.size() && first && (pause == null || !e.code().mayPass())) {
-          throw e;
-        }
-        ("The pass of " + source.name() + " failed. " + e.getMessage())
-            .lines()
-            .forEach(terminal::progress);
-        exitWith(ExitCode.of(e.code()));
+        String message = "The pass of " + source.name() + " failed. " + e.getMessage();
+        failures.add(new NearjoinException(e.code(), message, e));
+        results.add(new Failed(source.name(), new Failed.Cause(e.code(), e.getMessage())));
       }
+    }
+    if (json.wanted && (config != null || failures.isEmpty())) {
+      terminal.json(config == null ? results.getFirst() : Map.of("sources", results));
+      terminal.flush();
+    }
+    boolean mistaken =
+        first && failures.stream().filter(it -> !it.code().mayPass()).count() == sources.size();
+    boolean ends = !failures.isEmpty() && (pause == null || mistaken);
+    failures.stream()
+        .skip(ends ? 1 : 0)
+        .flatMap(failure -> String.valueOf(failure.getMessage()).lines())
+        .forEach(terminal::progress);
+    if (ends) {
+      throw failures.getFirst();
     }
   }
 
-  private void runPass(Pass pass, Pass.Mode mode, Terminal terminal)
-      throws IOException, InterruptedException {
+  private Pass.Outcome runPass(Pass pass, Pass.Mode mode, Terminal terminal)
+      throws InterruptedException {
     Pass.Outcome outcome;
     try (var _ = new Ticker(terminal, () -> describe(pass.progress()))) {
       outcome = pass.run(mode);
     }
     outcome.messages().forEach(terminal::progress);
-    json.print(terminal, outcome, () -> terminal.line(describe(outcome)));
-    terminal.flush();
+    if (!json.wanted) {
+      terminal.line(describe(outcome));
+      terminal.flush();
+    }
     if (outcome.skipped() > 0) {
       exitWith(ExitCode.BAD_INPUT);
     }
+    return outcome;
   }
 
   private static void require(boolean condition, String otherwise) {

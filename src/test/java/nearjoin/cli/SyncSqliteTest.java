@@ -112,6 +112,24 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
+  void aRoundIsOneJsonValueAndItsFirstFailureDecidesTheExitCode() throws Exception {
+    execute("ALTER TABLE deeds ADD \"a,b\" DEFAULT 5");
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "sources": [{"table": "deeds", "exclude": ["a,b"]},
+              {"query": "SELECT 7 AS id"}, {"query": "SELECT NULL AS id"}, {"table": "gone"}]}"""
+                .formatted(file()));
+    Cli.Outcome outcome = atOffice("sync", "--office", "north", "--config", config, "--json");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(outcome.json().path("sources").findValuesAsText("code"))
+        .containsExactly("OVER_LIMIT", "BAD_INPUT");
+    assertThat(outcome.err().lines().toList().getLast()).startsWith("{\"error\":");
+    assertThat(office.records()).containsEntry("8", "{}");
+  }
+
+  @Test
   void aFileMayNotHoldOneSourceTwice() throws Exception {
     Path config =
         Files.writeString(
