@@ -1,5 +1,6 @@
 package nearjoin.cli;
 
+import nearjoin.server.node.ClusterCopies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,6 +79,9 @@ final class RestoreCommand extends Subcommand {
     Restore restore = adopt ? own.adopting() : own;
     Position position =
         file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
+    if (adopt) {
+      ClusterCopies.delete(config.data());
+    }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));
     terminal.flush();

@@ -4,6 +4,9 @@ import static nearjoin.cli.InProcessCluster.NORTH;
 import static nearjoin.cli.InProcessCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +40,20 @@ class AccessCommandsTest {
     assertThat(cluster.run("record", "put", SOUTH, "2", "{}", feed).exitCode())
         .isEqualTo(ExitCode.NOT_ALLOWED);
     assertThat(cluster.run("credential", "revoke", "fed").exitCode()).isEqualTo(ExitCode.NOT_FOUND);
+  }
+
+  @Test
+  void statusNamesAFileOfCredentialsThatCannotBeRead(@TempDir Path folder) throws Exception {
+    try (InProcessCluster own = new InProcessCluster(folder)) {
+      String admin = own.credential("ada", "--role=admin");
+      Path file = NodeConfig.read(LocalCluster.open(folder).configFile(SOUTH)).credentials();
+      Files.writeString(file, "{");
+
+      own.run("record", "put", SOUTH, "1", "{}", admin).succeeded();
+      Cli.Outcome status = own.run("status", "--check", admin);
+      assertThat(status.out()).contains(file + " is damaged");
+      assertThat(status.exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
+    }
   }
 
   @Test

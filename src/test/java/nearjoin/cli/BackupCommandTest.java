@@ -2,6 +2,8 @@ package nearjoin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import nearjoin.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +54,19 @@ class BackupCommandTest {
         .contains("of north, up to write 1.");
     assertThat(Cli.run("restore", "south", file, "--adopt", "--cluster", cluster).err())
         .contains("holds the records of north, not those of south");
+  }
+
+  @Test
+  void anAdoptedOfficeKeepsNeitherTheRosterNorTheCredentialsOfItsOldCluster() throws IOException {
+    Path cluster = home.resolve("cluster");
+    LocalCluster local = LocalCluster.create(cluster, LocalPlan.of(List.of("north")));
+    Path data = Files.createDirectories(NodeConfig.read(local.configFile("north")).data());
+    Path roster = Files.createFile(data.resolve("roster"));
+    Path credentials = Files.createFile(data.resolve("credentials"));
+
+    Cli.run("restore", "north", file, "--adopt", "--cluster", cluster).succeeded();
+
+    assertThat(List.of(roster, credentials)).noneMatch(Files::exists);
   }
 
   @Test

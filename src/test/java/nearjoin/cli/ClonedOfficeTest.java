@@ -50,6 +50,30 @@ class ClonedOfficeTest {
   }
 
   @Test
+  void aCloneOnTheSameMachineAndFoldersTakesNoWritesWhileTheOfficeIsDown(
+      @TempDir Path folder, @TempDir Path copy) throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(folder, SHORT_GRACE)) {
+      cluster.run("record", "put", SOUTH, "a", DEED).succeeded();
+    }
+    LocalCluster local = LocalCluster.open(folder);
+    NodeConfig real = NodeConfig.read(local.configFile(SOUTH));
+    NodeConfig elsewhere =
+        new NodeConfig(
+            SOUTH, real.data(), real.mirror(), real.founding(), Clones.configure(real, copy).listen(),
+            real.authority(), null, real.identity(), real.http(), null, real.credentials(), null, null, real.timeouts());
+
+    try (Node voter = Node.start(NodeConfig.read(local.configFile(NORTH)));
+        Node clone = Node.start(elsewhere)) {
+      await(
+          "the clone is named",
+          () ->
+              voter.control().status().nodes().getFirst().warnings().stream()
+                  .anyMatch(warning -> warning.contains("is not at its address")));
+      assertFails(ErrorCode.NOT_READY, "find nobody at", clone::requireWritable);
+    }
+  }
+
+  @Test
   void aCloneThatCanAskNobodyTakesNoWritesWhereTheOriginalDoes(
       @TempDir Path folder, @TempDir Path copy) throws Exception {
     try (InProcessCluster cluster = new InProcessCluster(folder, SHORT_GRACE)) {

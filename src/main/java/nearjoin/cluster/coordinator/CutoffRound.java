@@ -127,7 +127,7 @@ final class CutoffRound {
       throw new NearjoinException(ErrorCode.SUPERSEDED, reason);
     }
     Roster roster = context.log().read(LogState::roster);
-    if (cutoff.rosterVersion() < roster.version()) {
+    if (cutoff.rosterVersion() != roster.version() && roster.version() > 0) {
       OfficeCalls.ROSTER.ask(context.transport(), office, roster, context.timing().patience());
     }
     if (cutoff.input() != null) {

@@ -35,7 +35,7 @@ final class AddressEdits {
   AddressEdits(NodeContext context, Optional<Roster> saved) {
     inFile = Roster.founding(context.founders());
     FileFormat format = new FileFormat("founding-addresses", 1);
-    file = new SealedFile(context.disk(), context.data().resolve("founding-addresses"), format);
+    file = new SealedFile(context.disk(), context.data().resolve(ClusterCopies.ADDRESSES), format);
     Optional<Settled> earlier = read();
     settled = new TreeMap<>(earlier.map(Settled::addresses).orElse(Map.of()));
     if (earlier.isEmpty()) {

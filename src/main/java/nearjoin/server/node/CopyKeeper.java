@@ -31,7 +31,7 @@ final class CopyKeeper implements AutoCloseable {
    * @param standing null from a voter of release 0.4.0
    */
   void compare(@Nullable Standing standing) throws InterruptedException {
-    if (standing == null || standing.rosterVersion() > roster.get().version()) {
+    if (standing == null || roster.differsFrom(standing.rosterVersion())) {
       gate.checkIn();
     } else {
       credentials.compare(standing.credentials());

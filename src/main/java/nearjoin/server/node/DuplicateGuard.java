@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  * <p>An office is the process at its address in the roster, since that is where runs ask. At its
  * start a node has another, the observer, call that address. If someone else answers, this node is
  * the duplicate. It then takes no writes, which no run would see, and does not vote. It goes on
- * asking, so that the real office can name it in its status, and in case the address changes. While
- * no observer can tell, a node takes writes only on its {@link HomeMachine}.
+ * asking, so that the real office can name it in its status, and in case the address changes. A
+ * node takes none either once an observer has found nobody at the address, since the office may be
+ * down and this its copy. While no observer answers, it takes them only on its {@link HomeMachine}.
  */
 final class DuplicateGuard implements AutoCloseable {
-  /** Asks the observer. Both answer whether the claimant is the process at the office's address. */
+  /**
+ * Asks the observer. Both answer whether the claimant is the process at the office's address. The
+ * observer throws {@code NOT_FOUND} if nobody answers there.
+ */
   static final Call<Claim, Boolean> OBSERVE =
       new Call<>(Route.toAnyProcess(37, "members"), Claim.class, Boolean.class);
 
@@ -42,15 +46,17 @@ final class DuplicateGuard implements AutoCloseable {
   private final NodeContext context;
   private final KnownRoster roster;
   private final HomeMachine home;
+  private final Strays strays;
   private final long process = ThreadLocalRandom.current().nextLong();
   private final CountDownLatch firstTry = new CountDownLatch(1);
   private final BackgroundTask task;
   private volatile boolean known;
   private volatile boolean duplicate;
+  private volatile boolean unreached;
   private volatile @Nullable Sighting sighting;
 
   /**
-   * @param whereabouts given once the claimant knows that it is a duplicate. Until then the claim
+   * @param whereabouts given once the claimant knows that it is not at the address. Until then the claim
    *     may be a late one, of a process that has since been restarted
    */
   record Claim(
@@ -59,15 +65,13 @@ final class DuplicateGuard implements AutoCloseable {
 
   private record Sighting(String whereabouts, long atNanos) {}
 
-  DuplicateGuard(NodeContext context, KnownRoster roster, HomeMachine home, Transport forMembers) {
+  DuplicateGuard(NodeContext context, KnownRoster roster, HomeMachine home, Strays strays, Transport forMembers) {
+ this.strays = strays;
     this.home = home;
     this.context = context;
     this.roster = roster;
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
-    OBSERVE.serve(
-        forMembers,
-        (office, claim) ->
-            IDENTIFY.ask(context.transport(), office, claim, context.timing().briefPatience()));
+    OBSERVE.serve(forMembers, this::observe);
     task =
         new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
     task.start();
@@ -83,6 +87,10 @@ final class DuplicateGuard implements AutoCloseable {
   /** An office that is cut off must go on working, so only the first try is waited for. */
   void awaitFirstTry(Duration limit) throws InterruptedException {
     var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  boolean hasTried() {
+    return firstTry.getCount() == 0;
   }
 
   /** Why this process must stand aside, if it is the duplicate. */
@@ -101,7 +109,15 @@ final class DuplicateGuard implements AutoCloseable {
 
   /** Why this process may be a duplicate, although no other has answered. */
   Optional<NearjoinException> doubt() {
-    if (home.isHere()) {
+    if (unreached) {
+      return Optional.of(
+          new NearjoinException(
+              ErrorCode.NOT_READY,
+              ("The other nodes answer, but find nobody at %s's address, so no run would see this"
+                      + " process's records. It takes writes once one has reached it there. If it"
+                      + " has moved, give 'nearjoin office join' the new address.")
+                  .formatted(context.office())));
+    } else if (home.isHere()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -127,6 +143,27 @@ final class DuplicateGuard implements AutoCloseable {
   @Override
   public void close() {
     task.close();
+  }
+
+  private boolean observe(String office, Claim claim) throws InterruptedException {
+    for (boolean first = true; ; first = false) {
+      try {
+        return IDENTIFY.ask(context.transport(), office, claim, context.timing().briefPatience());
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.UNREACHABLE) {
+          throw e;
+        } else if (first) {
+          // The call may have met a connection from before the office's restart.
+          continue;
+        } else if (claim.whereabouts() != null) {
+          strays.note(
+              office,
+              "A process claims to be %s, but is not at its address: %s. It takes no writes. Stop it, or give 'nearjoin office join' its address."
+                  .formatted(office, claim.whereabouts()));
+        }
+        throw new NearjoinException(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()), e);
+      }
+    }
   }
 
   private boolean identify(Claim claim) {
@@ -172,13 +209,31 @@ final class DuplicateGuard implements AutoCloseable {
   }
 
   private void ask(String observer) throws InterruptedException {
-    Claim claim = new Claim(process, duplicate ? whereabouts() : null);
-    duplicate =
-        !OBSERVE.ask(context.transport(), observer, claim, context.timing().briefPatience());
-    known = true;
+    Claim claim = new Claim(process, duplicate || unreached ? whereabouts() : null);
+    try {
+      duplicate =
+          !OBSERVE.ask(context.transport(), observer, claim, context.timing().briefPatience());
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      noteUnreached();
+      throw new NearjoinException(ErrorCode.UNREACHABLE, observer + " says: " + e.getMessage(), e);
+    }
+    noteAnswered();
     if (!duplicate) {
       home.confirm();
     }
+  }
+
+  /** A slow observer's failure does not undo another's success. */
+  private synchronized void noteUnreached() {
+    unreached = !known || duplicate;
+  }
+
+  private synchronized void noteAnswered() {
+    known = true;
+    unreached = false;
   }
 
   /** The other voters, from the one that a check-in asks first. A lone voter takes any member. */

@@ -11,7 +11,7 @@ import nearjoin.net.transport.Transport;
  * The transport of the join and the voter, which a duplicate may not use. Nor may a node ask for
  * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
  */
-record GuardedTransport(Transport transport, DuplicateGuard guard) implements Transport {
+record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster) implements Transport {
   @Override
   public String self() {
     return transport.self();
@@ -27,7 +27,15 @@ record GuardedTransport(Transport transport, DuplicateGuard guard) implements Tr
       throw new NearjoinException(
           ErrorCode.NOT_READY, "Another process answers as " + self() + ".");
     }
-    return transport.call(peer, route, request, patience);
+    try {
+      return transport.call(peer, route, request, patience);
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.UNREACHABLE) {
+        // It may have moved while this node was not listening.
+        roster.refreshSoon();
+      }
+      throw e;
+    }
   }
 
   @Override

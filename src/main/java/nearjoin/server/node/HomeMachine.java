@@ -2,39 +2,57 @@ package nearjoin.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.System.Logger.Level;
-import java.net.NetworkInterface;
-import java.net.SocketException;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HexFormat;
-import java.util.List;
 import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedFile;
+import java.nio.file.Files;
+import java.lang.System.Logger.Level;
+import java.util.List;
 import nearjoin.common.error.NearjoinException;
-
+import java.util.Optional;
+import nearjoin.common.disk.SealedFile;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 /**
  * The machine and folder in which this office's records were last known to be the office's own. A
- * copy elsewhere so knows that it is one, even while nobody can reach the original.
+ * copy elsewhere so knows that it is one, even while nobody can reach the original. It is noted on
+ * both disks, so that it outlasts either:
+ *
+ * <pre>
+ * the cards in use, with commas between them   a space   the data folder
+ * </pre>
  */
 final class HomeMachine {
   private static final System.Logger LOG = System.getLogger(HomeMachine.class.getName());
+  private static final String FILE_NAME = "home";
 
-  private final SealedFile file;
-  private final byte[] here;
+  private final List<SealedFile> files;
+  private final String folder;
+  private final Supplier<NetworkCards> cards;
   private volatile boolean isHere;
 
   /**
    * @param newDisk whether the node has neither records nor a roster, and so is a copy of nothing
    */
   HomeMachine(NodeContext context, boolean newDisk) {
-    file = new SealedFile(context.disk(), context.homeFile(), new FileFormat("home", 1));
-    here = (hardwareAddress() + " " + context.data().toAbsolutePath().normalize()).getBytes(UTF_8);
-    isHere = isSaved();
-    if (newDisk) {
+    this(context, newDisk, NetworkCards::ofThisMachine);
+  }
+
+  HomeMachine(NodeContext context, boolean newDisk, Supplier<NetworkCards> cards) {
+    this.cards = cards;
+    files =
+        Stream.of(context.homeFile(), context.mirror().resolve(FILE_NAME))
+            .map(path -> new SealedFile(context.disk(), path, new FileFormat(FILE_NAME, 1)))
+            .toList();
+    folder = context.data().toAbsolutePath().normalize().toString();
+    Optional<Home> saved = files.stream().flatMap(file -> read(file).stream()).findFirst();
+    isHere = saved.filter(home -> home.folder().equals(folder) && cards.get().wereOnce(home.cards())).isPresent();
+    // Releases up to 0.3.0 saved a roster and no home, which is no sign of a copy.
+    boolean neverNoted = files.stream().noneMatch(SealedFile::exists) && Files.exists(context.rosterFile());
+    if (newDisk || neverNoted) {
       confirm();
     }
   }
+
+  private record Home(List<String> cards, String folder) {}
 
   boolean isHere() {
     return isHere;
@@ -42,40 +60,28 @@ final class HomeMachine {
 
   /** If that cannot be saved, the next start only has to ask again. */
   synchronized void confirm() {
-    if (!isHere) {
-      isHere = true;
-      try {
-        file.write(here);
-      } catch (NearjoinException e) {
-        LOG.log(Level.WARNING, e.getMessage());
-      }
-    }
-  }
-
-  private boolean isSaved() {
-    try {
-      return Arrays.equals(file.read(), here);
-    } catch (NearjoinException _) {
-      return false;
-    }
-  }
-
-  /** The first network card's, which a cloned machine gets anew. Empty if there is none. */
-  private static String hardwareAddress() {
-    try {
-      List<NetworkInterface> cards =
-          NetworkInterface.networkInterfaces()
-              .sorted(Comparator.comparingInt(NetworkInterface::getIndex))
-              .toList();
-      for (NetworkInterface card : cards) {
-        byte[] address = card.getHardwareAddress();
-        if (address != null) {
-          return HexFormat.of().formatHex(address);
+    isHere = true;
+    Home now = new Home(cards.get().inUse(), folder);
+    for (SealedFile file : files) {
+      // A card that is idle just now is still the machine's.
+      if (read(file).filter(home -> home.folder().equals(folder) && home.cards().containsAll(now.cards())).isEmpty()) {
+        try {
+          file.write((String.join(",", now.cards()) + " " + folder).getBytes(UTF_8));
+        } catch (NearjoinException e) {
+          LOG.log(Level.WARNING, e.getMessage());
         }
       }
-      return "";
-    } catch (SocketException _) {
-      return "";
+    }
+  }
+
+  private static Optional<Home> read(SealedFile file) {
+    try {
+      String text = new String(file.read(), UTF_8);
+      int space = text.indexOf(' ');
+      List<String> cards = space == 0 ? List.of() : List.of(text.substring(0, space).split(","));
+      return Optional.of(new Home(cards, text.substring(space + 1)));
+    } catch (NearjoinException _) {
+      return Optional.empty();
     }
   }
 }

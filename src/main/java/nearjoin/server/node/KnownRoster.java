@@ -1,5 +1,9 @@
 package nearjoin.server.node;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.Set;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.Optional;
@@ -24,12 +28,15 @@ final class KnownRoster implements Supplier<Roster> {
   private final NodeContext context;
   private final SealedFile file;
   private final AddressEdits edits;
+  private final VoterSearch search;
+  private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
   private volatile Roster roster;
   private volatile Runnable onChange = () -> {};
   private volatile boolean unsaved;
 
   KnownRoster(NodeContext context) {
     this.context = context;
+ search = new VoterSearch(context);
     file = new SealedFile(context.disk(), context.rosterFile(), new FileFormat("roster", 1));
     roster = Roster.founding(context.founders());
     Optional<Roster> saved = saved();
@@ -39,7 +46,12 @@ final class KnownRoster implements Supplier<Roster> {
     NodeCalls.NEWER_ROSTER.serve(context.transport(), this::tell);
   }
 
-  static RosterNews news(Roster roster, String asker, long knownVersion) {
+  /** The run log's own word, which holds even if the asker has seen a higher version. */
+  static RosterNews confirmedNews(Roster roster, String asker, long knownVersion) {
+    return news(roster, asker, roster.version() > 0 && roster.version() != knownVersion ? 0 : knownVersion);
+  }
+
+  private static RosterNews news(Roster roster, String asker, long knownVersion) {
     return new RosterNews(roster.version() > knownVersion ? roster.shownTo(asker) : null);
   }
 
@@ -98,17 +110,27 @@ final class KnownRoster implements Supplier<Roster> {
     }
   }
 
-  /** It holds at once, even on a full disk. */
+  /** Version 0 is never sent, so a node cannot go back to it. */
+  boolean differsFrom(long loggedVersion) {
+    return loggedVersion > 0 && loggedVersion != roster.version();
+  }
+
   synchronized void adopt(Roster offered) {
     if (offered.version() > roster.version()) {
-      use(offered);
-      unsaved = true;
-      onChange.run();
-      try {
-        save();
-      } catch (NearjoinException e) {
-        LOG.log(Level.WARNING, "{0} The roster is saved later.", e.getMessage());
-      }
+      replaceBy(offered);
+    }
+  }
+
+  /**
+   * Takes a roster that a quorum has confirmed. A lower version means that the run log has gone
+   * back, and this node must too, or it would ignore every change until the log has caught up.
+   *
+   * @param askedWith the version that this node had when it asked
+   */
+  synchronized void adoptConfirmed(RosterNews news, long askedWith) {
+    Roster confirmed = news.roster();
+    if (confirmed != null && (roster.version() == askedWith || confirmed.version() > roster.version())) {
+      replaceBy(confirmed);
     }
   }
 
@@ -116,24 +138,65 @@ final class KnownRoster implements Supplier<Roster> {
     Optional.ofNullable(news.roster()).ifPresent(this::adopt);
   }
 
-  /** Asks the voters that it knows. One that no longer votes knows its successor. */
+  /**
+   * Asks the voters that it knows. One that no longer votes knows its successor. If all have left
+   * the cluster or are silent, another member may know.
+   */
   void refresh() throws InterruptedException {
-    refreshFrom(roster.voters());
+    refresh(Set.of());
   }
 
-  void refreshFrom(Collection<String> voters) throws InterruptedException {
-    Parallel.askEach(
-            voters,
-            voter ->
-                NodeCalls.NEWER_ROSTER.ask(
-                    context.transport(), voter, roster.version(), context.timing().briefPatience()))
-        .answers()
-        .values()
-        .forEach(this::adopt);
+  /** Only while no voter answers is another member's word taken, or its key could make voters. */
+  private void refresh(Set<String> likely) throws InterruptedException {
+    List<String> others = new ArrayList<>(roster.voters());
+    boolean isVoter = others.remove(context.office());
+    if (refreshFrom(others) || (isVoter && (others.isEmpty() || roster.version() == 0))) {
+      search.reset();
+    } else {
+      Set<String> asked = search.next(roster);
+ asked.addAll(likely);
+ refreshFrom(asked);
+    }
+  }
+
+  /** In the background, and seldom. A voter has its own log. */
+  void refreshSoon() {
+    long now = System.nanoTime();
+    long due = nextRefreshNanos.get();
+    if (!roster.hasVoter(context.office())
+        && now - due >= 0
+        && nextRefreshNanos.compareAndSet(due, now + context.timing().leaderWait().toNanos())) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              refresh();
+            } catch (InterruptedException _) {
+              // The next failure tries again.
+            }
+          });
+    }
+  }
+
+  /** Returns whether any has answered. */
+  boolean refreshFrom(Collection<String> members) throws InterruptedException {
+    Collection<RosterNews> answers =
+        Parallel.askEach(
+                members,
+                member ->
+                    NodeCalls.NEWER_ROSTER.ask(
+                        context.transport(), member, roster.version(), context.timing().briefPatience()))
+            .answers()
+            .values();
+    answers.forEach(this::adopt);
+    return !answers.isEmpty();
   }
 
   void requireVoter(String caller) throws InterruptedException {
-    if (!holdsNowOrAfterRefresh(known -> known.hasVoter(caller))) {
+    if (!roster.hasVoter(caller)) {
+      // All the voters may have been replaced while this node was away.
+      refresh(roster.hasMember(caller) ? Set.of(caller) : Set.of());
+    }
+    if (!roster.hasVoter(caller)) {
       throw new NearjoinException(
           ErrorCode.NOT_LEADER, context.office() + " does not know " + caller + " as a voter.");
     }
@@ -144,25 +207,23 @@ final class KnownRoster implements Supplier<Roster> {
     Optional<String> outdated = whyOutdated();
     if (outdated.isPresent()) {
       throw new NearjoinException(ErrorCode.NOT_READY, outdated.get());
-    } else if (!holdsNowOrAfterRefresh(known -> known.hasMember(office))) {
+    }
+    if (!roster.hasMember(office)) {
+      refresh();
+    }
+    if (!roster.hasMember(office)) {
       throw new NearjoinException(
           ErrorCode.NOT_READY, context.office() + " does not know " + office + " as a member.");
     }
   }
 
-  private boolean holdsNowOrAfterRefresh(Predicate<Roster> claim) throws InterruptedException {
-    if (!claim.test(roster)) {
-      refresh();
-    }
-    return claim.test(roster);
-  }
-
   /** An outsider tells nothing, or a member would take its part of the roster for the whole. */
   private RosterNews tell(String asker, long knownVersion) {
     Roster known = roster;
-    return known.hasMember(context.office())
-        ? news(known, asker, knownVersion)
-        : new RosterNews(null);
+    if (!known.hasMember(context.office())) {
+      throw new NearjoinException(ErrorCode.NOT_READY, context.office() + " is not a member.");
+    }
+    return news(known, asker, knownVersion);
   }
 
   private Optional<Roster> saved() {
@@ -173,6 +234,18 @@ final class KnownRoster implements Supplier<Roster> {
     } catch (NearjoinException e) {
       LOG.log(Level.WARNING, "{0} The voters will send the roster again.", e.getMessage());
       return Optional.empty();
+    }
+  }
+
+  /** It holds at once, even on a full disk. */
+  private void replaceBy(Roster other) {
+    use(other);
+    unsaved = true;
+    onChange.run();
+    try {
+      save();
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} The roster is saved later.", e.getMessage());
     }
   }
 

@@ -1,5 +1,7 @@
 package nearjoin.server.node;
 
+import nearjoin.config.access.CredentialFile;
+import java.util.function.Supplier;
 import java.lang.System.Logger.Level;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -49,6 +51,7 @@ public final class Node implements AutoCloseable {
   private final Strays strays;
   private final MachineProbe vitals;
   private final Peering peering;
+  private volatile Supplier<Optional<String>> credentialFileProblem = Optional::empty;
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext context) {
@@ -75,9 +78,9 @@ public final class Node implements AutoCloseable {
             new DuplicateGuard(
                 context,
                 roster,
-                new HomeMachine(context, !knownDisk),
+                new HomeMachine(context, !knownDisk), strays,
                 new AuthorizingTransport(context.transport(), membersOnly)));
-    Transport guarded = new GuardedTransport(context.transport(), duplicates);
+    Transport guarded = new GuardedTransport(context.transport(), duplicates, roster);
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
     try {
@@ -136,9 +139,11 @@ public final class Node implements AutoCloseable {
                   InstantSource.system(),
                   JoinFactory.of(config)));
       node.own(transport);
+ node.credentialFileProblem = new CredentialFile(config.credentials())::problem;
       for (KeyFiles shown :
           Stream.of(config.identity(), config.https()).filter(Objects::nonNull).toList()) {
-        RenewableIdentity identity = RenewableIdentity.of(shown);
+        // Read as the transport reads it, which keeps its certificate if the new one will not do.
+ RenewableIdentity identity = shown.equals(config.identity()) ? new RenewableIdentity(shown, config::readIdentity) : RenewableIdentity.of(shown);
         node.vitals.watchCertificate(() -> identity.get().certificate().getNotAfter().toInstant());
       }
       return node;
@@ -256,7 +261,7 @@ public final class Node implements AutoCloseable {
             .or(this::problem)
             .or(duplicates::problem)
             .or(store::diskProblem)
-            .or(sources()::problem)
+            .or(sources()::problem).or(credentialFileProblem)
             .orElse(null),
         run,
         meter.sentIn(run),

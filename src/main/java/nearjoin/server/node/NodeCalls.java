@@ -75,7 +75,7 @@ final class NodeCalls {
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("notTold") Set<String> notTold) {}
 
-  /** Holds a roster only if it is newer than the asker's. */
+  /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
   record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
 
   /**

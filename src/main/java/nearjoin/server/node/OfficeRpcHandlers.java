@@ -103,6 +103,10 @@ final class OfficeRpcHandlers {
         LOG.log(Level.INFO, e.getMessage());
       }
     }
+    if (!awaitsItsAddition && roster.differsFrom(offered.version())) {
+      // Either the offer is late or the run log has gone back, and only a quorum can tell which.
+      gate.checkIn();
+    }
     roster.requireSaved();
     return NOTHING;
   }

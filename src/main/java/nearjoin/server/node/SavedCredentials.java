@@ -27,7 +27,7 @@ final class SavedCredentials {
   private boolean unsaved;
 
   SavedCredentials(NodeContext context) {
-    Path path = context.data().resolve("credentials");
+    Path path = context.data().resolve(ClusterCopies.CREDENTIALS);
     file = new SealedFile(context.disk(), path, new FileFormat("credentials", 1)).ownerOnly();
     share = read();
     tag = CredentialTable.tag(share);

@@ -61,7 +61,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                     new CheckIn(
                         state.roster().hasMember(office),
                         state.position(office).orElse(null),
-                        KnownRoster.news(state.roster(), office, hello.rosterVersion()),
+                        KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
                         Standing.credentialsOf(state, office)));
     if (!answer.member() && answer.leavesUnread(hello.written())) {
       strays.note(

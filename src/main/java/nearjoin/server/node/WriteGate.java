@@ -79,6 +79,11 @@ final class WriteGate implements AutoCloseable {
   Optional<NearjoinException> obstacle() {
     if (duplicates.refusal().isPresent()) {
       return duplicates.refusal();
+    } else if (checked() && !duplicates.hasTried() && !graceLeft().isPositive()) {
+      // It is not cut off, and an observer takes long to give up on a silent address.
+      return Optional.of(
+          new NearjoinException(
+              ErrorCode.NOT_READY, context.office() + " has not yet been reached at its address."));
     } else if (refusal == null && !checked() && (!knownDisk || graceLeft().isPositive())) {
       return Optional.of(
           new NearjoinException(
@@ -146,8 +151,9 @@ final class WriteGate implements AutoCloseable {
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
   void checkIn() throws InterruptedException {
     Long written = dismissed ? null : store.position().sequence();
-    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, roster.hello(written));
-    roster.adopt(answer.news());
+    NodeCalls.Hello hello = roster.hello(written);
+    CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
+    roster.adoptConfirmed(answer.news(), hello.rosterVersion());
     checkedRosterVersion = roster.get().version();
     if (answer.member()) {
       credentials.compare(answer.credentials());

@@ -1,0 +1,22 @@
+package nearjoin.server.node;
+
+import nearjoin.common.disk.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+/** The files in which a node keeps what its cluster has said. */
+public final class ClusterCopies {
+  static final String CREDENTIALS = "credentials";
+  static final String ADDRESSES = "founding-addresses";
+  static final String ROSTER = "roster";
+
+  private ClusterCopies() {}
+
+  /** For a stopped node that moves to another cluster, where they are worse than none. */
+  public static void delete(Path data) throws IOException {
+    for (String name : List.of(CREDENTIALS, ADDRESSES, ROSTER)) {
+      Disk.REAL.delete(data.resolve(name));
+    }
+    Disk.REAL.syncFolder(data);
+  }
+}
