@@ -137,6 +137,9 @@ final class OfficeCommand {
       Optional<LocalNodes> local = cluster.local();
       if (local.isPresent() && local.get().offices().contains(office)) {
         local.get().remove(office);
+      } else if (!members.path("told").asBoolean(true)) {
+        terminal.progress(
+            office + " could not be told. If its node runs, it takes writes until it reaches a voter.");
       }
       json.print(
           terminal,

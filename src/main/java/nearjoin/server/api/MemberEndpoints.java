@@ -72,8 +72,8 @@ final class MemberEndpoints {
   }
 
   private Response retire(Request request) throws InterruptedException {
-    control.retire(request.path("office"));
-    return members();
+    boolean told = control.retire(request.path("office"));
+    return Response.json(Map.of("members", control.members(), "told", told));
   }
 
   private Response acceptLoss(Request request) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package nearjoin.server.node;
 
+import nearjoin.cluster.log.ControlCodec;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -81,7 +83,9 @@ public final class ClusterCredentials implements Credentials {
   /** Returns the offices that could not be told. */
   public List<String> add(HashedCredential added) throws InterruptedException {
     Credential asked = added.credential();
-    for (HashedCredential held : confirmed()) {
+    List<HashedCredential> all = confirmed();
+    requireRoom(all, added);
+    for (HashedCredential held : all) {
       if (held.sha256().equals(added.sha256()) && !held.credential().name().equals(asked.name())) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT, held.credential().name() + " has that secret. Make another.");
@@ -145,6 +149,19 @@ public final class ClusterCredentials implements Credentials {
       var _ = delivery.tell(behind, WAIT_IN_STATUS);
     }
     return delivery.notTold();
+  }
+
+  /** A share that no message can carry would keep every later revocation from the offices. */
+  private static void requireRoom(List<HashedCredential> all, HashedCredential added) {
+    CredentialCalls.Share whole = new CredentialCalls.Share(Stream.concat(all.stream(), Stream.of(added)).toList());
+    try {
+      var _ = ControlCodec.decode(ControlCodec.encode(whole), CredentialCalls.Share.class);
+    } catch (NearjoinException e) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "The credentials name too many offices in all. Revoke some, or limit auditors to fewer.",
+          e);
+    }
   }
 
   private boolean isRepeat(Credential asked, Credential kept) {

@@ -59,8 +59,11 @@ public interface Control {
   /** Joins an office, or changes its addresses or fitness to own. The voter flag is ignored. */
   void putMember(Member member) throws InterruptedException;
 
-  /** Takes an office and its records out of later runs. A voter must be replaced first. */
-  void retire(String office) throws InterruptedException;
+  /**
+   * Takes an office and its records out of later runs, and returns whether it could be told. A voter
+   * must be replaced first.
+   */
+  boolean retire(String office) throws InterruptedException;
 
   /** Makes another member a voter in place of one, and returns once it votes. */
   void replaceVoter(String leaving, String joining) throws InterruptedException;

@@ -26,7 +26,7 @@ final class CopyKeeper implements AutoCloseable {
   }
 
   /**
-   * Catches up with what a voter has shown in an answer.
+   * Catches up with what a voter has shown in an answer that followed a commit.
    *
    * @param standing null from a voter of release 0.4.0
    */
@@ -34,7 +34,7 @@ final class CopyKeeper implements AutoCloseable {
     if (standing == null || roster.differsFrom(standing.rosterVersion())) {
       gate.checkIn();
     } else {
-      credentials.compare(standing.credentials());
+      credentials.compareConfirmed(standing.credentials());
     }
   }
 

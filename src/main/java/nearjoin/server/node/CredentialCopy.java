@@ -74,11 +74,7 @@ final class CredentialCopy {
       }
       return holder;
     }
-    if (caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
-      // Counted from the check's start, so that an office which is cut off seldom waits.
-      Check check = recentCheck();
-      boolean _ = check.await(check.askedNanos);
-    }
+    awaitCheckIfInDoubt();
     return knownHolderOf(secret);
   }
 
@@ -113,6 +109,24 @@ final class CredentialCopy {
     if (tag == null || tag != saved.tag()) {
       differs = true;
       var _ = newCheck();
+    }
+  }
+
+  /** Briefly, and counted from the check's start, so that an office which is cut off seldom waits. */
+  void awaitCheckIfInDoubt() throws InterruptedException {
+    if (caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
+      Check check = recentCheck();
+      boolean _ = check.await(check.askedNanos);
+    }
+  }
+
+  /** Like {@link #compare}, for an answer that a quorum has confirmed. Writes may begin after it. */
+  void compareConfirmed(@Nullable Integer tag) throws InterruptedException {
+    if (tag != null && tag == saved.tag()) {
+      confirmedAt = context.clock().instant();
+    } else {
+      compare(tag);
+      awaitCheckIfInDoubt();
     }
   }
 

@@ -52,12 +52,13 @@ final class Membership {
 
   /**
    * Every member is told now, and not at its next cutoff, so that it stops answering the office.
+   * Returns whether the office itself was told.
    */
-  void retire(String office) throws InterruptedException {
+  boolean retire(String office) throws InterruptedException {
     context.log().submit(new Entry.Retire(office, context.clock().millis()));
     Set<String> offices = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
     offices.add(office);
-    delivery.tell(offices);
+    return !delivery.tell(offices).contains(office);
   }
 
   /** Returns the members that could not be told. */

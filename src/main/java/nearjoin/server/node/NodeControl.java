@@ -109,8 +109,8 @@ record NodeControl(
   }
 
   @Override
-  public void retire(String office) throws InterruptedException {
-    voterRole.require().membership().retire(office);
+  public boolean retire(String office) throws InterruptedException {
+ return voterRole.require().membership().retire(office);
   }
 
   @Override

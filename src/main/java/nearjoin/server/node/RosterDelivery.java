@@ -1,5 +1,7 @@
 package nearjoin.server.node;
 
+import java.util.Map;
+import nearjoin.common.error.NearjoinException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
@@ -34,12 +36,12 @@ final class RosterDelivery implements AutoCloseable {
     task.start();
   }
 
-  /** An office that is absent learns the news when it checks in, or at its next cutoff. */
-  void tell(Collection<String> offices) throws InterruptedException {
-    send(offices)
-        .failures()
-        .forEach(
-            (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
+  /** Returns the absent offices. Each learns the news at its next contact with a voter. */
+  Set<String> tell(Collection<String> offices) throws InterruptedException {
+    Map<String, NearjoinException> failures = send(offices).failures();
+    failures.forEach(
+        (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
+    return failures.keySet();
   }
 
   Set<String> notTold() {

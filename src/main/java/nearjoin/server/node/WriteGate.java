@@ -156,7 +156,7 @@ final class WriteGate implements AutoCloseable {
     roster.adoptConfirmed(answer.news(), hello.rosterVersion());
     checkedRosterVersion = roster.get().version();
     if (answer.member()) {
-      credentials.compare(answer.credentials());
+      credentials.compareConfirmed(answer.credentials());
     }
     refusal = answer.member() ? lossAgainst(answer.logged()) : roster.outsider();
     stray = !answer.member() && answer.leavesUnread(written);

@@ -2,8 +2,12 @@ package nearjoin.net.pki;
 
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetAddress;
+import javax.net.ssl.SSLSocket;
+import java.net.ServerSocket;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -128,6 +132,39 @@ class AuthorityTest {
                       Issuer.server(root, List.of(host), Issuer.newServerKeys().getPublic(), YEAR)))
           .hasMessageContaining("name constraints");
     }
+  }
+
+  /** Expected to fail, which the outer assertion checks: commands do not heed the root's limits. */
+  @Test
+  void expectedToFailACommandRefusesAHostOutsideTheRootsLimits() throws Exception {
+    Authority authority = Authority.create(folder);
+    Identity root = Identity.read(KeyFiles.in(folder, Authority.HTTPS_ROOT));
+    KeyPair keys = Issuer.newServerKeys();
+    KeyFiles outside = KeyFiles.in(folder, "outside");
+    Issuer.write(Identity.of(Issuer.server(root, List.of("localhost"), keys.getPublic(), YEAR), keys), outside);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket server = TlsContexts.server(outside).getServerSocketFactory().createServerSocket(0, 1, loopback);
+        SSLSocket client = (SSLSocket) TlsContexts.client(authority.httpsRoot()).getSocketFactory().createSocket(loopback, server.getLocalPort());
+        SSLSocket accepted = (SSLSocket) server.accept()) {
+      Thread.startVirtualThread(accepted::getSession);
+
+      assertThatThrownBy(() -> assertThatThrownBy(client::startHandshake).hasMessageContaining("name constraints"))
+          .hasMessageContaining("Expecting code to raise a throwable");
+    }
+  }
+
+  @Test
+  void aKeyThatRootReplacesStaysTheNodesUsers() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"));
+    Authority authority = Authority.create(folder.resolve("ca"));
+    Path office = folder.resolve("office");
+    authority.issue("north", List.of(), YEAR, office);
+    Path key = KeyFiles.in(office, KeyFiles.NODE).key();
+    Files.setAttribute(key, "unix:uid", 65534);
+
+    authority.renew(office, YEAR);
+
+    assertThat(Files.getAttribute(key, "unix:uid")).isEqualTo(65534);
   }
 
   /**

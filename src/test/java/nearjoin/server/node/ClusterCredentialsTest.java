@@ -6,6 +6,7 @@ import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -195,6 +196,16 @@ class ClusterCredentialsTest {
       assertFails(ErrorCode.BAD_INPUT, "ada", () -> at("a").add(new HashedCredential(other, hash)));
     }
     assertThat(at("a").list()).containsExactly(admin);
+  }
+
+  @Test
+  void theCredentialsStayWithinWhatAnOfficeCanFetch() throws Exception {
+    List<String> offices = Collections.nCopies(300_000, "a");
+    at("a").add(new HashedCredential(Credential.of("one", Role.AUDITOR, offices, null), "1"));
+    HashedCredential second = new HashedCredential(Credential.of("two", Role.AUDITOR, offices, null), "2");
+
+    assertFails(ErrorCode.OVER_LIMIT, "too many offices", () -> at("a").add(second));
+    assertThat(add(secret)).isEmpty();
   }
 
   @Test

@@ -75,7 +75,7 @@ class OutsidersTest {
               route.equals(OfficeCalls.ROSTER.route())
                   ? MemoryNetwork.Verdict.LOSE_REQUEST
                   : MemoryNetwork.Verdict.DELIVER);
-      cluster.control("a").retire("b");
+      assertThat(cluster.control("a").retire("b")).as("told").isFalse();
       cluster
           .node("b")
           .store()
