@@ -68,6 +68,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Outsiders](outsiders.md) | A certificate alone opens nothing, and a stranger gets ten seconds |
 | [The HTTP server](http-server.md) | Jetty, in place of the JDK's server and a relay |
 | [Credentials and the trail](credentials-and-the-trail.md) | Credentials live in the cluster; each node keeps an audit trail |
+| [Keeping copies current](keeping-copies-current.md) | Every contact with a voter compares the roster and the credentials; certificates are revoked by generation |
 | [Enrolment](enrolment.md) | Offices make their own keys, and one voter holds the authority |
 
 ## Records

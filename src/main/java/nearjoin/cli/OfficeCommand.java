@@ -139,7 +139,8 @@ final class OfficeCommand {
         local.get().remove(office);
       } else if (!members.path("told").asBoolean(true)) {
         terminal.progress(
-            office + " could not be told. If its node runs, it takes writes until it reaches a voter.");
+            office
+                + " could not be told. If its node runs, it takes writes until it reaches a voter.");
       }
       json.print(
           terminal,

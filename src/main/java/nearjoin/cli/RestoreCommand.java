@@ -1,6 +1,5 @@
 package nearjoin.cli;
 
-import nearjoin.server.node.ClusterCopies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +10,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.NodeConfig;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Restore;
+import nearjoin.server.node.ClusterCopies;
 import nearjoin.server.node.NodeContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

@@ -4,12 +4,12 @@ import static nearjoin.cli.InProcessCluster.NORTH;
 import static nearjoin.cli.InProcessCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
-import nearjoin.lab.local.LocalCluster;
-import nearjoin.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.config.NodeConfig;
+import nearjoin.lab.local.LocalCluster;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

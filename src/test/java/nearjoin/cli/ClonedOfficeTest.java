@@ -59,8 +59,20 @@ class ClonedOfficeTest {
     NodeConfig real = NodeConfig.read(local.configFile(SOUTH));
     NodeConfig elsewhere =
         new NodeConfig(
-            SOUTH, real.data(), real.mirror(), real.founding(), Clones.configure(real, copy).listen(),
-            real.authority(), null, real.identity(), real.http(), null, real.credentials(), null, null, real.timeouts());
+            SOUTH,
+            real.data(),
+            real.mirror(),
+            real.founding(),
+            Clones.configure(real, copy).listen(),
+            real.authority(),
+            null,
+            real.identity(),
+            real.http(),
+            null,
+            real.credentials(),
+            null,
+            null,
+            real.timeouts());
 
     try (Node voter = Node.start(NodeConfig.read(local.configFile(NORTH)));
         Node clone = Node.start(elsewhere)) {

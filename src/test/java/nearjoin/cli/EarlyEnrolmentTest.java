@@ -1,29 +1,29 @@
 package nearjoin.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static nearjoin.common.disk.Failures.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
 
-
-import nearjoin.net.pki.Certificates;
-import nearjoin.config.access.Credential;
+import java.nio.file.Path;
 import java.time.Duration;
-import nearjoin.server.enrolment.Enrolment;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.Timing;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import nearjoin.config.enrolment.EnrolmentToken;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.net.pki.KeyRequest;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
-import nearjoin.cluster.log.Member;
+import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.KeyRequest;
+import nearjoin.server.enrolment.Enrolment;
 import nearjoin.server.node.Node;
-import nearjoin.config.NodeConfig;
-import nearjoin.common.concurrent.Parallel;
-import java.nio.file.Path;
-import nearjoin.config.access.Role;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import nearjoin.config.Timing;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Only the first of three voters is up, so there is no quorum. */
 @Timeout(120)
 class EarlyEnrolmentTest {
@@ -33,20 +33,43 @@ class EarlyEnrolmentTest {
     NodeConfig plain = NodeConfig.read(local.configFile(local.offices().getFirst()));
     NodeConfig config =
         new NodeConfig(
-            plain.office(), plain.data(), plain.mirror(), plain.founding(), plain.listen(), plain.authority(),
-            plain.authority().getParent(), plain.identity(), plain.http(), null, plain.credentials(), null, null, Timing.DEFAULT);
+            plain.office(),
+            plain.data(),
+            plain.mirror(),
+            plain.founding(),
+            plain.listen(),
+            plain.authority(),
+            plain.authority().getParent(),
+            plain.identity(),
+            plain.http(),
+            null,
+            plain.credentials(),
+            null,
+            null,
+            Timing.DEFAULT);
     Credential admin = new Credential("root", Role.ADMIN, null);
-    EnrolmentRequest keys = new EnrolmentRequest(KeyRequest.forNode().request(), KeyRequest.forServer().request());
+    EnrolmentRequest keys =
+        new EnrolmentRequest(KeyRequest.forNode().request(), KeyRequest.forServer().request());
     String founder = local.offices().getLast();
     Member east = new Member("east", "localhost:1", "http://localhost:2", false, false);
     try (Node node = Node.start(config)) {
       Enrolment enrolment = new Enrolment(node, config, _ -> {});
-      String early = EnrolmentToken.parse(enrolment.invite("east", east, Duration.ofDays(1), admin)).secret();
-      String needed = EnrolmentToken.parse(enrolment.invite(founder, null, Duration.ofDays(1), admin)).secret();
+      String early =
+          EnrolmentToken.parse(enrolment.invite("east", east, Duration.ofDays(1), admin)).secret();
+      String needed =
+          EnrolmentToken.parse(enrolment.invite(founder, null, Duration.ofDays(1), admin)).secret();
 
       Parallel.all(
-          () -> assertFails(ErrorCode.NOT_READY, "can enrol only once", () -> enrolment.redeem("east", early, keys)),
-          () -> assertThat(Certificates.office(Certificates.parse(enrolment.redeem(founder, needed, keys).node()))).isEqualTo(founder));
+          () ->
+              assertFails(
+                  ErrorCode.NOT_READY,
+                  "can enrol only once",
+                  () -> enrolment.redeem("east", early, keys)),
+          () ->
+              assertThat(
+                      Certificates.office(
+                          Certificates.parse(enrolment.redeem(founder, needed, keys).node())))
+                  .isEqualTo(founder));
     }
   }
 }

@@ -1,9 +1,10 @@
 package nearjoin.server.node;
 
-import nearjoin.common.disk.Disk;
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
+import nearjoin.common.disk.Disk;
+
 /** The files in which a node keeps what its cluster has said. */
 public final class ClusterCopies {
   static final String CREDENTIALS = "credentials";

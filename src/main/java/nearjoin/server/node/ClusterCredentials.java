@@ -1,13 +1,13 @@
 package nearjoin.server.node;
 
-import nearjoin.cluster.log.ControlCodec;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.CredentialTable;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -153,7 +153,8 @@ public final class ClusterCredentials implements Credentials {
 
   /** A share that no message can carry would keep every later revocation from the offices. */
   private static void requireRoom(List<HashedCredential> all, HashedCredential added) {
-    CredentialCalls.Share whole = new CredentialCalls.Share(Stream.concat(all.stream(), Stream.of(added)).toList());
+    CredentialCalls.Share whole =
+        new CredentialCalls.Share(Stream.concat(all.stream(), Stream.of(added)).toList());
     try {
       var _ = ControlCodec.decode(ControlCodec.encode(whole), CredentialCalls.Share.class);
     } catch (NearjoinException e) {

@@ -60,8 +60,8 @@ public interface Control {
   void putMember(Member member) throws InterruptedException;
 
   /**
-   * Takes an office and its records out of later runs, and returns whether it could be told. A voter
-   * must be replaced first.
+   * Takes an office and its records out of later runs, and returns whether it could be told. A
+   * voter must be replaced first.
    */
   boolean retire(String office) throws InterruptedException;
 

@@ -112,7 +112,9 @@ final class CredentialCopy {
     }
   }
 
-  /** Briefly, and counted from the check's start, so that an office which is cut off seldom waits. */
+  /**
+   * Briefly, and counted from the check's start, so that an office which is cut off seldom waits.
+   */
   void awaitCheckIfInDoubt() throws InterruptedException {
     if (caughtUpLog().isEmpty() && (differs || isOlderThan(LONGEST_AGE))) {
       Check check = recentCheck();
@@ -120,7 +122,9 @@ final class CredentialCopy {
     }
   }
 
-  /** Like {@link #compare}, for an answer that a quorum has confirmed. Writes may begin after it. */
+  /**
+   * Like {@link #compare}, for an answer that a quorum has confirmed. Writes may begin after it.
+   */
   void compareConfirmed(@Nullable Integer tag) throws InterruptedException {
     if (tag != null && tag == saved.tag()) {
       confirmedAt = context.clock().instant();

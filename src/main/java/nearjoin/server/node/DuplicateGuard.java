@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DuplicateGuard implements AutoCloseable {
   /**
- * Asks the observer. Both answer whether the claimant is the process at the office's address. The
- * observer throws {@code NOT_FOUND} if nobody answers there.
- */
+   * Asks the observer. Both answer whether the claimant is the process at the office's address. The
+   * observer throws {@code NOT_FOUND} if nobody answers there.
+   */
   static final Call<Claim, Boolean> OBSERVE =
       new Call<>(Route.toAnyProcess(37, "members"), Claim.class, Boolean.class);
 
@@ -56,8 +56,8 @@ final class DuplicateGuard implements AutoCloseable {
   private volatile @Nullable Sighting sighting;
 
   /**
-   * @param whereabouts given once the claimant knows that it is not at the address. Until then the claim
-   *     may be a late one, of a process that has since been restarted
+   * @param whereabouts given once the claimant knows that it is not at the address. Until then the
+   *     claim may be a late one, of a process that has since been restarted
    */
   record Claim(
       @JsonProperty("process") long process,
@@ -65,8 +65,13 @@ final class DuplicateGuard implements AutoCloseable {
 
   private record Sighting(String whereabouts, long atNanos) {}
 
-  DuplicateGuard(NodeContext context, KnownRoster roster, HomeMachine home, Strays strays, Transport forMembers) {
- this.strays = strays;
+  DuplicateGuard(
+      NodeContext context,
+      KnownRoster roster,
+      HomeMachine home,
+      Strays strays,
+      Transport forMembers) {
+    this.strays = strays;
     this.home = home;
     this.context = context;
     this.roster = roster;

@@ -11,7 +11,8 @@ import nearjoin.net.transport.Transport;
  * The transport of the join and the voter, which a duplicate may not use. Nor may a node ask for
  * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
  */
-record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster) implements Transport {
+record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster)
+    implements Transport {
   @Override
   public String self() {
     return transport.self();

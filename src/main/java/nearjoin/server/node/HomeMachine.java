@@ -2,15 +2,16 @@ package nearjoin.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import nearjoin.common.disk.FileFormat;
-import java.nio.file.Files;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.util.List;
-import nearjoin.common.error.NearjoinException;
 import java.util.Optional;
-import nearjoin.common.disk.SealedFile;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+
 /**
  * The machine and folder in which this office's records were last known to be the office's own. A
  * copy elsewhere so knows that it is one, even while nobody can reach the original. It is noted on
@@ -44,9 +45,13 @@ final class HomeMachine {
             .toList();
     folder = context.data().toAbsolutePath().normalize().toString();
     Optional<Home> saved = files.stream().flatMap(file -> read(file).stream()).findFirst();
-    isHere = saved.filter(home -> home.folder().equals(folder) && cards.get().wereOnce(home.cards())).isPresent();
+    isHere =
+        saved
+            .filter(home -> home.folder().equals(folder) && cards.get().wereOnce(home.cards()))
+            .isPresent();
     // Releases up to 0.3.0 saved a roster and no home, which is no sign of a copy.
-    boolean neverNoted = files.stream().noneMatch(SealedFile::exists) && Files.exists(context.rosterFile());
+    boolean neverNoted =
+        files.stream().noneMatch(SealedFile::exists) && Files.exists(context.rosterFile());
     if (newDisk || neverNoted) {
       confirm();
     }
@@ -64,7 +69,9 @@ final class HomeMachine {
     Home now = new Home(cards.get().inUse(), folder);
     for (SealedFile file : files) {
       // A card that is idle just now is still the machine's.
-      if (read(file).filter(home -> home.folder().equals(folder) && home.cards().containsAll(now.cards())).isEmpty()) {
+      if (read(file)
+          .filter(home -> home.folder().equals(folder) && home.cards().containsAll(now.cards()))
+          .isEmpty()) {
         try {
           file.write((String.join(",", now.cards()) + " " + folder).getBytes(UTF_8));
         } catch (NearjoinException e) {

@@ -1,13 +1,12 @@
 package nearjoin.server.node;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import java.util.Set;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Release;
@@ -36,7 +35,7 @@ final class KnownRoster implements Supplier<Roster> {
 
   KnownRoster(NodeContext context) {
     this.context = context;
- search = new VoterSearch(context);
+    search = new VoterSearch(context);
     file = new SealedFile(context.disk(), context.rosterFile(), new FileFormat("roster", 1));
     roster = Roster.founding(context.founders());
     Optional<Roster> saved = saved();
@@ -48,7 +47,8 @@ final class KnownRoster implements Supplier<Roster> {
 
   /** The run log's own word, which holds even if the asker has seen a higher version. */
   static RosterNews confirmedNews(Roster roster, String asker, long knownVersion) {
-    return news(roster, asker, roster.version() > 0 && roster.version() != knownVersion ? 0 : knownVersion);
+    return news(
+        roster, asker, roster.version() > 0 && roster.version() != knownVersion ? 0 : knownVersion);
   }
 
   private static RosterNews news(Roster roster, String asker, long knownVersion) {
@@ -129,7 +129,8 @@ final class KnownRoster implements Supplier<Roster> {
    */
   synchronized void adoptConfirmed(RosterNews news, long askedWith) {
     Roster confirmed = news.roster();
-    if (confirmed != null && (roster.version() == askedWith || confirmed.version() > roster.version())) {
+    if (confirmed != null
+        && (roster.version() == askedWith || confirmed.version() > roster.version())) {
       replaceBy(confirmed);
     }
   }
@@ -154,8 +155,8 @@ final class KnownRoster implements Supplier<Roster> {
       search.reset();
     } else {
       Set<String> asked = search.next(roster);
- asked.addAll(likely);
- refreshFrom(asked);
+      asked.addAll(likely);
+      refreshFrom(asked);
     }
   }
 
@@ -184,7 +185,10 @@ final class KnownRoster implements Supplier<Roster> {
                 members,
                 member ->
                     NodeCalls.NEWER_ROSTER.ask(
-                        context.transport(), member, roster.version(), context.timing().briefPatience()))
+                        context.transport(),
+                        member,
+                        roster.version(),
+                        context.timing().briefPatience()))
             .answers()
             .values();
     answers.forEach(this::adopt);

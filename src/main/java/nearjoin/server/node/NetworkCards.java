@@ -1,19 +1,20 @@
 package nearjoin.server.node;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.io.File;
-import java.nio.file.Files;
-import java.util.HexFormat;
 import java.io.IOException;
-import java.util.List;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
+
 /**
  * The hardware addresses of a machine's network cards, which a cloned machine gets anew.
  *

@@ -1,7 +1,5 @@
 package nearjoin.server.node;
 
-import nearjoin.config.access.CredentialFile;
-import java.util.function.Supplier;
 import java.lang.System.Logger.Level;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
@@ -20,6 +19,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
+import nearjoin.config.access.CredentialFile;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.pki.RenewableIdentity;
 import nearjoin.net.transport.Peers;
@@ -78,7 +78,8 @@ public final class Node implements AutoCloseable {
             new DuplicateGuard(
                 context,
                 roster,
-                new HomeMachine(context, !knownDisk), strays,
+                new HomeMachine(context, !knownDisk),
+                strays,
                 new AuthorizingTransport(context.transport(), membersOnly)));
     Transport guarded = new GuardedTransport(context.transport(), duplicates, roster);
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
@@ -139,11 +140,14 @@ public final class Node implements AutoCloseable {
                   InstantSource.system(),
                   JoinFactory.of(config)));
       node.own(transport);
- node.credentialFileProblem = new CredentialFile(config.credentials())::problem;
+      node.credentialFileProblem = new CredentialFile(config.credentials())::problem;
       for (KeyFiles shown :
           Stream.of(config.identity(), config.https()).filter(Objects::nonNull).toList()) {
         // Read as the transport reads it, which keeps its certificate if the new one will not do.
- RenewableIdentity identity = shown.equals(config.identity()) ? new RenewableIdentity(shown, config::readIdentity) : RenewableIdentity.of(shown);
+        RenewableIdentity identity =
+            shown.equals(config.identity())
+                ? new RenewableIdentity(shown, config::readIdentity)
+                : RenewableIdentity.of(shown);
         node.vitals.watchCertificate(() -> identity.get().certificate().getNotAfter().toInstant());
       }
       return node;
@@ -261,7 +265,8 @@ public final class Node implements AutoCloseable {
             .or(this::problem)
             .or(duplicates::problem)
             .or(store::diskProblem)
-            .or(sources()::problem).or(credentialFileProblem)
+            .or(sources()::problem)
+            .or(credentialFileProblem)
             .orElse(null),
         run,
         meter.sentIn(run),

@@ -110,7 +110,7 @@ record NodeControl(
 
   @Override
   public boolean retire(String office) throws InterruptedException {
- return voterRole.require().membership().retire(office);
+    return voterRole.require().membership().retire(office);
   }
 
   @Override

@@ -1,10 +1,9 @@
 package nearjoin.server.node;
 
-import java.util.Map;
-import nearjoin.common.error.NearjoinException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import nearjoin.cluster.coordinator.OfficeCalls;
@@ -17,6 +16,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
+import nearjoin.common.error.NearjoinException;
 
 /**
  * Sends members the roster. The run log lists those that still lack an urgent change, such as a

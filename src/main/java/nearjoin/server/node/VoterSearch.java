@@ -1,13 +1,14 @@
 package nearjoin.server.node;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import nearjoin.cluster.log.Roster;
 import java.util.Set;
 import java.util.TreeSet;
+import nearjoin.cluster.log.Roster;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Whom an office asks for the roster when none of the voters that it knows answers. Mostly they are
  * only down, and every office is in the same place, so the rounds are small and ever rarer.
@@ -29,7 +30,10 @@ final class VoterSearch {
     silentSinceNanos = null;
   }
 
-  /** The voters of the founding file, which an operator may have brought up to date, and a few others. */
+  /**
+   * The voters of the founding file, which an operator may have brought up to date, and a few
+   * others.
+   */
   synchronized Set<String> next(Roster known) {
     long now = System.nanoTime();
     Set<String> asked = new TreeSet<>();

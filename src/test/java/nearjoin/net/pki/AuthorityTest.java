@@ -2,14 +2,13 @@ package nearjoin.net.pki;
 
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.net.InetAddress;
-import javax.net.ssl.SSLSocket;
-import java.net.ServerSocket;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import javax.security.auth.x500.X500Principal;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.server.node.TestCluster;
@@ -141,14 +141,26 @@ class AuthorityTest {
     Identity root = Identity.read(KeyFiles.in(folder, Authority.HTTPS_ROOT));
     KeyPair keys = Issuer.newServerKeys();
     KeyFiles outside = KeyFiles.in(folder, "outside");
-    Issuer.write(Identity.of(Issuer.server(root, List.of("localhost"), keys.getPublic(), YEAR), keys), outside);
+    Issuer.write(
+        Identity.of(Issuer.server(root, List.of("localhost"), keys.getPublic(), YEAR), keys),
+        outside);
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket server = TlsContexts.server(outside).getServerSocketFactory().createServerSocket(0, 1, loopback);
-        SSLSocket client = (SSLSocket) TlsContexts.client(authority.httpsRoot()).getSocketFactory().createSocket(loopback, server.getLocalPort());
+    try (ServerSocket server =
+            TlsContexts.server(outside)
+                .getServerSocketFactory()
+                .createServerSocket(0, 1, loopback);
+        SSLSocket client =
+            (SSLSocket)
+                TlsContexts.client(authority.httpsRoot())
+                    .getSocketFactory()
+                    .createSocket(loopback, server.getLocalPort());
         SSLSocket accepted = (SSLSocket) server.accept()) {
       Thread.startVirtualThread(accepted::getSession);
 
-      assertThatThrownBy(() -> assertThatThrownBy(client::startHandshake).hasMessageContaining("name constraints"))
+      assertThatThrownBy(
+              () ->
+                  assertThatThrownBy(client::startHandshake)
+                      .hasMessageContaining("name constraints"))
           .hasMessageContaining("Expecting code to raise a throwable");
     }
   }

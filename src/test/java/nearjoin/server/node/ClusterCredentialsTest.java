@@ -6,10 +6,10 @@ import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.ErrorCode;
@@ -202,7 +202,8 @@ class ClusterCredentialsTest {
   void theCredentialsStayWithinWhatAnOfficeCanFetch() throws Exception {
     List<String> offices = Collections.nCopies(300_000, "a");
     at("a").add(new HashedCredential(Credential.of("one", Role.AUDITOR, offices, null), "1"));
-    HashedCredential second = new HashedCredential(Credential.of("two", Role.AUDITOR, offices, null), "2");
+    HashedCredential second =
+        new HashedCredential(Credential.of("two", Role.AUDITOR, offices, null), "2");
 
     assertFails(ErrorCode.OVER_LIMIT, "too many offices", () -> at("a").add(second));
     assertThat(add(secret)).isEmpty();

@@ -2,16 +2,18 @@ package nearjoin.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class HomeMachineTest {
-  private static final NetworkCards BOTH = new NetworkCards(List.of("aa", "bb"), Set.of("aa", "bb"));
+  private static final NetworkCards BOTH =
+      new NetworkCards(List.of("aa", "bb"), Set.of("aa", "bb"));
 
   private NodeContext office;
 

@@ -4,17 +4,18 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import nearjoin.net.transport.Address;
-import nearjoin.cluster.log.Call;
-import java.util.List;
-import nearjoin.cluster.log.Member;
-import nearjoin.net.transport.MemoryNetwork;
-import nearjoin.cluster.coordinator.OfficeCalls;
-import java.util.Optional;
-import nearjoin.common.concurrent.Parallel;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.net.transport.Address;
+import nearjoin.net.transport.MemoryNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Offices whose copy of the roster no longer leads to the cluster as it is. */
 @SideBySide
 class StaleRosterTest {
@@ -26,7 +27,9 @@ class StaleRosterTest {
       cluster.stop("c");
       persistently(
           () -> {
-            cluster.control(cluster.node("b").peering().roster().get().hasVoter("b") ? "b" : "a").replaceVoter("a", "b");
+            cluster
+                .control(cluster.node("b").peering().roster().get().hasVoter("b") ? "b" : "a")
+                .replaceVoter("a", "b");
             cluster.control("b").retire("a");
             return null;
           });
@@ -66,8 +69,17 @@ class StaleRosterTest {
           () -> {
             Parallel.askEach(
                 List.of("c"),
-                c -> NodeCalls.HEALTH.ask(cluster.node("b").peering().members(), c, Call.Nothing.NOTHING, TestCluster.TIMING.patience()));
-            return cluster.parts("b").peers().address("c").equals(Optional.of(new Address("localhost", 2)));
+                c ->
+                    NodeCalls.HEALTH.ask(
+                        cluster.node("b").peering().members(),
+                        c,
+                        Call.Nothing.NOTHING,
+                        TestCluster.TIMING.patience()));
+            return cluster
+                .parts("b")
+                .peers()
+                .address("c")
+                .equals(Optional.of(new Address("localhost", 2)));
           });
     }
   }
