@@ -36,7 +36,7 @@ Three samples were saved again in 140 ways, as spreadsheets, editors and people 
 
 | Finding | Outcome |
 |---|---|
-| A row of totals loaded silently as a record | Two offices' footers made a pair, so a last such row is now left out, with a note. `Total` before a record is still an id |
+| A row of totals loaded silently as a record | Two offices' footers made a pair, so a last such row is now left out, with a note. One that may be a record is [refused](bugs/89.md) |
 | A zero byte was blamed on the encoding | It has its own message |
 | Trailing spaces in a `.deletes` file | They count, since an id may have them. The report of ids not found says so |
 | Other spellings of dates and amounts give other tokens | They now [give one token](canonical-values.md). `01/02/2024` cannot be read without a guess, and gets a message |

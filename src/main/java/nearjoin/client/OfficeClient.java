@@ -139,6 +139,17 @@ public final class OfficeClient {
     }
   }
 
+  /** Streams the ids that were deleted after a sequence number. Some may have a record again. */
+  public void listDeleted(long after, Consumer<String> consumer)
+      throws IOException, InterruptedException {
+    try (InputStream lines =
+        connection.stream(Target.of("offices", office, "deletions").with("after", after))) {
+      LINE.forType(JsonNode.class)
+          .<JsonNode>readValues(lines)
+          .forEachRemaining(line -> consumer.accept(line.path("id").asText()));
+    }
+  }
+
   public Size size() throws InterruptedException {
     JsonNode position = connection.get(Target.of("offices", office));
     return new Size(

@@ -49,6 +49,7 @@ class LoadAmbiguityTest {
           csv   » id,who,at¶1,Ann,Ely¶id,area,use¶2,5,wood   »                » csv:3: The row looks like a header
           csv   » pin,who,at¶1,Ann,Ely¶no,who,at¶2,Cy,Rye    » --id-column pin » csv:3: The row looks like a header
           csv   » May,¶id,who¶1,Ann¶June,¶id,who¶2,Cy        »                » csv:4: The row may be a title
+          csv   » Parcel¶Parcel;who¶P1;Ann                   » --id-column parcel » may be a title above line 2
           csv   » Sales,May,¶who,at,paid¶Ann,Ely,5           » --row-numbers  » Line 1 may be the header, or a title
           csv   » Sales,2024-05-01¶who,paid¶Ann,5            » --row-numbers  » Line 1 may be the header, or a title
           csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5       » --row-numbers  » --delimiter

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.config.ClusterAccess;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +87,21 @@ class LoadCommandTest {
 
     assertThat(load().err()).contains("'south'", "Nothing was saved");
     assertThat(office.sequence()).isZero();
+  }
+
+  @Test
+  void aMembersUnreadFileStopsTheLoadThoughOnlyAVoterIsNamed() throws Exception {
+    Files.writeString(folder.resolve(InProcessCluster.NORTH + ".jsonl"), records(1));
+    Files.createFile(folder.resolve(InProcessCluster.SOUTH + ".xlsx"));
+    Path clusterFolder = home.resolve("cluster");
+    try (var _ = new InProcessCluster(clusterFolder)) {
+      ClusterAccess access = ClusterAccess.read(clusterFolder);
+      Path secret = Files.writeString(home.resolve("secret"), access.readToken());
+      Object voter = access.offices().get(InProcessCluster.NORTH);
+
+      assertThat(Cli.run("load", folder, "--url", voter, "--credential-file", secret).err())
+          .contains("is named for an office");
+    }
   }
 
   @Test

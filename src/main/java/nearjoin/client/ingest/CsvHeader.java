@@ -116,6 +116,14 @@ record CsvHeader(char delimiter, long line, List<String> names) {
           "The header on line %d names the id column under two delimiters. Choose with --delimiter."
               .formatted(first.line));
     }
+    for (CsvHeader row : naming) {
+      if (first.filled() == 1 && row.filled() > 1) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "Line %d is only the id column's name, and may be a title above line %d. If so, remove it."
+                .formatted(first.line, row.line));
+      }
+    }
     return first;
   }
 

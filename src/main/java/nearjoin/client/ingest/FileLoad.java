@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Size;
 import nearjoin.client.ingest.Uploader.Totals;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one checked file to its office. Unless it is forced, it neither undoes changes that are
@@ -19,6 +21,17 @@ import nearjoin.common.error.NearjoinException;
 final class FileLoad {
   /** A forced load overwrites any version, but its guard still notices an office that goes back. */
   private static final long BEYOND_ANY_SEQUENCE = 1L << 48;
+
+  private static final int IDS_NAMED = 10;
+
+  /**
+   * How sending ended.
+   *
+   * @param left how many changes were left out for the sake of newer ones
+   * @param leftIds the first few of them
+   * @param mark the office's position after the last write
+   */
+  record Sent(long left, List<String> leftIds, @Nullable String mark) {}
 
   private final OfficeClient office;
   private final FileCheck.CheckedFile file;
@@ -37,8 +50,11 @@ final class FileLoad {
   /** Sends nothing, and throws {@code OVER_LIMIT} if it sees that the load would do harm. */
   void check(boolean knownAsLoaded) throws IOException, InterruptedException {
     boolean loadedBefore = knownAsLoaded || history.contentWasLoaded();
-    long held = office.size().records();
-    if (!loadedBefore && held == 0) {
+    Size now = office.size();
+    if (loadedBefore
+        ? history.asOf().equals(OptionalLong.of(now.sequence()))
+        : now.records() == 0) {
+      // Only this file has been written since it was first sent, or there is nothing to replace.
       return;
     }
     ReplacementCheck check = new ReplacementCheck(office, loadedBefore);
@@ -49,16 +65,16 @@ final class FileLoad {
           "%s was loaded before, and would undo later changes to %d of its records, such as '%s'. If that is meant, add --force."
               .formatted(file.pinned().path(), check.changed(), check.firstChanged()));
     }
-    check.tables().requireSameTable(held);
+    check.tables().requireSameTable(now.records());
     check.tables().note().ifPresent(notes::add);
   }
 
   /**
-   * Saves the file's changes, and returns the guard, which tells what the office left out.
+   * Saves the file's changes, but for those to records that are newer than it.
    *
    * @param seen the office before the check, with the mark of the last write since
    */
-  Guard send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
+  Sent send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
     OptionalLong earlier = forced ? OptionalLong.empty() : history.asOf();
     long start = office.size().sequence();
     if (earlier.isEmpty()) {
@@ -69,16 +85,28 @@ final class FileLoad {
             ? BEYOND_ANY_SEQUENCE
             : Math.min(seen.sequence(), earlier.orElse(BEYOND_ANY_SEQUENCE));
     Guard guard = Guard.after(new Size(after, seen.records(), seen.mark()));
+    LaterDeletions deletions = new LaterDeletions(office);
+    // A node of release 0.4.0 gives no mark, and has neither the guard nor the list.
+    if (earlier.isPresent() && seen.mark() != null && file.input().records() != null) {
+      deletions.since(earlier.getAsLong());
+    }
     try (Uploader uploader = new Uploader(office.under(guard), onAcknowledged)) {
       try {
-        file.read(uploader);
+        file.read(deletions.before(uploader));
         uploader.finish();
       } finally {
         acknowledged = uploader.acknowledged();
       }
     }
-    remember(start, guard);
-    return guard;
+    Sent sent =
+        new Sent(
+            guard.left() + deletions.heldBack().size(),
+            Stream.concat(guard.leftIds().stream(), deletions.heldBack().stream())
+                .limit(IDS_NAMED)
+                .toList(),
+            guard.mark());
+    remember(start, sent);
+    return sent;
   }
 
   Totals acknowledged() {
@@ -89,12 +117,12 @@ final class FileLoad {
     return notes;
   }
 
-  private void remember(long start, Guard guard) throws InterruptedException {
+  private void remember(long start, Sent sent) throws InterruptedException {
     try {
       long end = office.size().sequence();
       history.noteContentLoaded(end);
       // Otherwise a correction may lie among the load's own writes, and must stay newer than it.
-      if (guard.left() == 0 && end - start == acknowledged.written() + acknowledged.deleted()) {
+      if (sent.left == 0 && end - start == acknowledged.written() + acknowledged.deleted()) {
         history.noteAsOf(end);
       }
     } catch (NearjoinException e) {

@@ -12,7 +12,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ClusterClient;
-import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Size;
 import nearjoin.common.error.ErrorCode;
@@ -124,11 +123,11 @@ public final class Loader {
 
   private OfficeLoad send(String office, FileCheck.Result found, List<FileLoad> loads, Size seen)
       throws InterruptedException {
-    List<Guard> guards = new ArrayList<>();
+    List<FileLoad.Sent> sent = new ArrayList<>();
     try {
       for (FileLoad load : loads) {
-        String mark = guards.isEmpty() ? seen.mark() : guards.getLast().mark();
-        guards.add(load.send(new Size(seen.sequence(), seen.records(), mark), saved::add));
+        String mark = sent.isEmpty() ? seen.mark() : sent.getLast().mark();
+        sent.add(load.send(new Size(seen.sequence(), seen.records(), mark), saved::add));
       }
     } catch (NearjoinException e) {
       return OfficeLoad.brokenOff(office, found, acknowledged(loads), e);
@@ -136,7 +135,7 @@ public final class Loader {
       return OfficeLoad.brokenOff(office, found, acknowledged(loads), unreadable(e));
     }
     List<String> notes = loads.stream().flatMap(load -> load.notes().stream()).toList();
-    return OfficeLoad.complete(office, found, acknowledged(loads), notes).butFor(guards);
+    return OfficeLoad.complete(office, found, acknowledged(loads), notes).butFor(sent);
   }
 
   private static Uploader.Totals acknowledged(List<FileLoad> loads) {

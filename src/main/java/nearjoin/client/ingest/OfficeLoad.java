@@ -2,7 +2,6 @@ package nearjoin.client.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
-import nearjoin.client.Guard;
 import nearjoin.client.ingest.Uploader.Totals;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -32,17 +31,17 @@ public record OfficeLoad(
   }
 
   /** This load, which fails if the office left out any line for the sake of a newer version. */
-  OfficeLoad butFor(List<Guard> guards) {
-    long left = guards.stream().mapToLong(Guard::left).sum();
+  OfficeLoad butFor(List<FileLoad.Sent> sent) {
+    long left = sent.stream().mapToLong(FileLoad.Sent::left).sum();
     if (left == 0) {
       return this;
     }
-    List<String> ids = guards.stream().flatMap(guard -> guard.leftIds().stream()).toList();
+    List<String> ids = sent.stream().flatMap(file -> file.leftIds().stream()).toList();
     List<String> all = new ArrayList<>(messages);
     all.add(
         """
-        %s: %d records have changed since these files were first sent, such as '%s', and are left \
-        as they are. All else is saved. To overwrite them too, add --force."""
+        %s: since these files were first sent, others have changed %d of their records, such as '%s'. \
+        Those are left as they are. All else is saved. To overwrite them too, add --force."""
             .formatted(office, left, String.join("', '", ids)));
     return new OfficeLoad(office, saved, ErrorCode.OVER_LIMIT, all);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import nearjoin.common.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,22 @@ final class LogReader implements AutoCloseable {
         boolean live = entries.get(i).makesVersion() && !index().hasDied(version, cutoff);
         if (live && version > after && wanted.test(version)) {
           consumer.accept(entries.get(i), versions(block).get(i));
+        }
+      }
+    }
+  }
+
+  /** Streams the ids of the deletions after a write, but for those that were erased. */
+  void scanDeletions(long after, Consumer<String> consumer) {
+    int endBlock = index().blockCount();
+    for (int block = index().blocksUpTo(after); block < endBlock; block++) {
+      List<Block.Entry> entries = block(block).entries();
+      for (int i = 0; i < entries.size(); i++) {
+        if (entries.get(i).kind() == Block.Kind.DELETION && entries.get(i).sequence() > after) {
+          Version deletion = versions(block).get(i);
+          if (!Erasure.isErased(deletion)) {
+            consumer.accept(deletion.id());
+          }
         }
       }
     }

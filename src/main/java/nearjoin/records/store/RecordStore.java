@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -105,6 +106,13 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   public Optional<Version> version(long sequence) {
     try (LogReader reader = writer.openReader()) {
       return reader.version(sequence);
+    }
+  }
+
+  /** Streams the ids that were deleted after a write, as far back as retention has kept them. */
+  public void deletedAfter(long sequence, Consumer<String> consumer) {
+    try (LogReader reader = writer.openReader()) {
+      reader.scanDeletions(sequence, consumer);
     }
   }
 

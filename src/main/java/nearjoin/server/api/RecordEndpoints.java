@@ -65,6 +65,7 @@ final class RecordEndpoints {
   void addTo(Router router) {
     router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
+    router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
     router.post(OFFICE + "/differences", Access.WRITE_RECORDS, withinHeap(this::differences));
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).takes("run");
@@ -122,6 +123,14 @@ final class RecordEndpoints {
                     writeLine(
                         out,
                         after.isPresent() ? numberedDigest(version, records) : digest(version))));
+  }
+
+  private Response deleted(Request request) throws InterruptedException {
+    RecordStore store = storeFor(request);
+    long after = request.number("after").orElse(0L);
+    return Response.stream(
+        Response.JSON_LINES,
+        out -> store.deletedAfter(after, id -> writeLine(out, Json.object().put("id", id))));
   }
 
   private Response differences(Request request) throws IOException, InterruptedException {

@@ -184,7 +184,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/loads:
     post:
-      summary: Note that files were loaded in full
+      summary: Note that a file is being loaded, or has been
       x-access: WRITE_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
@@ -261,6 +261,19 @@ paths:
               schema: {$ref: "#/components/schemas/Saved"}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/deletions:
+    get:
+      summary: List the ids that were deleted, as far back as the log keeps them
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: after, in: query, description: "Only deletions after this sequence number.", schema: {type: integer}}
+      responses:
+        "200":
+          description: One deletion a line. The id may have a record again. Erased ids are left out.
+          content:
+            application/jsonl:
+              schema: {type: object, properties: {id: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       summary: Delete many records, one id a line as a JSON string
       x-access: WRITE_RECORDS

@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import nearjoin.client.ClusterClient;
-import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
@@ -67,11 +66,11 @@ class LoadGuardsTest {
     Path file = write(3_000, id -> "owner," + LoneOffice.filler(id));
     var checked = FileCheck.of(new OfficeFiles(file, null).pin(DEFAULT), new LongAdder());
 
-    Guard guard =
+    FileLoad.Sent sent =
         new FileLoad(north, checked.files().getFirst(), false)
             .send(north.size(), _ -> correct("7", "2999"));
 
-    assertThat(guard.leftIds()).containsExactly("2999");
+    assertThat(sent.leftIds()).containsExactly("2999");
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(load(without("note")).error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(office.records()).containsEntry("7", CORRECTED).containsEntry("2999", CORRECTED);
@@ -84,12 +83,13 @@ class LoadGuardsTest {
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.DISK_FAILED);
     office.healDisk();
     correct("7");
+    north.delete(List.of("8"));
 
     OfficeLoad again = load(DEFAULT);
 
     assertThat(again.error()).isEqualTo(ErrorCode.OVER_LIMIT);
-    assertThat(again.messages().getLast()).contains("'7'");
-    assertThat(office.records()).hasSize(5_000).containsEntry("7", CORRECTED);
+    assertThat(again.messages().getLast()).contains("'7', '8'");
+    assertThat(office.records()).hasSize(4_999).containsEntry("7", CORRECTED);
   }
 
   @Test

@@ -1,0 +1,11 @@
+# 198. A lone surrogate in a `.json` file was saved as `?`
+
+- **Found by:** a later tester of clients.
+- **How it showed:** The record `lot?` was replaced.
+- **Cause:** The escape was undone, and encoding then put `?`.
+- **Fix:** It is escaped again, so that the record's parser refuses it.
+- **Cost:** None.
+- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Script:** `clients2_json_array_lone_surrogate_becomes_question_mark` exits 0.
+
+Status: fixed
