@@ -15,16 +15,27 @@ import nearjoin.net.pki.Revocations;
  * from the founding file and the run log. No address is needed to call a peer that has connected.
  */
 public final class Peers {
-  private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+  private final Map<String, List<Address>> addresses = new ConcurrentHashMap<>();
   private final Set<String> revoked = ConcurrentHashMap.newKeySet();
   private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
 
   public void put(String office, Address address) {
-    addresses.put(office, address);
+    put(office, address, address);
+  }
+
+  /** For an office that is at one of two addresses. They are tried in turn, until one answers. */
+  public void put(String office, Address first, Address second) {
+    List<Address> both = List.of(first, second);
+    addresses.merge(office, both, (known, _) -> known.equals(both.reversed()) ? known : both);
+  }
+
+  void noteUnanswered(String office, Address tried) {
+    addresses.computeIfPresent(
+        office, (_, both) -> both.getFirst().equals(tried) ? List.copyOf(both.reversed()) : both);
   }
 
   public Optional<Address> address(String office) {
-    return Optional.ofNullable(addresses.get(office));
+    return Optional.ofNullable(addresses.get(office)).map(List::getFirst);
   }
 
   /** Takes entries of {@link Revocations}, and closes the connections that they cover. */

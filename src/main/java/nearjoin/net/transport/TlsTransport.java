@@ -224,6 +224,7 @@ public final class TlsTransport implements Transport, AutoCloseable {
     try {
       return handshake.dial(peer, address, patience);
     } catch (IOException e) {
+      peers.noteUnanswered(peer, address);
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }

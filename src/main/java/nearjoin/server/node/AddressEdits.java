@@ -2,9 +2,12 @@ package nearjoin.server.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
@@ -12,11 +15,13 @@ import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The addresses that an operator has changed in the founding file. When most voters move at once,
  * no quorum is left to log where they went. So an edited address outranks the roster's until the
- * roster has caught up. An address that is merely old does not.
+ * roster has caught up. An address that is merely old does not. Nothing shows for sure which is the
+ * newer, so the other is tried when one does not answer.
  */
 final class AddressEdits {
   private static final System.Logger LOG = System.getLogger(AddressEdits.class.getName());
@@ -24,9 +29,16 @@ final class AddressEdits {
   private final Roster inFile;
   private final SealedFile file;
   private final Map<String, String> settled;
+  private final Map<String, Set<String>> left = new TreeMap<>();
 
-  /** The file's addresses as they were when last accounted for. */
-  private record Settled(@JsonProperty("addresses") Map<String, String> addresses) {}
+  /**
+   * The file's addresses as they were when last accounted for.
+   *
+   * @param left those that the roster has had and left since; null from release 0.4.0
+   */
+  private record Settled(
+      @JsonProperty("addresses") Map<String, String> addresses,
+      @JsonProperty("left") @Nullable Map<String, Set<String>> left) {}
 
   /**
    * @param saved the roster on this node's disk. If unchanged since the founding, it shows the file
@@ -38,6 +50,7 @@ final class AddressEdits {
     file = new SealedFile(context.disk(), context.data().resolve(ClusterCopies.ADDRESSES), format);
     Optional<Settled> earlier = read();
     settled = new TreeMap<>(earlier.map(Settled::addresses).orElse(Map.of()));
+    earlier.map(Settled::left).ifPresent(left::putAll);
     if (earlier.isEmpty()) {
       saved
           .filter(roster -> roster.version() == 0)
@@ -48,8 +61,23 @@ final class AddressEdits {
     }
   }
 
-  /** The member with the file's addresses, if they are an edit. */
+  /** Where the member may be, the likelier first. */
+  synchronized List<String> addressesOf(Member logged) {
+    Optional<String> changed = changeOf(logged).map(Member::address);
+    if (changed.isEmpty()) {
+      return List.of(logged.address());
+    }
+    List<String> both = List.of(changed.get(), logged.address());
+    return editOf(logged).isPresent() ? both : both.reversed();
+  }
+
+  /** The member with the file's addresses, unless they are those of an earlier move. */
   synchronized Optional<Member> editOf(Member logged) {
+    return changeOf(logged)
+        .filter(edit -> !left.getOrDefault(edit.office(), Set.of()).contains(edit.address()));
+  }
+
+  private Optional<Member> changeOf(Member logged) {
     return Optional.ofNullable(inFile.members().get(logged.office()))
         .filter(edited -> !edited.address().equals(settled.get(edited.office())))
         .map(
@@ -68,9 +96,13 @@ final class AddressEdits {
     for (Member logged : now.members().values()) {
       Member earlier = before.version() > 0 ? before.members().get(logged.office()) : null;
       boolean moved = earlier != null && !earlier.address().equals(logged.address());
-      Optional<Member> edit = editOf(logged);
+      Optional<Member> edit = changeOf(logged);
       if (edit.isPresent() && (moved || edit.get().address().equals(logged.address()))) {
         settled.put(logged.office(), edit.get().address());
+        left.remove(logged.office());
+        changed = true;
+      } else if (earlier != null && moved && inFile.hasMember(logged.office())) {
+        left.computeIfAbsent(logged.office(), _ -> new TreeSet<>()).add(earlier.address());
         changed = true;
       }
     }
@@ -93,7 +125,7 @@ final class AddressEdits {
   /** A node must start on a full disk too. */
   private void save() {
     try {
-      file.write(ControlCodec.encode(new Settled(settled)));
+      file.write(ControlCodec.encode(new Settled(settled, left)));
     } catch (NearjoinException e) {
       LOG.log(Level.WARNING, "{0} The next start tries again.", e.getMessage());
     }

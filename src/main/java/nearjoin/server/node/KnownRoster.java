@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
@@ -263,13 +264,10 @@ final class KnownRoster implements Supplier<Roster> {
   }
 
   private void tellTransport() {
-    roster
-        .members()
-        .forEach(
-            (office, member) ->
-                context
-                    .peers()
-                    .put(office, Address.parse(edits.editOf(member).orElse(member).address())));
+    for (Member member : roster.members().values()) {
+      List<Address> addresses = edits.addressesOf(member).stream().map(Address::parse).toList();
+      context.peers().put(member.office(), addresses.getFirst(), addresses.getLast());
+    }
     context.peers().revoke(roster.revoked());
   }
 }

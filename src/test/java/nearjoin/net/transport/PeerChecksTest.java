@@ -92,6 +92,19 @@ class PeerChecksTest {
     assertThat(callers).containsExactly("north");
   }
 
+  @Test
+  void aPeerWithTwoAddressesIsFoundAtTheSecond() throws Exception {
+    Node south = listening(nodes.start("south"));
+    Node west = nodes.start("west");
+    Address now = nodes.peers.address("south").orElseThrow();
+    nodes.peers.put("south", new Address(now.host(), west.transport().port()), now);
+
+    assertThatThrownBy(() -> knock(north, south)).hasMessageContaining("certificate of west");
+    knock(north, south);
+
+    assertThat(callers).containsExactly("north");
+  }
+
   private void assertRefusedBothWays(Node other) {
     assertThatThrownBy(() -> knock(north, other))
         .isInstanceOf(NearjoinException.class)

@@ -53,6 +53,20 @@ class StaleRosterTest {
   }
 
   @Test
+  void anEditOfTheFoundingFileDoesNotOutrankALaterMove() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.control("a").putMember(new Member("a", "localhost:2", "", true, true));
+      cluster.control("a").putMember(new Member("a", "localhost:3", "", true, true));
+      cluster.editFounding("a", new Address("localhost", 2));
+      cluster.stop("b");
+
+      cluster.start("b");
+
+      assertThat(cluster.parts("b").peers().address("a")).contains(new Address("localhost", 3));
+    }
+  }
+
+  @Test
   void aFailedCallMakesAnOfficeLookForAMoveThatItMissed() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
       cluster.completeRun("a");

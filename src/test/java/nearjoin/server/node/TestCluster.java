@@ -92,6 +92,22 @@ public final class TestCluster implements AutoCloseable {
     Join create(Transport transport, Snapshots snapshots, Path workFolder);
   }
 
+  /** Nodes read it at their next start. */
+  void editFounding(String office, Address address) {
+    founding =
+        BootstrapConfig.of(
+                founding.matchSettings(),
+                founding.members().stream()
+                    .map(
+                        one ->
+                            one.office().equals(office)
+                                ? new BootstrapConfig.Member(
+                                    office, address, one.api(), one.voter(), one.ownerFit())
+                                : one)
+                    .toList())
+            .with(founding.protocol());
+  }
+
   public TestCluster withTiming(Timing timing) {
     this.timing = timing;
     return this;
