@@ -64,7 +64,8 @@ record LoggedOpenRuns(
   @Override
   public void publishInterim(Interim interim) throws InterruptedException {
     Window window = window();
-    Result result = publisher.interim(published, interim.deltas(), window.settings());
+    RunReport run = voter.log().read(state -> state.runs().report(interim.run()));
+    Result result = publisher.interim(run, published, interim.deltas(), window.settings());
     InterimResult facts =
         new InterimResult(
             interim.run(),

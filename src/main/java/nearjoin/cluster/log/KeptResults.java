@@ -38,14 +38,18 @@ final class KeptResults {
     return Set.copyOf(formerDigests.getOrDefault(run, new TreeSet<>()));
   }
 
-  boolean isRerun(RunReport run, Schedule nightly, RunTable table) {
+  boolean isRerun(RunReport run, Schedule nightly, Instant covered, RunTable table) {
     if (kept.isEmpty()) {
       return false;
     }
     long begun = table.report(retention.nights(kept).getLast()).requestedAtMillis();
-    return nightly
-        .latestStart(Instant.ofEpochMilli(run.requestedAtMillis()))
-        .equals(nightly.latestStart(Instant.ofEpochMilli(begun)));
+    Instant nights = nightly.latestStart(Instant.ofEpochMilli(begun)).toInstant();
+    Instant own = nightly.latestStart(Instant.ofEpochMilli(run.requestedAtMillis())).toInstant();
+    // A start that was already past when the schedule was set began no night.
+    boolean neverScheduled =
+        own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
+    return own.equals(nights)
+        || (neverScheduled && nightly.latestStart(own.minusMillis(1)).toInstant().equals(nights));
   }
 
   Optional<Long> nightBefore(boolean rerun) {

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,6 +97,16 @@ public final class LogState {
 
   public RunStateMachine runs() {
     return runs;
+  }
+
+  /** Whether a complete run has begun the night in which this one was asked for. */
+  public boolean isRerun(RunReport run) {
+    return runs.isRerun(run, settings.nightly(), Instant.ofEpochMilli(coveredUntilMillis));
+  }
+
+  /** The interim result, with the base that its run will have once it is complete. */
+  public Optional<InterimReport> interim() {
+    return runs.interim().map(it -> it.against(runs.nightBefore(isRerun(it.report()))));
   }
 
   public VerdictLog verdictLog() {

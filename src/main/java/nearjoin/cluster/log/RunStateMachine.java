@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
@@ -136,9 +137,8 @@ public final class RunStateMachine {
     return results.latest().map(this::report);
   }
 
-  /** Whether a complete run has begun the night in which this one was asked for. */
-  public boolean isRerun(RunReport run, @Nullable Schedule nightly) {
-    return nightly != null && results.isRerun(run, nightly, table);
+  boolean isRerun(RunReport run, @Nullable Schedule nightly, Instant covered) {
+    return nightly != null && results.isRerun(run, nightly, covered, table);
   }
 
   /** The run against which the next one to complete counts its pairs as new or gone. */

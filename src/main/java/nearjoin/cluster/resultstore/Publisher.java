@@ -1,5 +1,6 @@
 package nearjoin.cluster.resultstore;
 
+import nearjoin.cluster.log.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,17 +43,18 @@ public record Publisher(ResultStore store, Waits waits) {
   /** Builds a run's result and replicates it. It stays until the run ends, or the log drops it. */
   public Prepared prepare(RunReport run, Optional<Base> base, Map<String, ResultDelta> deltas)
       throws InterruptedException {
-    boolean rerun = log().read(state -> state.runs().isRerun(run, state.settings().nightly()));
+    boolean rerun = log().read(state -> state.isRerun(run));
     List<ResultStore.RuleChange> changes = new ArrayList<>();
     for (MatchSettings rule : run.settings().byRule()) {
       ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
+      Optional<Base> from = startOf(base, delta);
       Renaming.Judge judge =
-          base.map(it -> judge(it.report(), run, rule, delta)).orElse(Renaming.Judge.NONE);
-      UpdateOptions options =
-          options(base, delta, rule).newSince(nightBefore(rerun).ofRule(rule.rule()));
-      changes.add(new ResultStore.RuleChange(rule.rule(), delta, options, judge));
+          from.map(it -> judge(it.report(), run, rule, delta)).orElse(Renaming.Judge.NONE);
+      changes.add(
+          new ResultStore.RuleChange(
+              rule.rule(), resultOf(from), delta, options(from, delta, rule, rerun), judge));
     }
-    ResultStore.Built built = build(base, changes, false);
+    ResultStore.Built built = onOwnDisk(() -> store.build(changes, false));
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
     replicate(built.result().digest(), run.run(), baseDigest, built.updates());
     return new Prepared(
@@ -66,15 +68,19 @@ public record Publisher(ResultStore store, Waits waits) {
    * there. It stays until the next interim result is built, or for as long as the log names it.
    */
   public Result interim(
-      Optional<Base> base, Map<String, ResultDelta> deltas, MatchSettings settings)
+      RunReport run, Optional<Base> base, Map<String, ResultDelta> deltas, MatchSettings settings)
       throws InterruptedException {
+    boolean rerun = log().read(state -> state.isRerun(run));
     List<ResultStore.RuleChange> changes = new ArrayList<>();
     for (MatchSettings rule : settings.byRule()) {
       ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
-      UpdateOptions options = options(base, delta, rule).withoutCompaction();
-      changes.add(new ResultStore.RuleChange(rule.rule(), delta, options, Renaming.Judge.NONE));
+      Optional<Base> from = startOf(base, delta);
+      UpdateOptions options = options(from, delta, rule, rerun).withoutCompaction();
+      changes.add(
+          new ResultStore.RuleChange(
+              rule.rule(), resultOf(from), delta, options, Renaming.Judge.NONE));
     }
-    return build(base, changes, true).result();
+    return onOwnDisk(() -> store.build(changes, true)).result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
@@ -107,16 +113,27 @@ public record Publisher(ResultStore store, Waits waits) {
         office -> !namesLast || delta.droppedOffices().contains(office));
   }
 
-  private static UpdateOptions options(Optional<Base> base, ResultDelta delta, MatchSettings rule) {
-    return UpdateOptions.of(resultOf(base).ofRule(rule.rule()), delta, rule.threshold());
+  /**
+   * The result that a delta is applied to. One from nothing takes only its clusters' ages from it,
+   * and those of a rerun with other settings would be wrong. Voters of 0.4.0 know only the base.
+   */
+  private Optional<Base> startOf(Optional<Base> base, ResultDelta delta)
+      throws InterruptedException {
+    if (delta.fromNothing()
+        && log().read(state -> state.roster().clusterVersion()) >= Release.SECOND_VERSION) {
+      return open(log().read(state -> state.runs().nightBefore(false)));
+    }
+    // The base may have been open for hours. It is opened again, and so repaired if need be.
+    return open(base.map(Base::report)).or(() -> base);
   }
 
-  /** The base may have been open for hours. It is opened again, and so repaired if need be. */
-  private ResultStore.Built build(
-      Optional<Base> base, List<ResultStore.RuleChange> changes, boolean interim)
+  /** A rerun must not forget the ages that the next night needs. */
+  private UpdateOptions options(
+      Optional<Base> from, ResultDelta delta, MatchSettings rule, boolean rerun)
       throws InterruptedException {
-    return onOwnDisk(
-        () -> store.build(resultOf(open(base.map(Base::report)).or(() -> base)), changes, interim));
+    return UpdateOptions.of(resultOf(from).ofRule(rule.rule()), delta, rule.threshold())
+        .newSince(nightBefore(rerun).ofRule(rule.rule()))
+        .newSince(nightBefore(false).ofRule(rule.rule()));
   }
 
   private void replicate(

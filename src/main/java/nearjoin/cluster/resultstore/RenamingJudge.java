@@ -1,5 +1,7 @@
 package nearjoin.cluster.resultstore;
 
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.LogState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +50,15 @@ record RenamingJudge(
       Thread.currentThread().interrupt();
       return Set.of();
     }
+  }
+
+  @Override
+  public long lastSurviving(String office) {
+    return context.log().read(LogState::losses).stream()
+        .filter(loss -> loss.office().equals(office) && !before.facts().losses().contains(loss))
+        .mapToLong(AcceptedLoss::survivingSequence)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private List<Renaming> unchangedAt(String office, List<String> ids) throws InterruptedException {

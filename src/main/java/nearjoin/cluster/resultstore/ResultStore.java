@@ -56,14 +56,19 @@ public final class ResultStore {
       @JsonProperty("base") @Nullable String base,
       @JsonProperty("updates") List<Update> updates) {}
 
-  /** The digests of one rule's new result, and of the parts that make it. */
+  /**
+   * The digests of one rule's new result, and of the parts that make it.
+   *
+   * @param base of the result that they apply to. Null from a leader of 0.4.0, for the holding's
+   */
   record Update(
       @JsonProperty("rule") String rule,
       @JsonProperty("digest") String digest,
-      @JsonProperty("parts") List<String> parts) {}
+      @JsonProperty("parts") List<String> parts,
+      @JsonProperty("base") @Nullable String base) {}
 
-  /** What a run changes under one rule. */
-  record RuleChange(String rule, ResultDelta delta, UpdateOptions options, Renaming.Judge judge) {}
+  /** What a run changes in a base, under one rule. */
+  record RuleChange(String rule, Result base, ResultDelta delta, UpdateOptions options, Renaming.Judge judge) {}
 
   /** A result on this voter's disk, and how other voters can make it. */
   record Built(Result result, List<Update> updates) {}
@@ -175,7 +180,7 @@ public final class ResultStore {
   }
 
   /** An interim result stays until the next is built, and has no update. */
-  Built build(Result base, List<RuleChange> changes, boolean interim) throws InterruptedException {
+  Built build(List<RuleChange> changes, boolean interim) throws InterruptedException {
     return changing.take(
         () -> {
           SequencedMap<String, Result> byRule = new LinkedHashMap<>();
@@ -183,7 +188,7 @@ public final class ResultStore {
           for (RuleChange change : changes) {
             ResultUpdate update =
                 ResultUpdate.prepare(
-                    base.ofRule(change.rule()),
+                    change.base().ofRule(change.rule()),
                     change.delta(),
                     change.options(),
                     change.judge(),
@@ -191,7 +196,7 @@ public final class ResultStore {
             byRule.put(change.rule(), update.result());
             List<String> parts =
                 interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
-            updates.add(new Update(change.rule(), update.result().digest(), parts));
+            updates.add(new Update(change.rule(), update.result().digest(), parts, change.base().digest()));
           }
           Result result = results.add(Result.of(byRule));
           sweeper.spareResult(
@@ -249,12 +254,13 @@ public final class ResultStore {
   }
 
   private Result apply(String leader, Holding holding) throws InterruptedException {
-    Result base =
-        holding.base() == null
-            ? Result.EMPTY
-            : results.open(stillWanted(holding.base())).orElse(Result.EMPTY);
     SequencedMap<String, Result> byRule = new LinkedHashMap<>();
     for (Update update : holding.updates()) {
+      String from = update.base() != null ? update.base() : holding.base();
+      Result base =
+          from == null || from.equals(Result.EMPTY.digest())
+              ? Result.EMPTY
+              : results.open(stillWanted(from)).orElse(Result.EMPTY);
       ResultUpdate.Receiver receiver =
           new ResultUpdate.Receiver(base.ofRule(update.rule()), files.pages()::add);
       for (String part : update.parts()) {

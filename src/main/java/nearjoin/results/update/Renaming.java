@@ -26,11 +26,17 @@ public record Renaming(String office, String id) {
     Judge NONE = _ -> Set.of();
 
     Set<Renaming> unchanged(Set<Renaming> renamed);
+
+    /** Up to this one, the office's sequence numbers name the writes that they did in the base. */
+    default long lastSurviving(String office) {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Gives each of the changes' records that only continues one of the base's that one's birth. */
   static void inheritBirths(
       Result base, Changes changes, Footprint footprint, boolean fromNothing, Judge judge) {
+    dateRewritten(base, changes, judge);
     if (base.segments().all().isEmpty() || (!fromNothing && changes.removed().length == 0)) {
       return;
     }
@@ -68,6 +74,21 @@ public record Renaming(String office, String id) {
             changes.births()[records[1]] = base.birth(records[0]);
           }
         });
+  }
+
+  /** After an accepted loss, a changed record may have its old id and sequence number. */
+  private static void dateRewritten(Result base, Changes changes, Judge judge) {
+    RecordTable named = changes.records();
+    int now = base.segments().manifest().generation() + 1;
+    for (String office : named.offices()) {
+      long last = judge.lastSurviving(office);
+      if (last < Long.MAX_VALUE) {
+        named
+            .ofOffice(office)
+            .filter(record -> named.sequence(record) > last)
+            .forEach(record -> changes.births()[record] = now);
+      }
+    }
   }
 
   /** Nobody need be asked about a record that scores otherwise with a partner that is unchanged. */

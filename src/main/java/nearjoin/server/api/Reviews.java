@@ -80,6 +80,10 @@ final class Reviews {
     return ifFound(() -> node.openResult(OptionalLong.empty()).report().run());
   }
 
+  List<Long> keptRuns() {
+    return node.keptRuns();
+  }
+
   Optional<InterimLabel> newestInterim() throws InterruptedException {
     return ifFound(() -> InterimLabel.of(openInterim(NEWEST).facts()));
   }

@@ -12,11 +12,10 @@ import nearjoin.server.review.Review;
 /** A run's report, with the figures of its result. */
 final class SummaryJson {
   private static final long MAX_KINDS = 200;
-  private static final int MAX_KEPT_RUNS = 20;
 
   private SummaryJson() {}
 
-  static ObjectNode of(Review review) throws InterruptedException {
+  static ObjectNode of(Review review, List<Long> keptRuns) {
     ResultSummary summary = review.result().summary();
     ObjectNode json = RunJson.of(review.pinned().report());
     if (review.interim() != null) {
@@ -31,18 +30,6 @@ final class SummaryJson {
         .putPOJO("pairs_by_office", summary.pairsByOffice())
         .putPOJO(
             "kinds", review.result().records().kinds().stream().limit(MAX_KINDS).sorted().toList())
-        .putPOJO("kept_runs", keptRuns(review));
-  }
-
-  /** The newest runs that can still be opened. A report loses its cutoffs when its result goes. */
-  private static List<Long> keptRuns(Review review) throws InterruptedException {
-    List<Long> kept = new ArrayList<>();
-    for (RunReport run : review.control().runs(MAX_KEPT_RUNS)) {
-      if (run.state() == RunReport.State.COMPLETE
-          && !review.control().watchRun(run.run(), Duration.ZERO).report().cutoffs().isEmpty()) {
-        kept.add(run.run());
-      }
-    }
-    return kept;
+        .putPOJO("kept_runs", keptRuns);
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import nearjoin.cluster.log.RunReport;
 import java.lang.System.Logger.Level;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -231,6 +232,13 @@ public final class Node implements AutoCloseable {
    */
   public PinnedResult openResult(OptionalLong run) throws InterruptedException {
     return voterRole.require().openResult(run);
+  }
+
+  /** Voters only: the runs that can be opened, newest first, as of the last that was. */
+  public List<Long> keptRuns() {
+    return voterRole.require().log().read(state -> state.runs().kept()).reversed().stream()
+        .map(RunReport::run)
+        .toList();
   }
 
   /** Voters only: what is verified so far of the newest run that is not complete. */

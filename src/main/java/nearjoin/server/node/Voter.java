@@ -133,7 +133,7 @@ final class Voter implements AutoCloseable {
   PinnedInterim openInterim() throws InterruptedException {
     InterimReport interim =
         log()
-            .readConfirmed(state -> state.runs().interim())
+            .readConfirmed(LogState::interim)
             .orElseThrow(
                 () -> notFound("There is no interim result: no run is waiting for an office."));
     Result result =

@@ -31,6 +31,30 @@ class RetentionTest {
   }
 
   @Test
+  void aStartThatWasMovedToEarlierTodayBeginsNoNight() {
+    found(AT_TWO);
+    runAtHour(2);
+    runAtHour(26);
+    Settings later = new Settings(Settings.DEFAULT.match(), new Schedule("03:00", "UTC"), 2, 60);
+    apply(new Entry.ChangeSettings(null, later, Duration.ofHours(33).toMillis()));
+
+    assertThat(runAtHour(34).base()).isEqualTo(1);
+    assertThat(kept()).containsExactly(1L, 2L, 3L);
+    assertThat(runAtHour(51).base()).isEqualTo(2);
+  }
+
+  @Test
+  void theOldestRerunsGoWhateverTheirNumbers() {
+    found(AT_TWO);
+    runAtHour(2);
+    runAtHour(3);
+    for (long run = 3; run < 70; run++) {
+      runAtHour(3);
+      assertThat(kept()).containsExactly(1L, run - 1, run);
+    }
+  }
+
+  @Test
   void withoutAScheduleEveryRunIsANight() {
     found(null);
     for (int run = 1; run <= 4; run++) {
@@ -51,7 +75,7 @@ class RetentionTest {
     RunReport run = state.runs().unfinished().getFirst();
     Attempt attempt = new Attempt(run.run(), "a", 1);
     apply(new Entry.Begin(attempt, false));
-    boolean rerun = state.runs().isRerun(run, state.settings().nightly());
+    boolean rerun = state.isRerun(run);
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, "digest", traffic, Map.of(), List.of());

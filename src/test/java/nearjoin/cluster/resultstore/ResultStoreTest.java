@@ -207,6 +207,7 @@ class ResultStoreTest {
     for (int round = 0; round < 2; round++) {
       interim.add(
           voter.publisher.interim(
+              voter.log.read(state -> state.runs().running().getFirst()),
               voter.publisher.base(),
               Map.of(Rule.NONE, Deltas.adding(deltas.lonePairs(5), List.of())),
               MatchSettings.DEFAULT));

@@ -1,0 +1,118 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.results.query.Result;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is new counts against the night before, whatever was tried in between. */
+class NewClustersTest extends ScheduledCluster {
+  private static final Rule TRIED =
+      new Rule("tried", Map.of(), Map.of(), null, null, Threshold.parse("0.9"), null);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void rulesThatWereTriedInARerunChangeNothing(int rerunsAfterwards) throws Exception {
+    try (TestCluster cluster = afterTwoNights()) {
+      filePair(cluster, 3);
+      change(cluster, old -> old.withRules(List.of(TRIED)));
+      cluster.completeRun("a");
+      change(cluster, old -> old.withRules(List.of()));
+      for (int rerun = 0; rerun < rerunsAfterwards; rerun++) {
+        assertThat(newIn(cluster, cluster.completeRun("a"))).containsExactly("id2", "id3");
+      }
+
+      RunReport night = night(cluster);
+
+      assertThat(night.facts().newPairs()).isEqualTo(1);
+      assertThat(newIn(cluster, night)).containsExactly("id3");
+    }
+  }
+
+  @Test
+  void whatARerunFoundIsNewInTheNextNightsInterimResult() throws Exception {
+    try (TestCluster cluster = afterTwoNights()) {
+      filePair(cluster, 3);
+      cluster.completeRun("a");
+      cluster.stop("f");
+
+      beginNight(cluster);
+      await("there is an interim result", () -> hasInterim(cluster));
+
+      PinnedInterim interim = persistently(cluster.node("a")::openInterim);
+      assertThat(interim.report().base()).isEqualTo(2);
+      assertThat(newIn(interim.result())).containsExactly("id3");
+    }
+  }
+
+  @Test
+  void aRecordThatIsWrittenAgainAfterALossIsNew() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
+      filePair(cluster, 1);
+      cluster.stop("e");
+      Path old = cluster.copy("e");
+      cluster.up();
+      filePair(cluster, 2);
+      cluster.completeRun("a");
+      cluster.stop("e");
+      cluster.putBack("e", old);
+      cluster.start("e");
+      persistently(() -> cluster.control("a").acceptLoss("e", "fire"));
+      await("e takes writes", cluster.node("e")::isReady);
+
+      cluster.write("e", "id2", 2);
+
+      assertThat(newIn(cluster, cluster.completeRun("a"))).containsExactly("id2");
+    }
+  }
+
+  private TestCluster afterTwoNights() throws Exception {
+    TestCluster cluster = new TestCluster(folder, 6, 3).up();
+    schedule(cluster, 7);
+    for (int deed = 1; deed <= 2; deed++) {
+      filePair(cluster, deed);
+      night(cluster);
+    }
+    return cluster;
+  }
+
+  private static void filePair(TestCluster cluster, int deed) throws Exception {
+    cluster.write("d", "id" + deed, deed);
+    cluster.write("e", "id" + deed, deed);
+  }
+
+  private static boolean hasInterim(TestCluster cluster) throws InterruptedException {
+    try {
+      return cluster.node("a").openInterim() != null;
+    } catch (NearjoinException _) {
+      return false;
+    }
+  }
+
+  private static List<String> newIn(TestCluster cluster, RunReport run) throws Exception {
+    return newIn(
+        persistently(() -> cluster.node("a").openResult(OptionalLong.of(run.run()))).result());
+  }
+
+  /** An id from each new cluster. */
+  private static List<String> newIn(Result result) {
+    return IntStream.rangeClosed(1, result.clusters().count())
+        .filter(result.clusters()::isFresh)
+        .mapToObj(number -> result.records().id(result.clusters().get(number).records()[0]))
+        .sorted()
+        .toList();
+  }
+}
