@@ -63,8 +63,7 @@ final class EraseCommand extends ClusterCall {
               .formatted(runs(receipt.path("failed_runs"))));
     }
     terminal.line(
-        "Not covered: its id and kind, earlier backups and exports, the office's own source,"
-            + " and notes in the run log until its next snapshot.");
+        "Not covered: its id and kind, earlier backups and exports, and the office's own source.");
   }
 
   private static String runs(JsonNode numbers) {

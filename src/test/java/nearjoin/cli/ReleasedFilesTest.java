@@ -55,17 +55,11 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Starts today's nodes on the files that {@code scripts/release-fixture} had each release store.
  */
 @Timeout(120)
-class ReleasedFilesTest {
+class ReleasedFilesTest extends StoredCluster {
   private static final String AS_IT_WAS = "office-0000";
   private static final String WITHOUT_STORE = "office-0001";
   private static final String FROM_BACKUP = "office-0002";
   private static final String WITHOUT_MIRROR = "office-0003";
-
-  @TempDir Path folder;
-  private final MemoryNetwork network = new MemoryNetwork(1);
-  private final List<Node> nodes = new ArrayList<>();
-  private final Map<String, ApiServer> servers = new HashMap<>();
-  private final HttpClient client = HttpClient.newHttpClient();
 
   static List<Path> releases() throws IOException {
     try (Stream<Path> archives = Files.list(Path.of("src/test/resources/releases"))) {
@@ -73,22 +67,10 @@ class ReleasedFilesTest {
     }
   }
 
-  /** A voter that could not read an entry of its log never finishes closing. */
-  @AfterEach
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void stop() {
-    client.close();
-    servers.values().forEach(ApiServer::close);
-    servers.keySet().forEach(network::down);
-    nodes.parallelStream().forEach(Node::close);
-  }
-
   @ParameterizedTest
   @MethodSource("releases")
   void whatAReleaseStoredOpensWholeAndRunsGoOn(Path archive) throws Exception {
-    Process tar =
-        new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString()).start();
-    assertThat(tar.waitFor()).as(new String(tar.getErrorStream().readAllBytes(), UTF_8)).isZero();
+    unpack(archive);
     // Otherwise one good copy would hide that the other does not open.
     lose(NodeContext.storeFolder(config(WITHOUT_STORE).data()));
     lose(config(WITHOUT_MIRROR).mirror());
@@ -197,68 +179,8 @@ class ReleasedFilesTest {
     }
   }
 
-  /** In memory, as the logged ports may be another's by now, and before the next nightly run. */
-  private void start(NodeConfig config) throws IOException {
-    Instant writtenAt = Instant.parse(read("written-at"));
-    Tuning usual = Tuning.DEFAULT;
-    Node node =
-        new Node(
-            new NodeContext(
-                config.stamp().cluster(),
-                BootstrapConfig.read(config.founding()),
-                config.data(),
-                config.mirror(),
-                network.join(config.office()),
-                network.traffic(config.office()),
-                new Peers(),
-                Disk.REAL,
-                TestCluster.TIMING,
-                LogSizes.DEFAULT,
-                InstantSource.offset(
-                    InstantSource.system(), Duration.between(Instant.now(), writtenAt)),
-                JoinFactory.of(
-                    new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()),
-                    JoinFactory.USUAL_LINK,
-                    1)));
-    nodes.add(node);
-    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    CredentialFile credentials = new CredentialFile(config.credentials());
-    servers.put(
-        config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node, config)));
-  }
-
-  private NodeConfig config(String office) throws IOException {
-    assertThat(ClusterAccess.read(folder).offices()).containsKey(office);
-    return NodeConfig.read(LocalCluster.open(folder).configFile(office));
-  }
-
   private void lose(Path disk) throws IOException {
     Files.move(disk, Files.createTempDirectory(folder, "lost").resolve("disk"));
-  }
-
-  private String get(String office, String path) throws Exception {
-    return send(office, "admin", "GET", path, "");
-  }
-
-  /** Asks again while the voters have no leader, as any client would. */
-  private String send(String office, String caller, String method, String path, String body)
-      throws Exception {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + servers.get(office).port() + path))
-            .header("Authorization", "Bearer " + read(caller + ".token"))
-            .method(method, BodyPublishers.ofString(body))
-            .build();
-    HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
-    while (response.statusCode() == 503) {
-      Thread.sleep(10);
-      response = client.send(request, BodyHandlers.ofString());
-    }
-    assertThat(response.statusCode()).as(path + ": " + response.body()).isEqualTo(200);
-    return response.body();
-  }
-
-  private String read(String name) throws IOException {
-    return Files.readString(folder.resolve(name)).strip();
   }
 
   private static List<String> lines(String text) {

@@ -34,7 +34,6 @@ public record NodeDisks(Cluster cluster, Predicate<String> wasGivenOldFiles, His
         search(word, cluster.mirrorFolder(office))
             .forEach(it -> files.add(office + "'s mirror/" + it));
         search(word, cluster.dataFolder(office)).stream()
-            .filter(it -> !it.startsWith("run-log"))
             .filter(it -> votes || it.startsWith("store") || it.startsWith("work"))
             .forEach(it -> files.add(office + "'s " + it));
       }

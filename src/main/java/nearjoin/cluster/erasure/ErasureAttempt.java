@@ -112,6 +112,7 @@ final class ErasureAttempt {
     note(name.office(), erased.get());
     var _ = ask(context.log().read(ErasureAttempt::joinNodes), ErasureCalls.FORGET, name.office());
     List<RunSubjects> withTheRecord = keptRuns();
+    noteUnreadable(withTheRecord, lastRun);
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
     List<ResultReplacement> replacements =
@@ -125,6 +126,18 @@ final class ErasureAttempt {
     ask(context.voters(), ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
     if (notReached.isEmpty()) {
       context.log().submit(new Entry.EndErasure(name.office(), name.id()));
+    }
+  }
+
+  /** What is left of a damaged result cannot be rewritten, nor shown to lack the record. */
+  private void noteUnreadable(List<RunSubjects> readable, long lastRun) {
+    for (RunReport run : context.log().read(state -> state.runs().kept())) {
+      if (run.run() <= lastRun && readable.stream().noneMatch(it -> it.report().run() == run.run())) {
+        note(
+            context.self(),
+            "No voter has run %d intact, and its other files may hold it until it is no longer kept."
+                .formatted(run.run()));
+      }
     }
   }
 

@@ -46,6 +46,10 @@ public final class ErasureCalls {
 
   /** Folders of old files that only an operator may delete, and that may hold the record. */
   public record SetAside(@JsonProperty("folders") List<String> folders) {
+    SetAside and(List<Path> more) {
+      return new SetAside(Stream.concat(folders.stream(), more.stream().map(Path::toString)).toList());
+    }
+
     public static SetAside in(Path... parents) {
       List<String> found = new ArrayList<>();
       for (Path parent : Stream.of(parents).filter(Files::isDirectory).toList()) {

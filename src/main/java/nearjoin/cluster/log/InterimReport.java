@@ -16,10 +16,6 @@ import nearjoin.records.store.Position;
 public record InterimReport(
     @JsonProperty("facts") InterimResult facts, @JsonProperty("report") RunReport report) {
 
-  InterimReport against(Optional<RunReport> base) {
-    return new InterimReport(facts, report.begun(base.map(RunReport::run).orElse(0L), report.settings()));
-  }
-
   /**
    * Empty if the result's run has ended, or if it rests on a run that has failed and so lost its
    * cutoffs. The leader then offers another result.

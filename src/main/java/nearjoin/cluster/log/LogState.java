@@ -104,9 +104,13 @@ public final class LogState {
     return runs.isRerun(run, settings.nightly(), Instant.ofEpochMilli(coveredUntilMillis));
   }
 
-  /** The interim result, with the base that its run will have once it is complete. */
-  public Optional<InterimReport> interim() {
-    return runs.interim().map(it -> it.against(runs.nightBefore(isRerun(it.report()))));
+  /**
+   * The run against which an interim result's pairs are new, or 0. It is the night before, unless
+   * that was published only after the result was built.
+   */
+  public long nightBefore(InterimReport interim) {
+    RunReport run = interim.report();
+    return Math.min(run.base(), runs.nightBefore(isRerun(run)).map(RunReport::run).orElse(0L));
   }
 
   public VerdictLog verdictLog() {
@@ -254,6 +258,12 @@ public final class LogState {
     }
   }
 
+  /** Throws if the result that the verdicts judge is gone. */
+  public Entry requireCurrent(Entry.AppendVerdicts append) {
+    Optional.ofNullable(append.judged()).ifPresent(judged -> judged.requireCurrent(runs, roster.clusterVersion()));
+    return append;
+  }
+
   /** A restore replaces everything, so the log must hold nothing that would be missed. */
   public void requireRestorable(String backup) {
     if (!restoration.isDone(backup)
@@ -321,7 +331,7 @@ public final class LogState {
   private void appendVerdicts(Entry.AppendVerdicts append) {
     JudgedResult judged = append.judged();
     try {
-      Optional.ofNullable(judged).ifPresent(it -> it.requireCurrent(runs, roster.clusterVersion()));
+      requireCurrent(append);
       verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
     } catch (NearjoinException e) {
       // A leader that keeps other runs, or numbers the events otherwise, has acknowledged them.

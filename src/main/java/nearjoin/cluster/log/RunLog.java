@@ -1,5 +1,7 @@
 package nearjoin.cluster.log;
 
+import java.util.List;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -35,6 +37,15 @@ public interface RunLog extends AutoCloseable {
 
   /** Throws {@code NOT_READY} if the entry takes too long to arrive. */
   void awaitApplied(long index) throws InterruptedException;
+
+  /**
+   * Has this voter's disk give up the entries to this index, and any snapshot from before it.
+   * Throws {@code NOT_READY} if it cannot do so now.
+   */
+  void dropEntriesUpTo(long index) throws InterruptedException;
+
+  /** Old logs and parts of logs that this voter could not use, and that only an operator deletes. */
+  List<Path> setAside();
 
   /** Whether this voter believes that it leads. Only an append proves it. */
   boolean leads();

@@ -107,6 +107,11 @@ public record RunReport(
     return changed(state, finishedAtMillis, new TreeMap<>(), new TreeMap<>(), failure, facts);
   }
 
+  /** For one that is running, with the base that it will have once it is complete. */
+  public RunReport against(long nightBefore) {
+    return begun(nightBefore, settings);
+  }
+
   static RunReport queued(long run, MatchSettings settings, long atMillis, long deadlineAtMillis) {
     return new RunReport(
         run,

@@ -52,7 +52,7 @@ public record Publisher(ResultStore store, Waits waits) {
           from.map(it -> judge(it.report(), run, rule, delta)).orElse(Renaming.Judge.NONE);
       changes.add(
           new ResultStore.RuleChange(
-              rule.rule(), resultOf(from), delta, options(from, delta, rule, rerun), judge));
+              rule.rule(), from, delta, options(from, delta, rule, rerun), judge));
     }
     ResultStore.Built built = onOwnDisk(() -> store.build(changes, false));
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
@@ -78,7 +78,7 @@ public record Publisher(ResultStore store, Waits waits) {
       UpdateOptions options = options(from, delta, rule, rerun).withoutCompaction();
       changes.add(
           new ResultStore.RuleChange(
-              rule.rule(), resultOf(from), delta, options, Renaming.Judge.NONE));
+              rule.rule(), from, delta, options, Renaming.Judge.NONE));
     }
     return onOwnDisk(() -> store.build(changes, true)).result();
   }
@@ -119,8 +119,7 @@ public record Publisher(ResultStore store, Waits waits) {
    */
   private Optional<Base> startOf(Optional<Base> base, ResultDelta delta)
       throws InterruptedException {
-    if (delta.fromNothing()
-        && log().read(state -> state.roster().clusterVersion()) >= Release.SECOND_VERSION) {
+    if (delta.fromNothing() && allAreUpgraded()) {
       return open(log().read(state -> state.runs().nightBefore(false)));
     }
     // The base may have been open for hours. It is opened again, and so repaired if need be.
@@ -133,7 +132,12 @@ public record Publisher(ResultStore store, Waits waits) {
       throws InterruptedException {
     return UpdateOptions.of(resultOf(from).ofRule(rule.rule()), delta, rule.threshold())
         .newSince(nightBefore(rerun).ofRule(rule.rule()))
-        .newSince(nightBefore(false).ofRule(rule.rule()));
+        .newSince(nightBefore(false).ofRule(rule.rule()))
+        .comparingMembers(allAreUpgraded());
+  }
+
+  private boolean allAreUpgraded() {
+    return log().read(state -> state.roster().clusterVersion()) >= Release.SECOND_VERSION;
   }
 
   private void replicate(

@@ -68,7 +68,16 @@ public final class ResultStore {
       @JsonProperty("base") @Nullable String base) {}
 
   /** What a run changes in a base, under one rule. */
-  record RuleChange(String rule, Result base, ResultDelta delta, UpdateOptions options, Renaming.Judge judge) {}
+  record RuleChange(String rule, Optional<Publisher.Base> from, ResultDelta delta, UpdateOptions options, Renaming.Judge judge) {
+    Result base() {
+      return from.map(Publisher.Base::result).orElse(Result.EMPTY);
+    }
+
+    /** As the log names it, which for a result of release 0.3.0 is not that of its files now. */
+    String baseDigest() {
+      return from.map(it -> it.report().facts().digest()).orElse(Result.EMPTY.digest());
+    }
+  }
 
   /** A result on this voter's disk, and how other voters can make it. */
   record Built(Result result, List<Update> updates) {}
@@ -196,7 +205,7 @@ public final class ResultStore {
             byRule.put(change.rule(), update.result());
             List<String> parts =
                 interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
-            updates.add(new Update(change.rule(), update.result().digest(), parts, change.base().digest()));
+            updates.add(new Update(change.rule(), update.result().digest(), parts, change.baseDigest()));
           }
           Result result = results.add(Result.of(byRule));
           sweeper.spareResult(

@@ -109,7 +109,7 @@ public final class VerdictStore {
     var _ = files.add(content, files.head().filesVersion());
   }
 
-  static boolean hasVerdicts(LogState state) {
+  public static boolean hasVerdicts(LogState state) {
     return state.verdictLog().head().serial() > 0 || !state.verdicts().isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package nearjoin.results.update;
 
+import java.util.BitSet;
 import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
@@ -68,14 +69,15 @@ final class ResultBuilder {
   }
 
   /**
-   * A cluster with no new record has changed if its records were in one of another size. Otherwise
-   * it is as old as that one.
+   * A cluster with no new record has changed unless its records made up one cluster. Then it is as
+   * old as that one.
    */
   private void dateClusters(Graph graph, int[] predecessors) {
     int now = base.segments().manifest().generation() + 1;
     int[] roots = graph.roots();
     int[] sizes = new int[roots.length];
     Arrays.stream(roots).forEach(root -> sizes[root]++);
+    BitSet mixed = options.comparesMembers() ? mixedClusters(roots, predecessors) : new BitSet();
     Arrays.parallelSetAll(
         graph.clusterBirths(),
         record -> {
@@ -84,8 +86,28 @@ final class ResultBuilder {
             return 0;
           }
           SegmentClusters.Range before = base.segments().ofRecord(old).clusterRangeOf(old);
-          return before.size() == sizes[roots[record]] || options.amends() ? before.birth() : now;
+          boolean same = before.size() == sizes[roots[record]] && !mixed.get(roots[record]);
+          return same || options.amends() ? before.birth() : now;
         });
+  }
+
+  /** The roots of those whose records come from several of the base's clusters. */
+  private BitSet mixedClusters(int[] roots, int[] predecessors) {
+    BitSet mixed = new BitSet();
+    for (int record = 0; record < roots.length; record++) {
+      if (formerCluster(predecessors[record]) != formerCluster(predecessors[roots[record]])) {
+        mixed.set(roots[record]);
+      }
+    }
+    return mixed;
+  }
+
+  private int formerCluster(int old) {
+    if (old == RecordTable.ABSENT) {
+      return RecordTable.ABSENT;
+    }
+    LiveSegment home = base.segments().ofRecord(old);
+    return home.firstCluster() + home.clusters().of(old - home.firstRecord());
   }
 
   /** For each of the changes' records, the base's version with the same tokens, if it has one. */

@@ -14,6 +14,8 @@ import nearjoin.results.query.Result;
  * @param segmentRecords the most records in a segment, unless one cluster has more
  * @param compacts whether older segments may be rewritten too
  * @param amends whether it corrects a published result, in which no cluster is to become new
+ * @param comparesMembers whether a cluster is new if it has other records in the old number. Voters
+ *     of 0.4.0 compare sizes only, and cannot read this
  */
 public record UpdateOptions(
     Threshold threshold,
@@ -21,9 +23,13 @@ public record UpdateOptions(
     int newSince,
     int segmentRecords,
     boolean compacts,
-    boolean amends) {
+    boolean amends,
+    boolean comparesMembers) {
   /** Building such a segment takes about 500 MB of heap. */
   public static final int SEGMENT_RECORDS = 2_000_000;
+
+  private static final int AMENDS = 1;
+  private static final int COMPARES_MEMBERS = 2;
 
   /** For a result whose base is that of the night before. */
   public static UpdateOptions of(Result base, ResultDelta delta, Threshold threshold) {
@@ -33,21 +39,26 @@ public record UpdateOptions(
         base.segments().manifest().generation(),
         SEGMENT_RECORDS,
         true,
-        false);
+        false,
+        true);
   }
 
   public UpdateOptions newSince(Result nightBefore) {
     // Generations start again after a result was lost.
     int generation = Math.min(newSince, nightBefore.segments().manifest().generation());
-    return new UpdateOptions(threshold, fromNothing, generation, segmentRecords, compacts, amends);
+    return new UpdateOptions(threshold, fromNothing, generation, segmentRecords, compacts, amends, comparesMembers);
   }
 
   public UpdateOptions withSegmentsOf(int records) {
-    return new UpdateOptions(threshold, fromNothing, newSince, records, compacts, amends);
+    return new UpdateOptions(threshold, fromNothing, newSince, records, compacts, amends, comparesMembers);
   }
 
   public UpdateOptions withoutCompaction() {
-    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, false, amends);
+    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, false, amends, comparesMembers);
+  }
+
+  public UpdateOptions comparingMembers(boolean does) {
+    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, compacts, amends, does);
   }
 
   void write(ByteWriter out) {
@@ -56,16 +67,16 @@ public record UpdateOptions(
         .number(newSince)
         .number(segmentRecords)
         .flag(compacts)
-        .flag(amends);
+        .number((amends ? AMENDS : 0) | (comparesMembers ? COMPARES_MEMBERS : 0));
   }
 
   static UpdateOptions read(ByteReader in) {
-    return new UpdateOptions(
-        Threshold.parse(in.text()),
-        in.flag(),
-        in.smallNumber(),
-        in.smallNumber(),
-        in.flag(),
-        in.flag());
+    Threshold threshold = Threshold.parse(in.text());
+    boolean fromNothing = in.flag();
+    int newSince = in.smallNumber();
+    int segmentRecords = in.smallNumber();
+    boolean compacts = in.flag();
+    int bits = in.below(2 * COMPARES_MEMBERS);
+    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, compacts, (bits & AMENDS) != 0, (bits & COMPARES_MEMBERS) != 0);
   }
 }

@@ -133,7 +133,7 @@ final class Voter implements AutoCloseable {
   PinnedInterim openInterim() throws InterruptedException {
     InterimReport interim =
         log()
-            .readConfirmed(LogState::interim)
+            .readConfirmed(state -> state.runs().interim())
             .orElseThrow(
                 () -> notFound("There is no interim result: no run is waiting for an office."));
     Result result =
@@ -143,7 +143,7 @@ final class Voter implements AutoCloseable {
                 () ->
                     notFound(
                         "The interim result was lost with its leader. The next run makes another."));
-    return new PinnedInterim(interim.facts(), interim.report(), result);
+    return new PinnedInterim(interim.facts(), interim.report(), result, log().read(state -> state.nightBefore(interim)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.cluster.resultstore.PagedStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -135,6 +136,7 @@ class EraserTest {
     assertKeptRunsAreExact();
 
     cluster.up();
+    assertThat(filesWith(PAIRED)).as("the note").anyMatch(it -> it.contains("/run-log/"));
     String follower = cluster.leader().equals("c") ? "a" : "c";
     cluster.stop(follower);
     long waiting = cluster.startRun("b", Duration.ofHours(1));
@@ -149,10 +151,27 @@ class EraserTest {
     eraseAll("a", "b", "member");
     eraseAll("c", "d", "pair");
     assertThat(filesWith(IN_BLOCK)).isEmpty();
-    assertThat(filesWith(PAIRED)).as("the note").allMatch(it -> it.contains("/run-log/"));
+    assertThat(filesWith(PAIRED)).as("the note").isEmpty();
     assertThat(Review.at(cluster, follower).noteOn("other")).contains("unrelated");
     completeRun();
     assertKeptRunsAreExact();
+  }
+
+  @Test
+  void aKeptResultThatNoVoterHasIntactIsNamed() throws Exception {
+    start(Protocol.SIGNATURES);
+    String segment =
+        Review.at(cluster, "a").pinned().result().segments().all().getFirst().item().segment();
+    for (String voter : List.of("a", "b", "c")) {
+      cluster.stop(voter);
+      Files.deleteIfExists(cluster.parts(voter).resultsFolder().resolve(PagedStore.fileName(segment)));
+    }
+    cluster.up();
+
+    ErasureReceipt receipt = erase("a", "b", "member");
+
+    assertThat(receipt.complete()).isFalse();
+    assertThat(receipt.notReached().get("a")).contains("run 1 intact");
   }
 
   @Test

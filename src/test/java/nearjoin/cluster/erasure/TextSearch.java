@@ -1,5 +1,8 @@
 package nearjoin.cluster.erasure;
 
+import java.util.zip.InflaterInputStream;
+import java.util.regex.Matcher;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.Zstd;
@@ -19,12 +22,17 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Looks for a word, in any case, in every file under a folder and every zstd frame within those. It
- * cannot read a record log of over 128 KB, which has dictionaries.
+ * Looks for a word, in any case, in every file under a folder and every zstd frame and control message
+ * within those. It cannot read a record log of over 128 KB, which has dictionaries.
  */
 public final class TextSearch {
   private static final String ZSTD_MAGIC =
       new String(new byte[] {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD}, ISO_8859_1);
+
+  /** A control message's version, and the start of its zlib stream. */
+  private static final String CONTROL_MAGIC = "\u0001x\u009c";
+
+  private static final Pattern BASE64 = Pattern.compile("\"((?:[A-Za-z0-9+/]{4})++[A-Za-z0-9+/=]{0,4})\"");
 
   private TextSearch() {}
 
@@ -64,7 +72,29 @@ public final class TextSearch {
     for (int at = raw.indexOf(ZSTD_MAGIC); at >= 0; at = raw.indexOf(ZSTD_MAGIC, at + 1)) {
       holds |= wanted.matcher(frameAt(bytes, at)).find();
     }
+    for (int at = raw.indexOf(CONTROL_MAGIC); at >= 0; at = raw.indexOf(CONTROL_MAGIC, at + 1)) {
+      for (Matcher value = BASE64.matcher(messageAt(bytes, at)); value.find(); ) {
+        holds |= value.group(1).length() % 4 == 0 && holds(decode(value.group(1)), word);
+      }
+    }
     return holds;
+  }
+
+  private static byte[] decode(String base64) {
+    try {
+      return Base64.getDecoder().decode(base64);
+    } catch (IllegalArgumentException notBase64) {
+      return new byte[0];
+    }
+  }
+
+  private static String messageAt(byte[] bytes, int at) {
+    try (InputStream plain =
+        new InflaterInputStream(new ByteArrayInputStream(bytes, at + 1, bytes.length))) {
+      return new String(plain.readAllBytes(), ISO_8859_1);
+    } catch (IOException notAMessage) {
+      return "";
+    }
   }
 
   private static String frameAt(byte[] bytes, int at) {

@@ -1,5 +1,7 @@
 package nearjoin.cluster.resultstore;
 
+import java.util.List;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -44,6 +46,14 @@ public final class MemoryLog implements RunLog {
 
   @Override
   public void awaitApplied(long index) {}
+
+  @Override
+  public void dropEntriesUpTo(long index) {}
+
+  @Override
+  public List<Path> setAside() {
+    return List.of();
+  }
 
   @Override
   public boolean leads() {

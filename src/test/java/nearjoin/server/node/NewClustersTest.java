@@ -1,5 +1,10 @@
 package nearjoin.server.node;
 
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.records.store.Change;
+import nearjoin.common.json.Json;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,6 +48,38 @@ class NewClustersTest extends ScheduledCluster {
   }
 
   @Test
+  void aThresholdThatWasTriedInARerunMakesNothingNew() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
+      schedule(cluster, 7);
+      put(cluster, "d", "id1", "one two three four five six", "");
+      put(cluster, "e", "id1", "one two three four five", "");
+      assertThat(newIn(cluster, night(cluster))).containsExactly("id1");
+      match(cluster, "0.9", List.of());
+      assertThat(cluster.completeRun("a").facts().pairs()).isZero();
+      match(cluster, "0.8", List.of());
+
+      assertThat(newIn(cluster, night(cluster))).isEmpty();
+    }
+  }
+
+  @Test
+  void aClusterOfTheOldSizeWithOtherRecordsIsNew() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
+      put(cluster, "d", "id1", "ada", "north");
+      put(cluster, "d", "id2", "bob", "south");
+      put(cluster, "d", "id3", "cy", "east");
+      put(cluster, "e", "id1", "ada", "south");
+      put(cluster, "e", "id2", "bob", "north");
+      put(cluster, "e", "id3", "cy", "east");
+      match(cluster, "0.8", List.of("owner"));
+      cluster.completeRun("a");
+      match(cluster, "0.8", List.of("parcel"));
+
+      assertThat(newIn(cluster, cluster.completeRun("a"))).containsExactly("id1", "id2");
+    }
+  }
+
+  @Test
   void whatARerunFoundIsNewInTheNextNightsInterimResult() throws Exception {
     try (TestCluster cluster = afterTwoNights()) {
       filePair(cluster, 3);
@@ -53,7 +90,7 @@ class NewClustersTest extends ScheduledCluster {
       await("there is an interim result", () -> hasInterim(cluster));
 
       PinnedInterim interim = persistently(cluster.node("a")::openInterim);
-      assertThat(interim.report().base()).isEqualTo(2);
+      assertThat(interim.nightBefore()).isEqualTo(2);
       assertThat(newIn(interim.result())).containsExactly("id3");
     }
   }
@@ -92,6 +129,16 @@ class NewClustersTest extends ScheduledCluster {
   private static void filePair(TestCluster cluster, int deed) throws Exception {
     cluster.write("d", "id" + deed, deed);
     cluster.write("e", "id" + deed, deed);
+  }
+
+  private static void put(TestCluster cluster, String office, String id, String owner, String parcel) throws Exception {
+    byte[] json = Json.MAPPER.writeValueAsBytes(Map.of("id", id, "owner", owner, "parcel", parcel));
+    cluster.node(office).store().write(List.of(Change.put(ValidRecord.parse(json))));
+  }
+
+  private static void match(TestCluster cluster, String threshold, List<String> fields) throws Exception {
+    MatchSettings match = new MatchSettings(Threshold.parse(threshold), MatchSettings.DEFAULT.tokeniser(), fields);
+    change(cluster, old -> new Settings(match, old.nightly(), old.keepRuns(), old.deadlineSeconds()));
   }
 
   private static boolean hasInterim(TestCluster cluster) throws InterruptedException {

@@ -1,5 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -40,6 +42,16 @@ record LogFolder(Path path) {
     Path copy = unused("cut");
     Files.copy(file, copy);
     LOG.log(Level.WARNING, "The end of {0} cannot be read. It is kept in {1}.", file, copy);
+  }
+
+  /** All that has been moved or copied beside the folder. */
+  List<Path> setAside() {
+    String start = path.getFileName() + ".";
+    try (Stream<Path> beside = Files.list(path.resolveSibling("."))) {
+      return beside.filter(it -> it.getFileName().toString().startsWith(start)).map(Path::normalize).toList();
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(path, e);
+    }
   }
 
   boolean wasDamaged() {

@@ -1,5 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
+import java.util.List;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +29,7 @@ import nearjoin.net.transport.Transport;
  */
 public final class RatisRunLog implements RunLog {
   private final Transport transport;
+  private final LogSetup setup;
   private final Timing timing;
   private final ToIntFunction<Entry> sinceVersion;
   private final LogFolder folder;
@@ -57,6 +60,7 @@ public final class RatisRunLog implements RunLog {
       ToIntFunction<Entry> sinceVersion) {
     this.sinceVersion = sinceVersion;
     this.transport = transport;
+    this.setup = setup;
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
     quiescence = new Quiescence(timing, () -> machine.read(state -> state.runs().areAtRest()));
@@ -114,6 +118,16 @@ public final class RatisRunLog implements RunLog {
       throw new NearjoinException(
           ErrorCode.NOT_READY, transport.self() + " is still catching up with the run log.");
     }
+  }
+
+  @Override
+  public void dropEntriesUpTo(long index) throws InterruptedException {
+    new LogTrimmer(this, server, setup).dropUpTo(index);
+  }
+
+  @Override
+  public List<Path> setAside() {
+    return folder.setAside();
   }
 
   @Override
@@ -205,6 +219,10 @@ public final class RatisRunLog implements RunLog {
 
   private LogPosition commit(Entry entry) throws InterruptedException {
     requireVersionFor(entry);
+    if (entry instanceof Entry.AppendVerdicts append) {
+      // Even if it is refused, an entry stays on disk, and its notes may quote an erased record.
+      read(state -> state.requireCurrent(append));
+    }
     byte[] bytes =
         ControlCodec.encode(
             entry instanceof Entry.Barrier ? new Entry.Barrier(machine.mark()) : entry);

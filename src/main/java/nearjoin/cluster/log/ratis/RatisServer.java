@@ -1,5 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -188,6 +190,18 @@ final class RatisServer implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  /** Ratis then deletes older snapshots and files of entries, in the background. */
+  void takeSnapshot() throws InterruptedException {
+    SnapshotManagementRequest request =
+        SnapshotManagementRequest.newCreate(
+            client, server.getId(), GROUP, CallId.getAndIncrement(), wait.toMillis(), 1);
+    await(() -> server.snapshotManagementAsync(request));
+  }
+
+  Path folder() {
+    return log.folder();
   }
 
   void giveUpLeadIfNeglecting(String voter) throws InterruptedException {

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +34,9 @@ record SegmentFile(Path path, long first, long next, long lastTerm, int intactBy
   private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-\\d+)");
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
+  /** The most that the length of an entry of a megabyte takes. */
+  private static final int LENGTH_BYTES = 3;
+
   /** What follows the intact entries. */
   enum Tail {
     NOTHING,
@@ -47,15 +51,22 @@ record SegmentFile(Path path, long first, long next, long lastTerm, int intactBy
     List<SegmentFile> segments = new ArrayList<>();
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.toList()) {
-        Matcher name = NAME.matcher(file.getFileName().toString());
-        if (name.matches()) {
-          long first = Long.parseLong(name.group(name.group(1) == null ? 2 : 1));
-          segments.add(parse(file, first, Files.readAllBytes(file)));
+        Optional<Long> first = firstIndexOf(file);
+        if (first.isPresent()) {
+          segments.add(parse(file, first.get(), Files.readAllBytes(file)));
         }
       }
     }
     segments.sort(Comparator.comparingLong(SegmentFile::first));
     return segments;
+  }
+
+  /** Empty for a file of another kind. */
+  static Optional<Long> firstIndexOf(Path file) {
+    Matcher name = NAME.matcher(file.getFileName().toString());
+    return name.matches()
+        ? Optional.of(Long.parseLong(name.group(name.group(1) == null ? 2 : 1)))
+        : Optional.empty();
   }
 
   boolean isEmpty() {
@@ -80,7 +91,24 @@ record SegmentFile(Path path, long first, long next, long lastTerm, int intactBy
     while (read.tail == Tail.NOTHING && !isZeroFrom(bytes, read.intactBytes)) {
       read = read.withNextEntry(bytes);
     }
-    return read;
+    return read.tail == Tail.UNFINISHED && read.hasADamagedLength(bytes)
+        ? read.endingIn(Tail.GARBLED)
+        : read;
+  }
+
+  /** Such an entry only seems to run past the file's end: with another length it is intact. */
+  private boolean hasADamagedLength(byte[] bytes) {
+    byte[] mended = bytes.clone();
+    for (int at = intactBytes; at < Math.min(bytes.length, intactBytes + LENGTH_BYTES); at++) {
+      for (int value = Byte.MIN_VALUE; value <= Byte.MAX_VALUE; value++) {
+        mended[at] = (byte) value;
+        if (withNextEntry(mended).next > next) {
+          return true;
+        }
+      }
+      mended[at] = bytes[at];
+    }
+    return false;
   }
 
   private SegmentFile withNextEntry(byte[] bytes) {

@@ -1,0 +1,82 @@
+package nearjoin.cli;
+
+import static nearjoin.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.common.json.Json;
+import nearjoin.server.node.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Upgrades the clusters that {@code scripts/spoilt-fixture} had release 0.4.0 spoil. */
+@Timeout(180)
+class SpoiltClusterTest extends StoredCluster {
+  private static final List<String> VOTERS = List.of("office-0000", "office-0001", "office-0002");
+
+  /** Four offices make six pairs of offices. Each has three deeds, and some copies of one text. */
+  private static int pairsWith(int copies) {
+    return 6 * (3 + copies * copies);
+  }
+
+  @Test
+  void votersThatWereSplitAgreeOnTheNewestRunAndKeepEveryVerdict() throws Exception {
+    upgrade("split");
+
+    // The leader may be one of those that lack run 16, and a follower's read shows the difference.
+    for (String voter : VOTERS) {
+      get(voter, "/v1/runs/latest");
+    }
+    for (String voter : VOTERS) {
+      assertThat(Json.MAPPER.readTree(get(voter, "/v1/runs/latest")).path("run").asInt())
+          .isEqualTo(16);
+    }
+    everyVoterShowsTheVerdicts();
+    theNextRunHas(pairsWith(12));
+    everyVoterShowsTheVerdicts();
+  }
+
+  @Test
+  void aClusterWhoseRunsWentWrongIsExactAgainAndKeepsEveryVerdict() throws Exception {
+    upgrade("wrong");
+
+    theNextRunHas(pairsWith(13));
+    everyVoterShowsTheVerdicts();
+  }
+
+  private void upgrade(String name) throws Exception {
+    unpack(Path.of("src/test/resources/spoilt", name + ".tar.xz"));
+    for (int office = 0; office < 4; office++) {
+      start(config("office-000" + office));
+    }
+    await("all nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+    await("the version has risen", () -> nodes.getFirst().control().status().clusterVersion() > 1);
+  }
+
+  private void theNextRunHas(int pairs) throws Exception {
+    String url = "http://127.0.0.1:" + servers.get(VOTERS.getFirst()).port();
+    Cli.run("run", "--url", url, "--credential-file", folder.resolve("admin.token")).succeeded();
+    for (String voter : VOTERS) {
+      assertThat(get(voter, "/v1/pairs").lines()).hasSize(1 + pairs);
+    }
+  }
+
+  /** One that only some voters held comes back within moments. */
+  private void everyVoterShowsTheVerdicts() throws Exception {
+    for (String voter : VOTERS) {
+      int run = Json.MAPPER.readTree(get(voter, "/v1/runs/latest")).path("run").asInt();
+      for (String id : List.of("deed1", "deed2", "deed3")) {
+        String pair = "office_a=office-0000&id_a=%1$s&office_b=office-0001&id_b=%1$s".formatted(id);
+        await(
+            voter + " shows the verdict on " + id,
+            () ->
+                Json.MAPPER
+                    .readTree(get(voter, "/v1/verdicts?run=" + run + "&" + pair))
+                    .at("/verdict/note")
+                    .asText()
+                    .equals("On " + id));
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package nearjoin.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.identity.FolderStamp;
+import nearjoin.common.json.Json;
+import nearjoin.config.BootstrapConfig;
+import nearjoin.config.ClusterAccess;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.join.postings.messages.Tuning;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.net.pki.Authority;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Peers;
+import nearjoin.results.Blocks;
+import nearjoin.server.api.Api;
+import nearjoin.server.api.ApiServer;
+import nearjoin.server.node.JoinFactory;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.NodeContext;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Today's nodes, on the files of a cluster that a release has left. */
+abstract class StoredCluster {
+  @TempDir Path folder;
+  private final MemoryNetwork network = new MemoryNetwork(1);
+  final List<Node> nodes = new ArrayList<>();
+  final Map<String, ApiServer> servers = new HashMap<>();
+  private final HttpClient client = HttpClient.newHttpClient();
+
+  /** A voter that could not read an entry of its log never finishes closing. */
+  @AfterEach
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stop() {
+    client.close();
+    servers.values().forEach(ApiServer::close);
+    servers.keySet().forEach(network::down);
+    nodes.parallelStream().forEach(Node::close);
+  }
+
+  void unpack(Path archive) throws Exception {
+    Process tar =
+        new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString()).start();
+    assertThat(tar.waitFor()).as(new String(tar.getErrorStream().readAllBytes(), UTF_8)).isZero();
+  }
+
+  /** In memory, as the logged ports may be another's by now, and before the next nightly run. */
+  void start(NodeConfig config) throws IOException {
+    Instant writtenAt = Instant.parse(read("written-at"));
+    Tuning usual = Tuning.DEFAULT;
+    Node node =
+        new Node(
+            new NodeContext(
+                config.stamp().cluster(),
+                BootstrapConfig.read(config.founding()),
+                config.data(),
+                config.mirror(),
+                network.join(config.office()),
+                network.traffic(config.office()),
+                new Peers(),
+                Disk.REAL,
+                TestCluster.TIMING,
+                LogSizes.DEFAULT,
+                InstantSource.offset(
+                    InstantSource.system(), Duration.between(Instant.now(), writtenAt)),
+                JoinFactory.of(
+                    new Tuning(Duration.ofMillis(50), usual.recordsPerShard(), usual.hashBits()),
+                    JoinFactory.USUAL_LINK,
+                    1)));
+    nodes.add(node);
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    CredentialFile credentials = new CredentialFile(config.credentials());
+    servers.put(
+        config.office(), new ApiServer(anyPort, null, credentials, Api.routes(node, config)));
+  }
+
+  NodeConfig config(String office) throws IOException {
+    assertThat(ClusterAccess.read(folder).offices()).containsKey(office);
+    return NodeConfig.read(LocalCluster.open(folder).configFile(office));
+  }
+
+  String get(String office, String path) throws Exception {
+    return send(office, "admin", "GET", path, "");
+  }
+
+  /** Asks again while the voters have no leader, as any client would. */
+  String send(String office, String caller, String method, String path, String body)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + servers.get(office).port() + path))
+            .header("Authorization", "Bearer " + read(caller + ".token"))
+            .method(method, BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
+    while (response.statusCode() == 503) {
+      Thread.sleep(10);
+      response = client.send(request, BodyHandlers.ofString());
+    }
+    assertThat(response.statusCode()).as(path + ": " + response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  String read(String name) throws IOException {
+    return Files.readString(folder.resolve(name)).strip();
+  }
+}
