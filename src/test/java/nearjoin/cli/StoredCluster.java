@@ -3,7 +3,6 @@ package nearjoin.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,23 +21,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
-import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.identity.FolderStamp;
-import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.lab.local.LocalCluster;
-import nearjoin.net.pki.Authority;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
-import nearjoin.results.Blocks;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.ApiServer;
 import nearjoin.server.node.JoinFactory;
@@ -48,8 +40,6 @@ import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Today's nodes, on the files of a cluster that a release has left. */
 abstract class StoredCluster {

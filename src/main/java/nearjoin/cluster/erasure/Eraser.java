@@ -46,10 +46,13 @@ public final class Eraser {
         context.transport(),
         (_, logIndex) -> {
           context.log().awaitApplied(logIndex);
-          ErasureCalls.SetAside old = Retry.within(context.timing(), () -> sweep(coordinator, folders));
+          ErasureCalls.SetAside old =
+              Retry.within(context.timing(), () -> sweep(coordinator, folders));
           // Notes pass through the run log on their way into files.
           context.log().dropEntriesUpTo(context.log().applied());
-          return context.log().read(VerdictStore::hasVerdicts) ? old.and(context.log().setAside()) : old;
+          return context.log().read(VerdictStore::hasVerdicts)
+              ? old.and(context.log().setAside())
+              : old;
         });
   }
 

@@ -132,7 +132,8 @@ final class ErasureAttempt {
   /** What is left of a damaged result cannot be rewritten, nor shown to lack the record. */
   private void noteUnreadable(List<RunSubjects> readable, long lastRun) {
     for (RunReport run : context.log().read(state -> state.runs().kept())) {
-      if (run.run() <= lastRun && readable.stream().noneMatch(it -> it.report().run() == run.run())) {
+      if (run.run() <= lastRun
+          && readable.stream().noneMatch(it -> it.report().run() == run.run())) {
         note(
             context.self(),
             "No voter has run %d intact, and its other files may hold it until it is no longer kept."

@@ -47,7 +47,8 @@ public final class ErasureCalls {
   /** Folders of old files that only an operator may delete, and that may hold the record. */
   public record SetAside(@JsonProperty("folders") List<String> folders) {
     SetAside and(List<Path> more) {
-      return new SetAside(Stream.concat(folders.stream(), more.stream().map(Path::toString)).toList());
+      return new SetAside(
+          Stream.concat(folders.stream(), more.stream().map(Path::toString)).toList());
     }
 
     public static SetAside in(Path... parents) {

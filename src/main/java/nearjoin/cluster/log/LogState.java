@@ -1,7 +1,7 @@
 package nearjoin.cluster.log;
 
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -260,7 +260,8 @@ public final class LogState {
 
   /** Throws if the result that the verdicts judge is gone. */
   public Entry requireCurrent(Entry.AppendVerdicts append) {
-    Optional.ofNullable(append.judged()).ifPresent(judged -> judged.requireCurrent(runs, roster.clusterVersion()));
+    Optional.ofNullable(append.judged())
+        .ifPresent(judged -> judged.requireCurrent(runs, roster.clusterVersion()));
     return append;
   }
 

@@ -1,7 +1,7 @@
 package nearjoin.cluster.log;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -44,7 +44,9 @@ public interface RunLog extends AutoCloseable {
    */
   void dropEntriesUpTo(long index) throws InterruptedException;
 
-  /** Old logs and parts of logs that this voter could not use, and that only an operator deletes. */
+  /**
+   * Old logs and parts of logs that this voter could not use, and that only an operator deletes.
+   */
   List<Path> setAside();
 
   /** Whether this voter believes that it leads. Only an append proves it. */

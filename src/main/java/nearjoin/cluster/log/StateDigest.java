@@ -18,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import nearjoin.config.access.HashedCredential;
 
 /**
  * Hashes all that a snapshot of a {@link LogState} would hold, so that voters can compare their
@@ -31,6 +32,8 @@ public final class StateDigest {
       mapper(
           new SimpleModule()
               .addSerializer(RunReport.class, asNumber(this::ofUnchanging))
+              .addSerializer(HashedCredential.class, asNumber(this::ofUnchanging))
+              .addSerializer(VerdictTable.class, asNumber(VerdictTable::digest))
               .addSerializer(Roster.class, asNumber(this::ofUnchanging)));
 
   /** Most of a state is reports that never change, and hashing them at each entry would be slow. */

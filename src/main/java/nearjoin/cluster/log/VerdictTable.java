@@ -2,8 +2,10 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,17 @@ final class VerdictTable {
   /** Safe to read while entries are applied. */
   SortedMap<String, String> view() {
     return Collections.unmodifiableSortedMap(byKey);
+  }
+
+  /** Cheap enough for each entry, since a string keeps its hash code. */
+  long digest() {
+    long digest = 0;
+    for (Map.Entry<String, String> verdict : byKey.entrySet()) {
+      digest +=
+          Hashes.mix(
+              ((long) verdict.getKey().hashCode() << Integer.SIZE) ^ verdict.getValue().hashCode());
+    }
+    return digest;
   }
 
   void put(String key, @Nullable String verdict) {

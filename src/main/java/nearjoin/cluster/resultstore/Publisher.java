@@ -1,11 +1,11 @@
 package nearjoin.cluster.resultstore;
 
-import nearjoin.cluster.log.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
@@ -77,8 +77,7 @@ public record Publisher(ResultStore store, Waits waits) {
       Optional<Base> from = startOf(base, delta);
       UpdateOptions options = options(from, delta, rule, rerun).withoutCompaction();
       changes.add(
-          new ResultStore.RuleChange(
-              rule.rule(), from, delta, options, Renaming.Judge.NONE));
+          new ResultStore.RuleChange(rule.rule(), from, delta, options, Renaming.Judge.NONE));
     }
     return onOwnDisk(() -> store.build(changes, true)).result();
   }

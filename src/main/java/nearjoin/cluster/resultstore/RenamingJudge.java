@@ -1,7 +1,5 @@
 package nearjoin.cluster.resultstore;
 
-import nearjoin.cluster.log.AcceptedLoss;
-import nearjoin.cluster.log.LogState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +7,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.records.store.Position;

@@ -68,7 +68,12 @@ public final class ResultStore {
       @JsonProperty("base") @Nullable String base) {}
 
   /** What a run changes in a base, under one rule. */
-  record RuleChange(String rule, Optional<Publisher.Base> from, ResultDelta delta, UpdateOptions options, Renaming.Judge judge) {
+  record RuleChange(
+      String rule,
+      Optional<Publisher.Base> from,
+      ResultDelta delta,
+      UpdateOptions options,
+      Renaming.Judge judge) {
     Result base() {
       return from.map(Publisher.Base::result).orElse(Result.EMPTY);
     }
@@ -205,7 +210,8 @@ public final class ResultStore {
             byRule.put(change.rule(), update.result());
             List<String> parts =
                 interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
-            updates.add(new Update(change.rule(), update.result().digest(), parts, change.baseDigest()));
+            updates.add(
+                new Update(change.rule(), update.result().digest(), parts, change.baseDigest()));
           }
           Result result = results.add(Result.of(byRule));
           sweeper.spareResult(

@@ -49,7 +49,13 @@ public final class RecordRemoval {
     Manifest old = result.segments().manifest();
     UpdateOptions options =
         new UpdateOptions(
-            old.threshold(), false, old.newSince(), UpdateOptions.SEGMENT_RECORDS, false, true, false);
+            old.threshold(),
+            false,
+            old.newSince(),
+            UpdateOptions.SEGMENT_RECORDS,
+            false,
+            true,
+            false);
     Segments built =
         ResultUpdate.prepare(result, delta, options, Renaming.Judge.NONE, files)
             .result()

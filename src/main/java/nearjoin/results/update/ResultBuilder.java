@@ -1,9 +1,9 @@
 package nearjoin.results.update;
 
-import java.util.BitSet;
 import static nearjoin.common.codec.ByteReader.malformed;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;

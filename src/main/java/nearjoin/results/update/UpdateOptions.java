@@ -46,19 +46,23 @@ public record UpdateOptions(
   public UpdateOptions newSince(Result nightBefore) {
     // Generations start again after a result was lost.
     int generation = Math.min(newSince, nightBefore.segments().manifest().generation());
-    return new UpdateOptions(threshold, fromNothing, generation, segmentRecords, compacts, amends, comparesMembers);
+    return new UpdateOptions(
+        threshold, fromNothing, generation, segmentRecords, compacts, amends, comparesMembers);
   }
 
   public UpdateOptions withSegmentsOf(int records) {
-    return new UpdateOptions(threshold, fromNothing, newSince, records, compacts, amends, comparesMembers);
+    return new UpdateOptions(
+        threshold, fromNothing, newSince, records, compacts, amends, comparesMembers);
   }
 
   public UpdateOptions withoutCompaction() {
-    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, false, amends, comparesMembers);
+    return new UpdateOptions(
+        threshold, fromNothing, newSince, segmentRecords, false, amends, comparesMembers);
   }
 
   public UpdateOptions comparingMembers(boolean does) {
-    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, compacts, amends, does);
+    return new UpdateOptions(
+        threshold, fromNothing, newSince, segmentRecords, compacts, amends, does);
   }
 
   void write(ByteWriter out) {
@@ -77,6 +81,13 @@ public record UpdateOptions(
     int segmentRecords = in.smallNumber();
     boolean compacts = in.flag();
     int bits = in.below(2 * COMPARES_MEMBERS);
-    return new UpdateOptions(threshold, fromNothing, newSince, segmentRecords, compacts, (bits & AMENDS) != 0, (bits & COMPARES_MEMBERS) != 0);
+    return new UpdateOptions(
+        threshold,
+        fromNothing,
+        newSince,
+        segmentRecords,
+        compacts,
+        (bits & AMENDS) != 0,
+        (bits & COMPARES_MEMBERS) != 0);
   }
 }

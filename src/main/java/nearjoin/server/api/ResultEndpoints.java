@@ -45,7 +45,11 @@ final class ResultEndpoints {
         .takes(ResultQuery.LISTING)
         .takes("compression");
     router.get("/v1/interim", Access.READ_FINDINGS, _ -> newestResults());
-    view(router, "/v1/summary", Access.READ_RESULTS, (review, _) -> SummaryJson.of(review, reviews.keptRuns()));
+    view(
+        router,
+        "/v1/summary",
+        Access.READ_RESULTS,
+        (review, _) -> SummaryJson.of(review, reviews.keptRuns()));
     view(router, "/v1/progress", Access.READ_RESULTS, (review, _) -> ReviewProgress.of(review));
     view(
             router,

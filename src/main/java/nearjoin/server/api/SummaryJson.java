@@ -1,11 +1,8 @@
 package nearjoin.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import nearjoin.cluster.log.RunReport;
 import nearjoin.results.query.ResultSummary;
 import nearjoin.server.review.Review;
 

@@ -1,6 +1,5 @@
 package nearjoin.server.node;
 
-import nearjoin.cluster.log.RunReport;
 import java.lang.System.Logger.Level;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -15,6 +14,7 @@ import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;

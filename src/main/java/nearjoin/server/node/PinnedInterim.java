@@ -11,4 +11,5 @@ import nearjoin.results.query.Result;
  * @param report of the run that it is for, with the cutoff as of which it has each office
  * @param nightBefore the run against which its pairs are new, or 0
  */
-public record PinnedInterim(InterimResult facts, RunReport report, Result result, long nightBefore) {}
+public record PinnedInterim(
+    InterimResult facts, RunReport report, Result result, long nightBefore) {}

@@ -143,7 +143,8 @@ final class Voter implements AutoCloseable {
                 () ->
                     notFound(
                         "The interim result was lost with its leader. The next run makes another."));
-    return new PinnedInterim(interim.facts(), interim.report(), result, log().read(state -> state.nightBefore(interim)));
+    return new PinnedInterim(
+        interim.facts(), interim.report(), result, log().read(state -> state.nightBefore(interim)));
   }
 
   @Override

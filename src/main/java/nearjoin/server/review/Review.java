@@ -35,7 +35,8 @@ public record Review(
   }
 
   public static Review of(PinnedInterim interim, Control control, Credential user) {
-    PinnedResult pairs = new PinnedResult(interim.report().against(interim.nightBefore()), interim.result(), false);
+    PinnedResult pairs =
+        new PinnedResult(interim.report().against(interim.nightBefore()), interim.result(), false);
     return new Review(
         pairs, InterimLabel.of(interim.facts()), new Verdicts(interim, control), control, user);
   }

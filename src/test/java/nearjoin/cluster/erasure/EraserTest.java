@@ -1,6 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import nearjoin.cluster.resultstore.PagedStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.cluster.verdicts.Subject.Name;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
@@ -164,7 +164,8 @@ class EraserTest {
         Review.at(cluster, "a").pinned().result().segments().all().getFirst().item().segment();
     for (String voter : List.of("a", "b", "c")) {
       cluster.stop(voter);
-      Files.deleteIfExists(cluster.parts(voter).resultsFolder().resolve(PagedStore.fileName(segment)));
+      Files.deleteIfExists(
+          cluster.parts(voter).resultsFolder().resolve(PagedStore.fileName(segment)));
     }
     cluster.up();
 

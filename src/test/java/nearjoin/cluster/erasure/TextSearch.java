@@ -1,8 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import java.util.zip.InflaterInputStream;
-import java.util.regex.Matcher;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.Zstd;
@@ -18,12 +15,15 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.InflaterInputStream;
 
 /**
- * Looks for a word, in any case, in every file under a folder and every zstd frame and control message
- * within those. It cannot read a record log of over 128 KB, which has dictionaries.
+ * Looks for a word, in any case, in every file under a folder and every zstd frame and control
+ * message within those. It cannot read a record log of over 128 KB, which has dictionaries.
  */
 public final class TextSearch {
   private static final String ZSTD_MAGIC =
@@ -32,7 +32,8 @@ public final class TextSearch {
   /** A control message's version, and the start of its zlib stream. */
   private static final String CONTROL_MAGIC = "\u0001x\u009c";
 
-  private static final Pattern BASE64 = Pattern.compile("\"((?:[A-Za-z0-9+/]{4})++[A-Za-z0-9+/=]{0,4})\"");
+  private static final Pattern BASE64 =
+      Pattern.compile("\"((?:[A-Za-z0-9+/]{4})++[A-Za-z0-9+/=]{0,4})\"");
 
   private TextSearch() {}
 

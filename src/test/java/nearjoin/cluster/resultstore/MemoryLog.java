@@ -1,7 +1,7 @@
 package nearjoin.cluster.resultstore;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;

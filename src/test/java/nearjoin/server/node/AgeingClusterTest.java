@@ -94,8 +94,11 @@ class AgeingClusterTest extends ScheduledCluster {
               .toList();
       for (String voter : VOTERS) {
         Review review = persistently(() -> Review.at(cluster, voter));
-        assertThat(review.pinned().report().run()).as("the latest at " + voter).isEqualTo(run.run());
-        assertThat(review.pinned().result().summary().pairs()).isEqualTo(1L + copies * copies);
+        assertThat(review.pinned().report().run())
+            .as("the latest at " + voter)
+            .isEqualTo(run.run());
+        assertThat(review.pinned().result().summary().pairs())
+            .isEqualTo(1 + (long) copies * copies);
         assertThat(cluster.node(voter).keptRuns()).isEqualTo(kept.reversed());
         assertThat(review.noteOn("judged").orElse("")).isEqualTo(note);
       }

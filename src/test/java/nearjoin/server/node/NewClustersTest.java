@@ -1,10 +1,5 @@
 package nearjoin.server.node;
 
-import nearjoin.cluster.log.Settings;
-import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.ValidRecord;
-import nearjoin.records.store.Change;
-import nearjoin.common.json.Json;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,9 +10,14 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.query.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,14 +131,18 @@ class NewClustersTest extends ScheduledCluster {
     cluster.write("e", "id" + deed, deed);
   }
 
-  private static void put(TestCluster cluster, String office, String id, String owner, String parcel) throws Exception {
+  private static void put(
+      TestCluster cluster, String office, String id, String owner, String parcel) throws Exception {
     byte[] json = Json.MAPPER.writeValueAsBytes(Map.of("id", id, "owner", owner, "parcel", parcel));
     cluster.node(office).store().write(List.of(Change.put(ValidRecord.parse(json))));
   }
 
-  private static void match(TestCluster cluster, String threshold, List<String> fields) throws Exception {
-    MatchSettings match = new MatchSettings(Threshold.parse(threshold), MatchSettings.DEFAULT.tokeniser(), fields);
-    change(cluster, old -> new Settings(match, old.nightly(), old.keepRuns(), old.deadlineSeconds()));
+  private static void match(TestCluster cluster, String threshold, List<String> fields)
+      throws Exception {
+    MatchSettings match =
+        new MatchSettings(Threshold.parse(threshold), MatchSettings.DEFAULT.tokeniser(), fields);
+    change(
+        cluster, old -> new Settings(match, old.nightly(), old.keepRuns(), old.deadlineSeconds()));
   }
 
   private static boolean hasInterim(TestCluster cluster) throws InterruptedException {

@@ -1,11 +1,11 @@
 package nearjoin.cluster.log.ratis;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 
@@ -48,7 +48,10 @@ record LogFolder(Path path) {
   List<Path> setAside() {
     String start = path.getFileName() + ".";
     try (Stream<Path> beside = Files.list(path.resolveSibling("."))) {
-      return beside.filter(it -> it.getFileName().toString().startsWith(start)).map(Path::normalize).toList();
+      return beside
+          .filter(it -> it.getFileName().toString().startsWith(start))
+          .map(Path::normalize)
+          .toList();
     } catch (IOException e) {
       throw DiskErrors.cannotRead(path, e);
     }

@@ -1,6 +1,5 @@
 package nearjoin.cluster.log.ratis;
 
-import nearjoin.common.concurrent.Replies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -24,11 +24,13 @@ import nearjoin.common.error.NearjoinException;
  */
 record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
   /** Sent together, so that they share syncs and round trips. */
-  private static final List<String> FILLERS = IntStream.range(0, 32).mapToObj(String::valueOf).toList();
+  private static final List<String> FILLERS =
+      IntStream.range(0, 32).mapToObj(String::valueOf).toList();
 
   void dropUpTo(long index) throws InterruptedException {
     while (segmentStarts().stream()
-        .noneMatch(start -> start > index && start + setup.sizes().spareEntries() <= log.applied())) {
+        .noneMatch(
+            start -> start > index && start + setup.sizes().spareEntries() <= log.applied())) {
       fill();
     }
     Retry.within(
@@ -37,7 +39,8 @@ record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
           // Ratis takes no snapshot without a new entry, and purges only after one.
           log.submit(new Entry.Barrier());
           server.takeSnapshot();
-          if (Stream.concat(segmentStarts().stream(), snapshotEnds().stream()).anyMatch(it -> it <= index)) {
+          if (Stream.concat(segmentStarts().stream(), snapshotEnds().stream())
+              .anyMatch(it -> it <= index)) {
             throw new NearjoinException(
                 ErrorCode.NOT_READY, "Its run log still has entries from before.");
           }
@@ -48,11 +51,11 @@ record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
   private void fill() throws InterruptedException {
     Replies<Nothing> replies =
         Parallel.askEach(
-                FILLERS,
-                _ -> {
-                  log.submit(new Entry.Barrier());
-                  return Nothing.NOTHING;
-                });
+            FILLERS,
+            _ -> {
+              log.submit(new Entry.Barrier());
+              return Nothing.NOTHING;
+            });
     if (replies.answers().isEmpty()) {
       throw replies.failures().values().iterator().next();
     }

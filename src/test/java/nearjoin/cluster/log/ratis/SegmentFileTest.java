@@ -17,7 +17,10 @@ class SegmentFileTest extends RealVoters {
     verdictsAt("a");
     stopAll();
     Path file =
-        files("a").stream().filter(it -> SegmentFile.firstIndexOf(it).isPresent()).findAny().orElseThrow();
+        files("a").stream()
+            .filter(it -> SegmentFile.firstIndexOf(it).isPresent())
+            .findAny()
+            .orElseThrow();
     byte[] intact = Arrays.copyOf(Files.readAllBytes(file), read(file).intactBytes());
 
     for (int bit = 0; bit < 8 * intact.length; bit++) {
