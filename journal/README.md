@@ -81,6 +81,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
+| [The write guard](write-guard.md) | The store checks a write's conditions, and logs a version's source with it |
 | [Erasing a record](erasure.md) | It fails every unfinished run, and names the nodes that it missed |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |

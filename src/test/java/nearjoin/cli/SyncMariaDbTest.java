@@ -46,7 +46,7 @@ class SyncMariaDbTest extends SyncContract {
         new ProcessBuilder(
                 Stream.concat(
                         Stream.of((SERVER + " " + options).split(" ")),
-                        Stream.of("--datadir=" + folder))
+                        Stream.of("--datadir=" + folder, "--tmpdir=" + folder))
                     .toList())
             .redirectErrorStream(true)
             .redirectOutput(folder.resolve("log").toFile())

@@ -188,12 +188,12 @@ class SyncPostgresTest extends SyncContract {
 
   @Test
   void aTableStaysOneSourceWhenItsUrlGainsAnOption() throws Exception {
-    syncDeeds().succeeded();
+    String name = syncDeeds("--json").json().path("source").asText();
     givenUrl += "?socketTimeout=1800&options=-c%20statement_timeout=1h";
     execute("DELETE FROM deeds WHERE id = '8'");
     syncDeeds().succeeded();
     assertThat(office.records()).containsOnlyKeys("007", "7");
-    assertThat(office.sources.sources()).hasSize(1);
+    assertThat(office.sources.readAtMillis()).containsOnlyKeys(name);
   }
 
   @Test

@@ -131,6 +131,16 @@ class LateWriteTest {
     }
   }
 
+  @Test
+  void aLoadIsNotNotedUpToAWriteThatTheOfficeLacks() throws Exception {
+    office.write(lines(2, "saved"));
+    Target loads = Target.of("offices", "north", "loads");
+    Map<String, Object> load = Map.of("digest", "abc", "modified_millis", 0, "sequence", 3);
+    assertThatThrownBy(() -> office.connection().send("POST", loads, load))
+        .hasMessageContaining("has no write 3");
+    assertThat(north.sources.load("abc")).isEmpty();
+  }
+
   private byte[] put(String body, String connection) throws IOException {
     return bytes(
         "PUT %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"

@@ -1,0 +1,17 @@
+# 16. A write that was given up undoes a later one
+
+**Found by** the check of the known issues.
+
+**How it showed.** A paused node woke with an abandoned write and its correction in its sockets, and saved them in either order.
+
+**Cause.** Only attempts under one idempotency key were ordered.
+
+**Fix.** Every write of the commands takes a fencing token first, and the store applies a record's writes in the order of their tokens. This covers batches of `load` and `sync`. A write without a token is dropped if its client's end of file is in the socket when it is committed. See [the design](../write-guard.md).
+
+**Tried or considered.** A sequence number as the only precondition misses a later write that changed nothing, such as the deletion of an absent record, which is acknowledged too. For a client that sends no token there is no complete fix: over a cut link or through a proxy, its late request is byte for byte a new one. The early batches of its long bulk write are not covered either, since the end of file is behind them.
+
+**Cost.** One more round trip for each write or batch, and about 4 MB of heap while writers overlap. A client without a token that half-closes while it waits gets `SUPERSEDED`.
+
+**Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. `known_L7_late_write_undoes_a_later_one` exits 0.
+
+Status: fixed

@@ -1,0 +1,15 @@
+# 184. PostgreSQL's `sslMode` in another case reads in clear text
+
+**Found by** the tester of the clients.
+
+**How it showed.** `?sslMode=verify-full` saved the rows of a server without TLS.
+
+**Cause.** The driver ignores that spelling, but it turned the default off.
+
+**Fix.** The default is always set, and the spelling is refused.
+
+**Cost.** None.
+
+**Test.** `SyncPostgresTest.aServerThatIsNotNamedAsLoopbackMustUseTls`. It fails without the fix. `clients2_postgres_sslmode_in_other_case_is_clear_text` exits 0.
+
+Status: fixed

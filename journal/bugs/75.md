@@ -1,0 +1,15 @@
+# 75. After a rollback at the end of a pass, `sync` deletes later writes
+
+**Found by** the check of leads.
+
+**How it showed.** Sequence numbers that the office had lost were noted as the source's, and given out again.
+
+**Cause.** The closing call named no position.
+
+**Fix.** Ownership is in the log. Each write and the closing call carry the last position that the pass saw, and an office that lacks it refuses them.
+
+**Cost.** Such a pass exits 7.
+
+**Test.** `SyncModelTest` and `LateWriteTest`. They were not run against the old code, which lacks the calls that they make. `leads_sync_deletes_writes_after_a_rollback` exits 0.
+
+Status: fixed
