@@ -50,6 +50,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 |---|---|
 | [Format and streaming](result-format-and-streaming.md) | Compressed columns, and how pairs are streamed |
 | [Results in segments](results-in-segments.md) | A manifest of mapped segments, and verdicts as a history in files |
+| [What a verdict stores](what-a-verdict-stores.md) | The facts that decide where it holds, and *pending* where they do not |
 | [Indexing verdicts](indexing-verdicts.md) | An index for findings and progress, and the heap that a first run takes |
 | [Counting blocks](counting-blocks.md) | Counts and a checksum by inclusion and exclusion, without expanding a block |
 | [Verdicts and the review page](verdicts-and-the-review-page.md) | No framework for the page |

@@ -69,6 +69,14 @@ class ReleasedFilesTest extends StoredCluster {
     Blocks blocks = nodes.getFirst().openResult(OptionalLong.empty()).result().blocks();
     assertThat(blocks.blockOf(AS_IT_WAS, 1)).as("pair-1's block").isEqualTo(Blocks.NONE);
     assertThat(blocks.blockOf(AS_IT_WAS, 2)).as("copy-1's block").isNotEqualTo(Blocks.NONE);
+    String pair = "office_a=office-0000&office_b=office-0001&id_a=pair-4&id_b=pair-4";
+    long latest = nodes.getFirst().openResult(OptionalLong.empty()).report().run();
+    send(
+        AS_IT_WAS,
+        "admin",
+        "PUT",
+        "/v1/verdicts?run=" + latest + "&" + pair,
+        "{\"finding\":\"unsure\"}");
     aNightBuildsOnIt();
     for (Member member : TestCluster.persistently(nodes.getFirst().control()::members)) {
       if (member.voter()) {

@@ -15,7 +15,6 @@ import nearjoin.records.store.Position;
 import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
 
 /**
@@ -55,14 +54,16 @@ public record TokenDigests(
     for (String id : ids) {
       for (Position cutoff : cutoffs) {
         out.fixed(
-            fields(store, cutoff, id).map(it -> digest(tokeniser.tokenise(it))).orElse(UNKNOWN),
+            fields(store, cutoff, id)
+                .map(it -> digest(tokeniser.tokenise(it).tokens()))
+                .orElse(UNKNOWN),
             Long.BYTES);
       }
     }
     return out.toBytes();
   }
 
-  private static Optional<byte[]> fields(Snapshots store, Position cutoff, String id) {
+  static Optional<byte[]> fields(Snapshots store, Position cutoff, String id) {
     try {
       return store.at(cutoff).get(id).map(Version::fields);
     } catch (NearjoinException e) {
@@ -73,9 +74,9 @@ public record TokenDigests(
     }
   }
 
-  private static long digest(TokenSet tokens) {
+  static long digest(List<String> tokens) {
     ByteWriter sorted = new ByteWriter();
-    tokens.tokens().stream().sorted().forEach(sorted::text);
+    tokens.stream().sorted().forEach(sorted::text);
     return Hashes.digest(sorted.toBytes()) | 1;
   }
 }

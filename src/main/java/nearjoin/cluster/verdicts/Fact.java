@@ -3,11 +3,16 @@ package nearjoin.cluster.verdicts;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.Tokeniser;
 
 /**
  * Something that a {@link VerdictEvent} records about a {@link Word}. Its bytes are the number of
@@ -17,6 +22,11 @@ import nearjoin.records.store.Position;
 sealed interface Fact {
   void write(ByteWriter out);
 
+  /** A digest would confirm a guess at a record's words, so an erasure removes it. */
+  default boolean isADigest() {
+    return this instanceof Digest || this instanceof ByField;
+  }
+
   static Fact read(ByteReader in) {
     return switch (in.smallNumber()) {
       case Basis.KIND -> new Basis(in.number(), Reading.read(in), in.list(() -> Share.read(in)));
@@ -25,6 +35,7 @@ sealed interface Fact {
       case Compared.KIND -> new Compared(Reading.read(in), in.fixed(Long.BYTES), in.flag());
       case Excused.KIND -> new Excused(BitSet.valueOf(in.bytes()));
       case Members.KIND -> new Members(in.list(() -> Subject.Name.read(in)));
+      case ByField.KIND -> ByField.read(in);
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
     };
   }
@@ -95,13 +106,45 @@ sealed interface Fact {
     }
   }
 
-  /** A digest of the judged records' tokens under one reading. An erasure removes it. */
+  /** A digest of the judged records' tokens under one reading. */
   record Digest(Reading reading, long value) implements Fact {
     private static final int KIND = 3;
 
     @Override
     public void write(ByteWriter out) {
       reading.write(out.number(KIND)).fixed(value, Long.BYTES);
+    }
+  }
+
+  /**
+   * The same for each field apart, which tells whether the records are as they were judged under
+   * settings that are yet to come.
+   */
+  record ByField(Reading reading, SortedMap<String, Long> values) implements Fact {
+    private static final int KIND = 7;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading
+          .write(out.number(KIND))
+          .list(values.entrySet(), it -> out.text(it.getKey()).fixed(it.getValue(), Long.BYTES));
+    }
+
+    /** Whether other records have the same tokens in each field that counts under some settings. */
+    boolean agreesWith(ByField other, Reading counted) {
+      Tokeniser tokeniser = new Tokeniser(counted.settings());
+      return Stream.concat(values.keySet().stream(), other.values.keySet().stream())
+          .filter(tokeniser::counts)
+          .allMatch(it -> Objects.equals(values.get(it), other.values.get(it)));
+    }
+
+    private static ByField read(ByteReader in) {
+      Reading reading = Reading.read(in);
+      SortedMap<String, Long> values = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        values.put(in.text(), in.fixed(Long.BYTES));
+      }
+      return new ByField(reading, values);
     }
   }
 

@@ -55,8 +55,18 @@ final class JudgedTokens {
     return found.isPresent();
   }
 
+  /** Learns the digests that a word lacks, under its own settings. */
+  void record(Word word, Fact.Basis basis) {
+    var _ = digest(word, basis.reading());
+    if (word.byField().isEmpty()) {
+      askByField(basis, basis.reading())
+          .filter(it -> !it.values().isEmpty())
+          .ifPresent(it -> learnt.add(word.noting(word.run(), it)));
+    }
+  }
+
   /** The digest of the judged tokens under a reading, as {@link SubjectDigests#of} gives it. */
-  OptionalLong digest(Word word, Reading reading) {
+  private OptionalLong digest(Word word, Reading reading) {
     Long stored = word.digests().get(reading);
     if (stored != null) {
       return OptionalLong.of(stored);
@@ -105,14 +115,20 @@ final class JudgedTokens {
         .filter(it -> it.detail() != UNKNOWN)
         .ifPresent(it -> known.putIfAbsent(readingAt(it, word).orElse(now.reading()), it.detail()));
     boolean same = false;
-    for (Map.Entry<Reading, Long> judged : known.entrySet()) {
-      long current = ask(now, judged.getKey()).orElse(UNKNOWN);
+    for (Map.Entry<Reading, Long> stored : known.entrySet()) {
+      long current = ask(now, stored.getKey()).orElse(UNKNOWN);
       if (current == UNKNOWN) {
         return Optional.empty();
-      } else if (current != judged.getValue() && now.reading().covers(judged.getKey())) {
+      } else if (current != stored.getValue() && now.reading().covers(stored.getKey())) {
         return Optional.of(false);
       }
-      same |= current == judged.getValue() && judged.getKey().covers(now.reading());
+      same |= current == stored.getValue() && stored.getKey().covers(now.reading());
+    }
+    Fact.ByField judged = word.byField().orElse(null);
+    if (!same && judged != null) {
+      return askByField(now, judged.reading())
+          .filter(it -> !it.values().isEmpty())
+          .map(it -> it.agreesWith(judged, now.reading()));
     }
     // What 0.4.0 let lapse stays so, unless it is shown to hold.
     return same || word.bareLapse().isPresent() ? Optional.of(same) : Optional.empty();
@@ -134,12 +150,25 @@ final class JudgedTokens {
   }
 
   private OptionalLong ask(Fact.Basis basis, Reading reading) {
-    names = names == null ? dossier.names() : names;
     OptionalLong digest =
-        names.size() < dossier.size()
+        names().size() < dossier.size()
             ? OptionalLong.of(UNKNOWN)
-            : digests.of(names, basis.shares(), reading);
+            : digests.of(names(), basis.shares(), reading);
     waits |= digest.isEmpty();
     return digest;
+  }
+
+  private Optional<Fact.ByField> askByField(Fact.Basis basis, Reading reading) {
+    if (names().size() < dossier.size()) {
+      return Optional.empty();
+    }
+    Optional<Fact.ByField> found = digests.byField(names(), basis.shares(), reading);
+    waits |= found.isEmpty();
+    return found;
+  }
+
+  private List<Subject.Name> names() {
+    names = names == null ? dossier.names() : names;
+    return names;
   }
 }

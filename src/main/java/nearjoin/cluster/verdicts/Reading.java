@@ -18,10 +18,6 @@ record Reading(String tokeniser, List<String> fields, Values values) {
     return new MatchSettings(Threshold.DEFAULT, tokeniser, fields, values);
   }
 
-  Reading ofAllFields() {
-    return new Reading(tokeniser, List.of(), values);
-  }
-
   /** Whether it reads every field that the other does. */
   boolean covers(Reading other) {
     return fields.isEmpty()

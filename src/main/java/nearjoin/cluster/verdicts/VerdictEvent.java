@@ -160,7 +160,7 @@ public record VerdictEvent(
   /** Whether a subject may stand otherwise after it, in some result. */
   boolean bearsOnWhatHolds() {
     return facts.isEmpty()
-        || !facts.stream().allMatch(it -> it instanceof Fact.Digest || it instanceof Fact.Excused);
+        || !facts.stream().allMatch(it -> it.isADigest() || it instanceof Fact.Excused);
   }
 
   <T extends Fact> Optional<T> fact(Class<T> type) {
@@ -176,7 +176,6 @@ public record VerdictEvent(
         key, kind, versions, detail, size, names, run, by, at, blank, rule, facts);
   }
 
-  /** A digest would confirm a guess at an erased record's words. */
   VerdictEvent withoutDigest() {
     return new VerdictEvent(
         key,
@@ -190,7 +189,7 @@ public record VerdictEvent(
         at,
         verdict,
         rule,
-        facts.stream().filter(it -> !(it instanceof Fact.Digest)).toList());
+        facts.stream().filter(it -> !it.isADigest()).toList());
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -134,7 +135,7 @@ public final class VerdictKeeper implements AutoCloseable {
     private final RunLog log;
     private final Supplier<T> maker;
     private @Nullable T worker;
-    private long adoption;
+    private List<Long> begunUnder = List.of();
 
     WhileLeading(RunLog log, Supplier<T> maker) {
       this.log = log;
@@ -147,10 +148,16 @@ public final class VerdictKeeper implements AutoCloseable {
         worker = null;
         return Optional.empty();
       }
-      // Once another voter's state is adopted, a serial number may stand for another event.
-      long now = log.read(state -> state.reconciliation().lastAdopted());
-      worker = worker == null || now != adoption ? maker.get() : worker;
-      adoption = now;
+      // Once another voter's state is adopted, a serial number may stand for another event. And
+      // offices of a later version can tell more.
+      List<Long> now =
+          log.read(
+              state ->
+                  List.of(
+                      state.reconciliation().lastAdopted(),
+                      (long) state.roster().clusterVersion()));
+      worker = worker == null || !now.equals(begunUnder) ? maker.get() : worker;
+      begunUnder = now;
       return Optional.of(worker);
     }
   }

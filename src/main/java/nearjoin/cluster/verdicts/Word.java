@@ -24,6 +24,7 @@ final class Word {
   private final long serial;
   private Fact.@Nullable Basis basis;
   private final Map<Reading, Long> digests = new HashMap<>();
+  private Fact.@Nullable ByField byField;
   private final Map<Versions, Boolean> compared = new HashMap<>();
 
   /** Its own versions, and those to which 0.4.0 carried it without noting the reading. */
@@ -82,6 +83,10 @@ final class Word {
 
   Map<Reading, Long> digests() {
     return Collections.unmodifiableMap(digests);
+  }
+
+  Optional<Fact.ByField> byField() {
+    return Optional.ofNullable(byField);
   }
 
   /** Whether one of its records has been erased since. */
@@ -183,6 +188,7 @@ final class Word {
       switch (fact) {
         case Fact.Basis found -> basis = found;
         case Fact.Digest(Reading reading, long value) -> digests.put(reading, value);
+        case Fact.ByField found -> byField = found;
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
         case Fact.Excused(BitSet places) -> excusedByRun.put(later.run(), places);

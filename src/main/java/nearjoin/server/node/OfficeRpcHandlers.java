@@ -10,6 +10,7 @@ import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -57,6 +58,7 @@ final class OfficeRpcHandlers {
     OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
+    FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
   }
 
@@ -117,6 +119,11 @@ final class OfficeRpcHandlers {
   }
 
   private byte[] tokenDigests(TokenDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  private byte[] fieldDigests(FieldDigests question) throws InterruptedException {
     gate.requireOpen();
     return question.answer(store);
   }

@@ -1,6 +1,8 @@
 package nearjoin.server.review;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,9 +16,9 @@ import java.util.stream.Stream;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
-import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
 /** The chosen fields of a worklist's records. An office that fails once is not waited for again. */
@@ -28,12 +30,15 @@ public final class WorklistFields {
   private final ReadListener trail;
   private final Map<String, HeldRecords> failed = new ConcurrentHashMap<>();
 
+  /** An office, as of the cutoff at which the result has a pair. */
+  private record Home(String office, Position cutoff) {}
+
   /** The fields of some records. */
   final class Batch {
-    private final Map<String, HeldRecords> byOffice;
+    private final Map<Home, HeldRecords> byHome;
 
-    private Batch(Map<String, HeldRecords> byOffice) {
-      this.byOffice = byOffice;
+    private Batch(Map<Home, HeldRecords> byHome) {
+      this.byHome = byHome;
     }
 
     /** In the order of {@link #columns}. */
@@ -41,35 +46,34 @@ public final class WorklistFields {
       if (names.isEmpty()) {
         return List.of();
       }
-      List<Map<String, List<String>>> sides = List.of(values(a), values(b));
+      List<Map<String, List<String>>> sides = List.of(values(a, b), values(b, a));
       List<String> cells = new ArrayList<>();
       names.forEach(
           name ->
               sides.forEach(
                   side -> cells.add(String.join("\n", side.getOrDefault(name, List.of())))));
       cells.add(
-          IntStream.of(a, b)
-              .mapToObj(this::whyMissing)
+          Stream.of(whyMissing(a, b), whyMissing(b, a))
               .filter(Objects::nonNull)
               .collect(Collectors.joining(" ")));
       return cells;
     }
 
-    private @Nullable String whyMissing(int record) {
-      HeldRecords home = home(record);
+    private @Nullable String whyMissing(int record, int partner) {
+      HeldRecords home = held(record, partner);
       String id = review.records().id(record);
       return home.failure() != null || home.versions().containsKey(id)
           ? home.failure()
           : "%s no longer has its record '%s'.".formatted(review.records().office(record), id);
     }
 
-    private Map<String, List<String>> values(int record) {
-      Version version = home(record).versions().get(review.records().id(record));
+    private Map<String, List<String>> values(int record, int partner) {
+      Version version = held(record, partner).versions().get(review.records().id(record));
       return version == null ? Map.of() : Fields.valuesByField(version.fields());
     }
 
-    private HeldRecords home(int record) {
-      return Objects.requireNonNull(byOffice.get(review.records().office(record)));
+    private HeldRecords held(int record, int partner) {
+      return Objects.requireNonNull(byHome.get(homeOf(record, partner)));
     }
   }
 
@@ -102,42 +106,57 @@ public final class WorklistFields {
     }
   }
 
+  /** Takes the records pair by pair, as {@link #requireKnown} does. */
   Batch fetchToShow(IntStream records) throws InterruptedException {
-    Map<String, HeldRecords> byOffice = fetch(records);
+    Map<Home, HeldRecords> byHome = fetch(records);
     Map<String, List<String>> shown = new TreeMap<>();
-    byOffice.forEach((office, held) -> shown.put(office, List.copyOf(held.versions().keySet())));
+    byHome.forEach(
+        (home, held) ->
+            shown
+                .computeIfAbsent(home.office(), _ -> new ArrayList<>())
+                .addAll(held.versions().keySet()));
     shown.values().removeIf(List::isEmpty);
     if (!shown.isEmpty()) {
       trail.reading(shown);
     }
-    return new Batch(byOffice);
+    return new Batch(byHome);
   }
 
-  private Map<String, HeldRecords> fetch(IntStream wanted) throws InterruptedException {
+  private Map<Home, HeldRecords> fetch(IntStream wanted) throws InterruptedException {
     if (names.isEmpty()) {
       return Map.of();
     }
-    ResultRecords records = review.records();
-    Map<String, Set<String>> ids =
-        wanted
-            .boxed()
-            .collect(
-                Collectors.groupingBy(
-                    records::office, Collectors.mapping(records::id, Collectors.toSet())));
-    return Parallel.askEach(
-            ids.keySet(),
-            office -> fetch(office, List.copyOf(Objects.requireNonNull(ids.get(office)))))
-        .answers();
+    int[] records = wanted.toArray();
+    Map<Home, Set<String>> ids = new HashMap<>();
+    for (int at = 0; at < records.length; at++) {
+      ids.computeIfAbsent(homeOf(records[at], records[at ^ 1]), _ -> new HashSet<>())
+          .add(review.records().id(records[at]));
+    }
+    List<Home> homes = List.copyOf(ids.keySet());
+    Map<Home, HeldRecords> held = new ConcurrentHashMap<>();
+    Parallel.forEach(
+        homes.size(),
+        at ->
+            held.put(
+                homes.get(at),
+                fetch(homes.get(at), List.copyOf(Objects.requireNonNull(ids.get(homes.get(at)))))));
+    return held;
   }
 
-  private HeldRecords fetch(String office, List<String> ids) throws InterruptedException {
-    HeldRecords held = failed.get(office);
+  private HeldRecords fetch(Home home, List<String> ids) throws InterruptedException {
+    HeldRecords held = failed.get(home.office());
     if (held == null) {
-      held = HeldRecords.fetch(review, office, ids, names);
+      held = HeldRecords.fetch(review, home.office(), home.cutoff(), ids, names);
     }
     if (held.failure() != null) {
-      failed.put(office, held);
+      failed.put(home.office(), held);
     }
     return held;
+  }
+
+  private Home homeOf(int record, int partner) {
+    String office = review.records().office(record);
+    return new Home(
+        office, Objects.requireNonNull(review.verdicts().cutoffs(record, partner).get(office)));
   }
 }

@@ -28,6 +28,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.Rule;
 import nearjoin.results.ResultDelta;
@@ -108,8 +109,10 @@ public final class LoneVoter {
   /** The offices say of every record that they no longer know its tokens. */
   public void answerForOffices(Collection<String> offices) {
     for (String office : offices) {
+      Transport transport = network.join(office);
+      FieldDigests.CALL.serve(transport, (_, asked) -> new byte[1 + asked.ids().size()]);
       TokenDigests.CALL.serve(
-          network.join(office),
+          transport,
           (_, asked) -> new byte[asked.ids().size() * asked.cutoffs().size() * Long.BYTES]);
     }
   }

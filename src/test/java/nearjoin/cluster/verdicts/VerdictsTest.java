@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -122,6 +124,52 @@ public class VerdictsTest {
   }
 
   @Test
+  void aVerdictAsTheLastReleaseLoggedItGainsItsFactsAndOutlastsItsRun() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      publishPairs(cluster, 1);
+      cluster
+          .control("a")
+          .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+      Review first = Review.at(cluster, "a");
+      RunSubjects run = new RunSubjects(first.pinned().report(), first.pinned().result());
+      VerdictEvent now =
+          VerdictEvent.on(
+              run.sighting(first.withId("0")),
+              VerdictEvent.Kind.GIVEN,
+              "ada",
+              Instant.EPOCH,
+              Review.duplicate("old"));
+      VerdictEvent old =
+          new VerdictEvent(
+              now.key(),
+              now.kind(),
+              now.versions(),
+              0,
+              2,
+              now.names(),
+              1,
+              "ada",
+              now.at(),
+              now.verdict(),
+              Rule.NONE,
+              List.of());
+      assertThat(now.encode()).as("what 0.4.0 reads of an event").startsWith(old.encode());
+      VerdictStore store = cluster.control("a").verdicts();
+      store.appendJudging(store.view(), run, List.of(old));
+      TestCluster.await("its digests are stored", () -> StoredWords.areAllRecorded(store));
+
+      delete(cluster, "b", "0");
+      for (int night = 0; night < 3; night++) {
+        cluster.completeRun("a");
+      }
+      write(cluster, "b", "0", "x", words("0"));
+      cluster.completeRun("a");
+
+      assertThat(Review.at(cluster, "a").noteOn("0")).contains("old");
+    }
+  }
+
+  @Test
   void ofWritesThatSawOneRevisionOnlyOneIsSaved() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
       publishPairs(cluster, 1);
@@ -212,6 +260,7 @@ public class VerdictsTest {
                     1, reading, List.of(new Fact.Share("a", new Position(1, 2, 3, 4, 5), 2))),
                 new Fact.Assigned("bo", Instant.EPOCH),
                 new Fact.Digest(reading, -1),
+                new Fact.ByField(reading, new TreeMap<>(Map.of("text", 3L))),
                 new Fact.Compared(reading, 7, true),
                 new Fact.Excused(BitSet.valueOf(new long[] {5})),
                 new Fact.Members(names)));

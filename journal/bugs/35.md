@@ -1,0 +1,17 @@
+# 35. Runs that are published together evict the judged run before its verdicts are carried
+
+Found by: the tester of state.
+
+How it showed: Seven waiting runs were published at once, and a verdict lapsed with its tokens unchanged.
+
+Cause: The carrier looked for the judged versions in the kept runs, and took "not found" for "changed".
+
+Fix: A word stores its cutoffs and digests, and needs no kept run. Without evidence it is pending, and does not lapse.
+
+Cost: see [what a verdict stores](../what-a-verdict-stores.md).
+
+Test: `VerdictModelTest`, which keeps two runs; `VerdictsTest.aVerdictAsTheLastReleaseLoggedItGainsItsFactsAndOutlastsItsRun`. It was not run on the old code.
+
+Script: exit 0 on the fix.
+
+Status: fixed

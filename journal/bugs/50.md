@@ -1,0 +1,17 @@
+# 50. An interim result whose run has failed refuses verdicts
+
+Found by: the tester of results.
+
+How it showed: It was still offered, and every verdict got 503.
+
+Cause: The log accepted verdicts only on running and kept runs.
+
+Fix: From cluster version 2 it accepts them on the interim result on offer. A verdict on one that has gone gets 404, since trying again cannot help.
+
+Cost: none.
+
+Test: `VerdictModelTest`, which cancels the run before it judges. It was not run on the old code.
+
+Script: exit 0 on the fix.
+
+Status: fixed

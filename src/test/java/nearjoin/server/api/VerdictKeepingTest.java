@@ -1,0 +1,221 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.StoredWords;
+import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.common.json.Json;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Verdicts while offices are away, and what is left of them after an erasure. */
+@SideBySide
+class VerdictKeepingTest {
+  private static final String PAIR = "office_a=a&id_a=p0&office_b=b&id_b=p0";
+  private static final String WORDS = "w0x0 w1x0 w2x0 w3x0 w4x0 w5x0 w6x0 w7x0";
+  private static final String DUPLICATE = "{'finding':'duplicate','note':'Same seal'}";
+
+  private AuditedCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder, false);
+    cluster.putPairs(1);
+    cluster.nodes.completeRun("a");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aVerdictThatWaitsForAnOfficeIsPendingEverywhereAndNoBulkVerdictTouchesIt() throws Exception {
+    cluster.delete("b", "p0");
+    cluster.nodes.completeRun("a");
+    cluster.put("b", "p0", "parcel", "more " + WORDS);
+    cluster.runUnder("[{'name':'all'}]");
+    cluster.nodes.stop("b");
+    call("PUT verdicts?run=1&" + PAIR, DUPLICATE);
+
+    assertThat(cluster.get("verdicts?run=3&" + PAIR).path("pending").asBoolean()).isTrue();
+    assertThat(cluster.get("clusters?verdict=pending").findValuesAsText("id"))
+        .containsExactly("p0");
+    assertThat(cluster.get("clusters?verdict=none").findValuesAsText("id")).doesNotContain("p0");
+    assertThat(cluster.get("progress").at("/offices/b/pending").asInt()).isOne();
+    for (String content : List.of("worklist", "verdicts")) {
+      assertThat(cluster.export("content=" + content).body().lines())
+          .filteredOn(it -> it.contains("p0"))
+          .singleElement()
+          .asString()
+          .contains("pending");
+    }
+    cluster.assertRefused(
+        cluster.secret,
+        "PUT assignments?run=3&" + PAIR,
+        "{'assignee':'ada'}",
+        409,
+        "not known yet");
+    assertThat(call("POST verdicts?run=3", "{'finding':'distinct'}").path("saved").asInt())
+        .isEqualTo(2);
+
+    cluster.nodes.up();
+    TestCluster.await("it is carried", () -> finding("run=3").equals("duplicate"));
+  }
+
+  @Test
+  void aVerdictOnRecordsThatWereNotWrittenSinceNeedsNoOffice() throws Exception {
+    cluster.put("b", "p0", "parcel", "more " + WORDS);
+    cluster.nodes.completeRun("a");
+    // Under a new rule, the office names the record by its second write.
+    cluster.runUnder("[{'name':'all'}]");
+    cluster.nodes.stop("b");
+    call("PUT verdicts?run=2&" + PAIR, DUPLICATE);
+
+    assertThat(finding("run=3")).isEqualTo("duplicate");
+  }
+
+  @Test
+  void anInterimResultShowsAndJudgesTheTextThatItsPairHas() throws Exception {
+    cluster.put("a", "p0", "parcel", WORDS + " corrected");
+    cluster.put("c", "p0", "parcel", WORDS + " corrected");
+    long run = cluster.awaitInterimWithout("b", 6);
+    String interim = "interim=" + cluster.get("interim").at("/interim/id").asText();
+
+    assertThat(cluster.get("comparison?" + interim + "&" + PAIR).toString())
+        .doesNotContain("corrected");
+    assertThat(
+            cluster
+                .export("content=worklist&fields=text&kind=parcel&" + interim)
+                .body()
+                .lines()
+                .skip(1))
+        .hasSize(2)
+        .allMatch(line -> line.contains("b is down") != line.contains("corrected"));
+    call("PUT verdicts?" + interim + "&" + PAIR, DUPLICATE);
+
+    assertThat(finding("run=1")).isEqualTo("duplicate");
+    cluster.nodes.up();
+    cluster.nodes.awaitEnd("a", run);
+    TestCluster.await(
+        "it has lapsed", () -> cluster.get("findings?state=reopened").path("total").asInt() == 2);
+  }
+
+  @Test
+  void anErasureReachesTheNoteOnALargeClusterThatNoKeptRunHas() throws Exception {
+    putCopies(10);
+    cluster.put("c", "last", "copy", "all the same words");
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    cluster.nodes.completeRun("a");
+    call("PUT verdicts?run=2&cluster=1", DUPLICATE);
+    cluster.delete("a", "copy0");
+    cluster.nodes.completeRun("a");
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id")).containsExactly("copy0");
+    assertThat(cluster.get("findings?state=reopened").path("total").asInt()).isEqualTo(20);
+    VerdictStore verdicts = cluster.nodes.control("a").verdicts();
+    TestCluster.await("the digests are stored", () -> StoredWords.areAllRecorded(verdicts));
+
+    assertThat(cluster.nodes.control("a").eraser().erase("c", "last", "root").notesErased())
+        .isOne();
+
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("note")).containsOnly("");
+    assertThat(StoredWords.digestsOnDisk(verdicts)).isZero();
+  }
+
+  @Test
+  void aFindingInABlockNamesAPartnerThatWasNotExcepted() throws Exception {
+    putCopies(300);
+    cluster.nodes.completeRun("a");
+    call("PUT verdicts?run=2&cluster=1", DUPLICATE);
+    String first = cluster.get("findings?office=a&limit=1").at("/items/0/id").asText();
+    String partner = cluster.get("findings?office=a&limit=1").at("/items/0/other_id").asText();
+    call(
+        "PUT verdicts?run=2&office_a=a&office_b=b&id_a=" + first + "&id_b=" + partner,
+        "{'finding':'distinct'}");
+
+    JsonNode findings = cluster.get("findings?office=a&limit=1000").path("items");
+    assertThat(findings).hasSize(300);
+    assertThat(findings.findValuesAsText("other_office")).containsOnly("b");
+    assertThat(findings.get(0).path("other_id").asText()).isNotEqualTo(partner);
+  }
+
+  @Test
+  void notesAreErasedWithoutNamingTheRule() throws Exception {
+    cluster.runUnder("[{'name':'all'}]");
+    call("PUT verdicts?run=2&" + PAIR, DUPLICATE);
+
+    cluster.call(cluster.add(new Credential("root", Role.ADMIN, null)), "DELETE notes?" + PAIR, "");
+
+    assertThat(cluster.get("verdicts?run=2&" + PAIR).toString())
+        .contains("duplicate")
+        .doesNotContain("seal");
+  }
+
+  @Test
+  void anAssignmentIsItsAssignersAndLeavesTheRevision() throws Exception {
+    String bo = cluster.add(new Credential("bo", Role.AUDITOR, null));
+    JsonNode revision = call("PUT verdicts?run=1&" + PAIR, DUPLICATE).path("revision");
+    cluster.call(bo, "PUT assignments?run=1&" + PAIR, "{'assignee':'bo'}");
+    call("DELETE verdicts?run=1&revision=" + revision + "&" + PAIR, "");
+    assertThat(call("POST verdicts?run=1&kind=parcel", "{'assignee':'ada'}").path("saved").asInt())
+        .isOne();
+    cluster.call(bo, "PUT assignments?run=1&" + PAIR, "{}");
+
+    assertThat(
+            cluster
+                .get("verdicts?run=1&" + PAIR)
+                .path("history")
+                .valueStream()
+                .map(it -> it.path("kind").asText() + " by " + it.path("by").asText()))
+        .containsExactly(
+            "given by ada",
+            "assigned by bo",
+            "withdrawn by ada",
+            "assigned by ada",
+            "assigned by bo");
+  }
+
+  private void putCopies(int inEachOffice) throws InterruptedException {
+    for (String office : List.of("a", "b")) {
+      cluster
+          .nodes
+          .node(office)
+          .store()
+          .write(
+              IntStream.range(0, inEachOffice)
+                  .mapToObj(
+                      at ->
+                          Json.object()
+                              .put("id", "copy" + at)
+                              .put("kind", "copy")
+                              .put("text", "all the same words"))
+                  .map(it -> Change.put(ValidRecord.parse(Json.bytes(it))))
+                  .toList());
+    }
+  }
+
+  private String finding(String source) throws Exception {
+    return cluster.get("verdicts?" + source + "&" + PAIR).at("/verdict/finding").asText();
+  }
+
+  private JsonNode call(String call, String body) throws Exception {
+    return cluster.call(cluster.secret, call, body);
+  }
+}

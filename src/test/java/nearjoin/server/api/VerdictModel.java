@@ -1,0 +1,146 @@
+package nearjoin.server.api;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Verdicts and findings as docs/review.md tells them, on whole texts and by brute force. It has one
+ * rule at a time, so the rule's name makes no difference.
+ */
+final class VerdictModel {
+  static final int SHARED_WORDS = 20;
+
+  /** Oldest first. */
+  private final List<Word> words = new ArrayList<>();
+
+  /** A record's content. Those of one deed share all but two words. */
+  record Text(int deed, int variant, int remark) {
+    Set<String> tokens(boolean withRemark) {
+      Set<String> tokens = new HashSet<>(Set.of("variant" + variant));
+      IntStream.range(0, SHARED_WORDS).forEach(at -> tokens.add("word" + at + "of" + deed));
+      if (withRemark) {
+        tokens.add("remark" + remark);
+      }
+      return tokens;
+    }
+  }
+
+  /**
+   * What a result was made from.
+   *
+   * @param texts by {@code office/id}
+   */
+  record Night(Map<String, Text> texts, boolean withRemark, int percent) {
+    boolean match(String a, String b) {
+      if (a.charAt(0) == b.charAt(0) || !texts.containsKey(a) || !texts.containsKey(b)) {
+        return false;
+      }
+      Set<String> shared = texts.get(a).tokens(withRemark);
+      int size = shared.size();
+      shared.retainAll(texts.get(b).tokens(withRemark));
+      return 100 * shared.size() >= percent * (2 * size - shared.size());
+    }
+
+    List<String> partners(String name) {
+      return texts.keySet().stream().filter(it -> match(name, it)).sorted().toList();
+    }
+
+    Set<String> cluster(String name) {
+      List<String> found = new ArrayList<>(List.of(name));
+      for (int at = 0; at < found.size(); at++) {
+        partners(found.get(at)).stream().filter(it -> !found.contains(it)).forEach(found::add);
+      }
+      return new TreeSet<>(found);
+    }
+
+    List<Set<String>> clusters() {
+      return texts.keySet().stream()
+          .sorted()
+          .map(this::cluster)
+          .filter(it -> it.size() > 1)
+          .distinct()
+          .toList();
+    }
+  }
+
+  /** A verdict, or with an empty finding a withdrawal. */
+  record Word(Map<String, Text> texts, String finding, String note) {
+    boolean isAbout(Set<String> subject, Night night) {
+      return texts.keySet().equals(subject)
+          && subject.stream()
+              .allMatch(
+                  it ->
+                      texts
+                          .get(it)
+                          .tokens(night.withRemark())
+                          .equals(night.texts().get(it).tokens(night.withRemark())));
+    }
+  }
+
+  void say(Set<String> subject, Night night, String finding, String note) {
+    words.removeIf(it -> it.isAbout(subject, night));
+    words.add(
+        new Word(
+            subject.stream().collect(Collectors.toMap(it -> it, night.texts()::get)),
+            finding,
+            note));
+  }
+
+  /** The finding and the note, or nothing. */
+  String shown(Set<String> subject, Night night) {
+    return word(subject, night).map(it -> it.finding() + " " + it.note()).orElse("");
+  }
+
+  String finding(Set<String> subject, Night night) {
+    return word(subject, night).map(Word::finding).orElse("");
+  }
+
+  /** The pairs of a night on which anything was ever said. */
+  List<Set<String>> judgedPairs(Night night) {
+    return words.stream()
+        .map(it -> List.copyOf(it.texts().keySet()))
+        .filter(it -> it.size() == 2 && night.match(it.getFirst(), it.getLast()))
+        .<Set<String>>map(TreeSet::new)
+        .distinct()
+        .toList();
+  }
+
+  /** For each record that has a finding, the partners on which that may rest. */
+  Map<String, List<String>> confirmed(Night night) {
+    Map<String, List<String>> confirmed = new TreeMap<>();
+    for (Set<String> cluster : night.clusters()) {
+      String whole = finding(cluster, night);
+      for (String name : cluster) {
+        for (String partner : night.partners(name)) {
+          String own = finding(Set.of(name, partner), night);
+          if ((own.isEmpty() ? whole : own).equals("duplicate")) {
+            confirmed.computeIfAbsent(name, _ -> new ArrayList<>()).add(partner);
+          }
+        }
+      }
+    }
+    return confirmed;
+  }
+
+  /** How many verdicts of duplicate that nobody has replaced are about a record. */
+  long confirmations(String name) {
+    return words.stream()
+        .filter(it -> it.finding().equals("duplicate") && it.texts().containsKey(name))
+        .count();
+  }
+
+  private Optional<Word> word(Set<String> subject, Night night) {
+    return words.reversed().stream()
+        .filter(it -> it.isAbout(subject, night))
+        .findFirst()
+        .filter(it -> !it.finding().isEmpty());
+  }
+}
