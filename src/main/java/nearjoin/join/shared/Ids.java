@@ -4,12 +4,11 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.Kinds;
 import nearjoin.results.RecordRef;
 
 /** Asks how a result should name a record. */
 public final class Ids implements PlainRecordQuery<RecordRef> {
-  private static final int LONGEST_KIND = 64;
-
   @Override
   public boolean isText() {
     return true;
@@ -21,7 +20,7 @@ public final class Ids implements PlainRecordQuery<RecordRef> {
   }
 
   public static String kindOf(Version version) {
-    return Fields.text(version.fields(), "kind").filter(k -> k.length() <= LONGEST_KIND).orElse("");
+    return Fields.text(version.fields(), "kind").map(Kinds::shortened).orElse("");
   }
 
   @Override

@@ -3,8 +3,10 @@ package nearjoin.results.query;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import nearjoin.records.tokens.Kinds;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.SegmentRecords;
 import nearjoin.results.segment.Segments;
@@ -61,21 +63,29 @@ public interface ClusterFilter {
     }
     return (_, segment, clusters) -> {
       SegmentRecords records = segment.records();
-      int wanted = kind.map(records.kinds()::indexOf).orElse(0);
       int from = office.map(records::start).orElse(0);
-      int to = wanted < 0 ? from : office.map(records::end).orElse(records.size());
+      int to = office.map(records::end).orElse(records.size());
       Supplier<BitSet> passing =
           () ->
               toSet(
                   (kind.isEmpty()
                           ? IntStream.range(0, to - from)
-                          : records.ofKind(wanted, from, to).stream())
+                          : ofKind(records, kind.get(), from, to))
                       .map(record -> segment.clusters().of(from + record)));
 
       // A set takes a bit for each cluster, which few records are not worth.
       boolean many = to - from > records.size() / 64;
       clusters.and(many ? remembered(segment, List.of(office, kind), passing) : passing.get());
     };
+  }
+
+  /** In any letter case, counted from {@code from}. */
+  private static IntStream ofKind(SegmentRecords records, String kind, int from, int to) {
+    List<String> kinds = records.kinds();
+    Predicate<String> wanted = Kinds.spellingsOf(kind);
+    return IntStream.range(0, kinds.size())
+        .filter(number -> wanted.test(kinds.get(number)))
+        .flatMap(number -> records.ofKind(number, from, to).stream());
   }
 
   private static BitSet remembered(LiveSegment segment, Object key, Supplier<BitSet> clusters) {

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Role;
+import nearjoin.server.node.PinnedResult;
 import nearjoin.server.review.Export;
 import nearjoin.server.review.Review;
 import nearjoin.server.review.Worklist;
@@ -72,6 +72,10 @@ final class ExportEndpoints {
     if (request.caller().role() == Role.CLERK && content != Content.FINDINGS) {
       throw new NearjoinException(ErrorCode.NOT_ALLOWED, "A clerk exports only findings.");
     }
+    if (request.caller().role() == Role.CLERK) {
+      // They would tell a clerk of verdicts and assignments that are no findings.
+      request.refuse(List.of("show", "verdict", "assignee"), "a clerk's export");
+    }
     request.refuse(
         meaninglessFor(content), "an export of " + content.name().toLowerCase(Locale.ROOT));
     Review review = reviews.open(request);
@@ -90,11 +94,17 @@ final class ExportEndpoints {
     ResultQuery query = new ResultQuery(request);
     return switch (content) {
       case PAIRS -> Export.ofPairs(review, query.format(), query.listing(reviews, review));
-      case GONE ->
-          Export.ofGone(review, reviews.baseOf(review), query.format(), query.selection(review));
-      case VERDICTS -> Export.ofVerdicts(review, query.format());
+      case GONE -> {
+        Optional<PinnedResult> base = reviews.baseOf(review);
+        yield Export.ofGone(review, base, query.format(), query.gone(base, review));
+      }
+      case VERDICTS -> Export.ofVerdicts(review, query.format(), query.selection(review));
       case FINDINGS ->
-          Export.ofFindings(query.findings(review), query.findingState(), query.format());
+          Export.ofFindings(
+              query.findings(review),
+              query.findingState(),
+              query.format(),
+              query.selection(review));
       case WORKLIST -> {
         if (request.query("only").equals(Optional.of("gone"))) {
           throw Request.badInput(
@@ -112,19 +122,11 @@ final class ExportEndpoints {
   }
 
   private static List<String> meaninglessFor(Content content) {
-    Stream<String> listing = ResultQuery.LISTING.stream().filter(name -> !name.equals("format"));
     return switch (content) {
       case PAIRS -> List.of("fields", "state");
-      case GONE ->
-          Stream.concat(
-                  listing.filter(name -> !ResultQuery.PAIR_FILTERS.contains(name)),
-                  Stream.of("fields", "state"))
-              .toList();
+      case GONE, VERDICTS -> List.of("only", "cluster", "fields", "state");
       case WORKLIST -> List.of("state");
-      case VERDICTS -> Stream.concat(listing, Stream.of("fields", "state")).toList();
-      case FINDINGS ->
-          Stream.concat(listing.filter(name -> !name.equals("office")), Stream.of("fields"))
-              .toList();
+      case FINDINGS -> List.of("only", "cluster", "fields");
     };
   }
 

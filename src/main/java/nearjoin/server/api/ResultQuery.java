@@ -49,6 +49,10 @@ record ResultQuery(Request request) {
   }
 
   Selection selection(Review review) {
+    return uncheckedSelection().checkedAgainst(review);
+  }
+
+  private Selection uncheckedSelection() {
     Show show = request.choice("show", Show.values()).orElse(Show.ALL);
     Optional<Selection.VerdictFilter> verdict =
         request.choice("verdict", Selection.VerdictFilter.values());
@@ -56,20 +60,19 @@ record ResultQuery(Request request) {
       throw Request.badInput("The query takes 'show=unreviewed' or 'verdict', not both.");
     }
     return new Selection(
-            request.query("rule"),
-            request.query("office"),
-            request.query("kind"),
-            request.number("min_percent", ALL_PERCENT).orElse(0L).intValue(),
-            request
-                .number("below_percent", ALL_PERCENT)
-                .map(Long::intValue)
-                .orElse(Selection.ABOVE_ALL_SCORES),
-            show == Show.NEW,
-            show == Show.UNREVIEWED ? Optional.of(Selection.VerdictFilter.NONE) : verdict,
-            request.query("assignee"),
-            request.number("min_size").orElse(2L),
-            request.number("max_size").orElse(Long.MAX_VALUE))
-        .checkedAgainst(review);
+        request.query("rule"),
+        request.query("office"),
+        request.query("kind"),
+        request.number("min_percent", ALL_PERCENT).orElse(0L).intValue(),
+        request
+            .number("below_percent", ALL_PERCENT)
+            .map(Long::intValue)
+            .orElse(Selection.ABOVE_ALL_SCORES),
+        show == Show.NEW,
+        show == Show.UNREVIEWED ? Optional.of(Selection.VerdictFilter.NONE) : verdict,
+        request.query("assignee"),
+        request.number("min_size").orElse(2L),
+        request.number("max_size").orElse(Long.MAX_VALUE));
   }
 
   PairName pairName() {
@@ -94,27 +97,22 @@ record ResultQuery(Request request) {
   }
 
   PairListing listing(Reviews reviews, Review review) throws InterruptedException {
-    Selection selection = selection(review);
     Optional<Only> only = request.choice("only", Only.values());
     Optional<Long> cluster = request.number("cluster");
-    if (Stream.of(only.isPresent(), cluster.isPresent(), selection.concernsWholeClusters())
-            .filter(given -> given)
-            .count()
-        > 1) {
-      throw Request.badInput(
-          "The query takes only one of 'only', 'cluster', and filters of whole clusters.");
-    } else if (cluster.isPresent()) {
-      return PairListing.ofCluster(review, cluster.get()).narrowedTo(review, selection);
+    if (cluster.isPresent()) {
+      request.refuse(List.of("only"), "'cluster'");
+      return PairListing.ofCluster(review, cluster.get(), selection(review));
     } else if (only.isEmpty()) {
-      return PairListing.selected(review, selection);
+      return PairListing.selected(review, selection(review));
     }
-    if (only.get() == Only.GONE) {
-      review.requireComplete("which pairs are gone");
-    }
-    Result base = reviews.baseOf(review).map(PinnedResult::result).orElse(Result.EMPTY);
-    return (only.get() == Only.NEW
-            ? PairListing.gained(base, review.result())
-            : PairListing.lost(base, review.result()))
-        .narrowedTo(review, selection);
+    Optional<PinnedResult> base = reviews.baseOf(review);
+    return only.get() == Only.GONE
+        ? gone(base, review)
+        : PairListing.gained(
+            base.map(PinnedResult::result).orElse(Result.EMPTY), review, selection(review));
+  }
+
+  PairListing gone(Optional<PinnedResult> base, Review review) {
+    return PairListing.lost(base, review, uncheckedSelection());
   }
 }

@@ -1,8 +1,11 @@
 package nearjoin.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import nearjoin.records.tokens.Kinds;
 import nearjoin.results.query.ResultSummary;
 import nearjoin.server.review.Review;
 
@@ -25,8 +28,17 @@ final class SummaryJson {
         .put("checksum", HexFormat.of().toHexDigits(summary.checksum()))
         .putPOJO("pairs_by_percent", summary.pairsByScore())
         .putPOJO("pairs_by_office", summary.pairsByOffice())
-        .putPOJO(
-            "kinds", review.result().records().kinds().stream().limit(MAX_KINDS).sorted().toList())
+        .putPOJO("kinds", kinds(review))
         .putPOJO("kept_runs", keptRuns);
+  }
+
+  /** One spelling of each. */
+  private static List<String> kinds(Review review) {
+    Set<String> seen = new HashSet<>();
+    return review.result().records().kinds().stream()
+        .filter(kind -> seen.add(Kinds.key(kind)))
+        .limit(MAX_KINDS)
+        .sorted()
+        .toList();
   }
 }

@@ -1,11 +1,15 @@
 package nearjoin.server.review;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Mark;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.results.query.ClusterFilter;
+import nearjoin.results.segment.SegmentClusters;
 
 /** The filters of clusters that only auditors need. */
 final class ClusterFilters {
@@ -36,6 +40,49 @@ final class ClusterFilters {
         segment.clusters().ranges().stream()
             .filter(range -> range.size() < least || range.size() > most)
             .forEach(range -> clusters.clear(range.from(), range.to()));
+  }
+
+  /**
+   * The other filters find a wanted record and a wanted score in a cluster, but not that one pair
+   * has both. A cluster that is too large to search stays.
+   */
+  static ClusterFilter withFittingPair(Review review, Selection selection) {
+    boolean byRecord = selection.office().isPresent() || selection.kind().isPresent();
+    boolean byScore = !selection.wantsPercent(0) || !selection.wantsPercent(100);
+    int testsOfRecords = (byRecord ? 1 : 0) + (review.isLimited() ? 1 : 0);
+    if (!byScore && testsOfRecords < 2) {
+      return ClusterFilter.ALL;
+    }
+    PairFilter filter = new PairFilter(review, selection);
+    return (_, segment, clusters) -> {
+      SegmentClusters all = segment.clusters();
+      IntPredicate fits =
+          cluster -> {
+            boolean lowest = selection.wantsPercent(all.lowestPercent(cluster));
+            boolean highest = selection.wantsPercent(all.highestPercent(cluster));
+            boolean certain =
+                switch (testsOfRecords) {
+                  case 0 -> lowest || highest;
+                  case 1 -> lowest && highest;
+                  default -> false;
+                };
+            if (certain) {
+              return true;
+            }
+            PairFilter.Search search =
+                filter.firstAmong(
+                    Arrays.stream(all.members(cluster))
+                        .map(record -> segment.firstRecord() + record)
+                        .filter(review::sees)
+                        .toArray());
+            return search.found().isPresent() || !search.exhaustive();
+          };
+      all.ranges().stream()
+          .filter(range -> range.size() > 2)
+          .flatMapToInt(range -> IntStream.range(range.from(), range.to()))
+          .filter(cluster -> clusters.get(cluster) && !fits.test(cluster))
+          .forEach(clusters::clear);
+    };
   }
 
   static ClusterFilter standing(Selection.VerdictFilter standing, Verdicts verdicts) {

@@ -39,9 +39,11 @@ public record ClusterRow(
   static ClusterRow of(Review review, Cluster cluster, int mostMembers) {
     int[] all = cluster.records();
     SortedMap<String, Integer> offices = new TreeMap<>();
-    Arrays.stream(all).forEach(at -> offices.merge(review.records().office(at), 1, Integer::sum));
+    int[] distinct = review.onceEach(all);
+    Arrays.stream(distinct)
+        .forEach(at -> offices.merge(review.records().office(at), 1, Integer::sum));
     List<RecordRow> members =
-        Arrays.stream(all)
+        Arrays.stream(distinct)
             .filter(review::sees)
             .limit(Math.max(1, mostMembers))
             .mapToObj(record -> RecordRow.of(review, record))
@@ -50,7 +52,7 @@ public record ClusterRow(
     return new ClusterRow(
         cluster.number(),
         review.records().rule(all[0]),
-        all.length,
+        distinct.length,
         cluster.pairs(),
         cluster.fresh(),
         cluster.lowestPercent(),

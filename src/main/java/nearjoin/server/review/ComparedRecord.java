@@ -60,13 +60,15 @@ record ComparedRecord(
           "%s had no record '%s' in %s, and has none now. It was deleted, or has another id."
               .formatted(office, id, review.title()));
     }
+    // A record that the run did not hold may have the id of one that it paired.
     boolean readable =
         inVisiblePair
             || review.user().role() == Role.ADMIN
-            || review
-                .records()
-                .versionsOf(office, id)
-                .anyMatch(it -> review.sees(it) && review.clusters().partnerCount(it) > 0);
+            || (held
+                && review
+                    .records()
+                    .versionsOf(office, id)
+                    .anyMatch(it -> review.sees(it) && review.clusters().partnerCount(it) > 0));
     String withheld =
         "%s %s is in no pair of yours, so only an admin may see its text.".formatted(office, id);
     return new ComparedRecord(office, id, held, version, readable ? null : withheld);

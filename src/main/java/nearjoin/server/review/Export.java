@@ -11,12 +11,15 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.PairFormat;
-import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.PinnedResult;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +44,7 @@ public record Export(String fileName, PairFormat format, Content content) {
   }
 
   public static Export ofGone(
-      Review review, Optional<PinnedResult> base, PairFormat format, Selection selection) {
-    review.requireComplete("which pairs are gone");
-    PairListing listing =
-        PairListing.lost(base.map(PinnedResult::result).orElse(Result.EMPTY), review.result())
-            .narrowedTo(review, selection);
+      Review review, Optional<PinnedResult> base, PairFormat format, PairListing listing) {
     return of(
         review,
         format,
@@ -58,22 +57,33 @@ public record Export(String fileName, PairFormat format, Content content) {
     return of(review, format, "worklist", worklist.listing().words(), worklist::writeTo);
   }
 
-  public static Export ofVerdicts(Review review, PairFormat format) {
-    return of(review, format, "verdicts", List.of(), (out, as) -> writeVerdicts(review, out, as));
+  public static Export ofVerdicts(Review review, PairFormat format, Selection selection) {
+    return of(
+        review,
+        format,
+        "verdicts",
+        selection.words(),
+        (out, as) -> writeVerdicts(review, selection, out, as));
   }
 
-  public static Export ofFindings(Findings findings, Findings.State state, PairFormat format) {
+  public static Export ofFindings(
+      Findings findings, Findings.State state, PairFormat format, Selection selection) {
+    if (state == Findings.State.FIXED && selection.goesBeyondRuleAndOffice()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "Fixed findings are in no cluster any more, so only a rule and an office filter them.");
+    }
     if (state != Findings.State.CONFIRMED) {
       findings.review().requireComplete("which findings are " + label(state));
     }
     List<String> words =
-        Stream.concat(Stream.of(label(state)), findings.office().stream()).toList();
+        Stream.concat(Stream.of(label(state)), selection.words().stream()).toList();
     return of(
         findings.review(),
         format,
         "findings",
         words,
-        (out, as) -> writeFindings(findings, state, out, as));
+        (out, as) -> writeFindings(findings, state, selection, out, as));
   }
 
   public void writeTo(OutputStream out) throws IOException, InterruptedException {
@@ -91,13 +101,18 @@ public record Export(String fileName, PairFormat format, Content content) {
 
   private static Export of(
       Review review, PairFormat format, String noun, List<String> words, Content content) {
+    // A limited user's file must not pass for the whole.
+    Stream<String> limit =
+        review.isLimited()
+            ? Stream.of("within-" + String.join("-", review.user().scope()))
+            : Stream.of();
     String name =
         Stream.concat(
                 Stream.of(
                     (review.interim() == null ? "nearjoin-run-" : "nearjoin-INCOMPLETE-run-")
                         + review.run(),
                     noun),
-                words.stream())
+                Stream.concat(limit, words.stream()))
             .flatMapToInt(word -> ("-" + word).codePoints())
             .skip(1)
             .limit(MAX_NAME_CHARACTERS)
@@ -112,8 +127,8 @@ public record Export(String fileName, PairFormat format, Content content) {
   }
 
   /** A pair names both its records, and a larger cluster only its first. */
-  private static void writeVerdicts(Review review, OutputStream out, PairFormat format)
-      throws IOException {
+  private static void writeVerdicts(
+      Review review, Selection selection, OutputStream out, PairFormat format) throws IOException {
     TableWriter table =
         new TableWriter(
             List.of(
@@ -132,13 +147,21 @@ public record Export(String fileName, PairFormat format, Content content) {
             format,
             out);
     ResultRecords records = review.records();
+    IntPredicate selected = selection.byCluster(review);
+    PairFilter filter = new PairFilter(review, selection);
     for (Iterator<VerdictReader.Applied> all = review.verdicts().all().iterator();
         all.hasNext(); ) {
       VerdictReader.Applied applied = all.next();
       int[] subject = applied.records();
       OptionalInt visible = Arrays.stream(subject).filter(review::sees).findFirst();
-      if (visible.isPresent()) {
-        boolean pair = subject.length == 2;
+      boolean pair = subject.length == 2;
+      if (visible.isPresent()
+          && selected.test(subject[0])
+          && (!pair
+              || filter.passes(
+                  subject[0],
+                  subject[1],
+                  review.result().score(subject[0], subject[1]).orElseThrow()))) {
         int first = pair ? subject[0] : visible.getAsInt();
         Verdict stored = applied.standing().verdict();
         Verdict verdict = applied.standing().finding() == null ? null : stored;
@@ -161,9 +184,14 @@ public record Export(String fileName, PairFormat format, Content content) {
   }
 
   private static void writeFindings(
-      Findings findings, Findings.State state, OutputStream out, PairFormat format)
+      Findings findings,
+      Findings.State state,
+      Selection selection,
+      OutputStream out,
+      PairFormat format)
       throws IOException, InterruptedException {
     List<Findings.Finding> all = findings.list(state);
+    Predicate<Findings.Finding> selected = findings.selectedBy(selection);
     TableWriter table =
         new TableWriter(
             List.of("office", "id", "other_office", "other_id", "state", "note", "by", "at"),
@@ -171,6 +199,9 @@ public record Export(String fileName, PairFormat format, Content content) {
             format,
             out);
     for (Findings.Finding it : all) {
+      if (!selected.test(it)) {
+        continue;
+      }
       Verdict verdict = it.verdict();
       table.row(
           List.of(

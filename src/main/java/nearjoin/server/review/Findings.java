@@ -4,6 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import nearjoin.cluster.verdicts.RunVerdicts;
+import nearjoin.cluster.verdicts.SegmentVerdicts;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.server.review.Window.Page;
 
@@ -43,14 +47,39 @@ public record Findings(Review review, Optional<String> office) {
 
   public Page<Finding> page(State state, Window window) throws InterruptedException {
     List<Finding> all = list(state);
-    return window.of(review, all.size(), all::get);
+    Page<Finding> page = window.of(review, all.size(), all::get);
+    RunVerdicts verdicts = review.verdicts().index();
+    long pending =
+        offices().stream()
+            .mapToLong(it -> verdicts.count(review.result(), it, SegmentVerdicts.State.PENDING))
+            .sum();
+    return pending == 0
+        ? page
+        : page.withNotice(
+            "This list may grow: some records have a verdict that is not known yet, until their offices confirm them.");
+  }
+
+  /** Those under the selection's rule whose record is in a cluster that it selects. */
+  Predicate<Finding> selectedBy(Selection selection) {
+    if (!selection.goesBeyondRuleAndOffice()) {
+      return it -> selection.rule().stream().allMatch(it.rule()::equals);
+    }
+    IntPredicate selected = selection.byCluster(review);
+    return it ->
+        review
+            .versions(it.office(), it.id())
+            .filter(record -> review.records().rule(record).equals(it.rule()))
+            .anyMatch(selected);
   }
 
   /** By office, each record once. */
   List<Finding> list(State state) throws InterruptedException {
-    List<String> offices = office.map(List::of).orElseGet(review::visibleOffices);
     return new FindingsByOffice(
         state == State.CONFIRMED ? new ConfirmedFindings(review) : LapsedFindings.of(review, state),
-        offices);
+        offices());
+  }
+
+  private List<String> offices() {
+    return office.map(List::of).orElseGet(review::visibleOffices);
   }
 }

@@ -3,8 +3,8 @@ package nearjoin.server.review;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import nearjoin.results.PairSink;
@@ -12,7 +12,7 @@ import nearjoin.results.query.PairDifference;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
 import nearjoin.results.query.Result;
-import nearjoin.results.query.ResultRecords;
+import nearjoin.server.node.PinnedResult;
 
 /**
  * Some pairs, ready to be streamed.
@@ -36,52 +36,76 @@ public record PairListing(
                     .numbers()
                     .forEach(it -> result.forEachPairOfCluster(it, sink));
     return new PairListing(result, pairs, List.of(), result.hasRules())
+        .withPairFilters(review, selection);
+  }
+
+  public static PairListing ofCluster(Review review, long number, Selection selection) {
+    int known = review.cluster(number).number();
+    return new PairListing(
+            review.result(),
+            sink -> review.result().forEachPairOfCluster(known, sink),
+            List.of("cluster-" + number),
+            review.result().hasRules())
         .narrowedTo(review, selection);
   }
 
-  public static PairListing ofCluster(Review review, long number) {
-    int known = review.cluster(number).number();
+  public static PairListing gained(Result base, Review review, Selection selection) {
+    Result result = review.result();
     return new PairListing(
-        review.result(),
-        sink -> review.result().forEachPairOfCluster(known, sink),
-        List.of("cluster-" + number),
-        review.result().hasRules());
+            result,
+            sink -> new PairDifference(result, base).forEach(sink),
+            List.of("new"),
+            result.hasRules())
+        .narrowedTo(review, selection);
   }
 
-  public static PairListing gained(Result base, Result result) {
+  /** The filters apply as they do in the base run, which a first run lacks. */
+  public static PairListing lost(Optional<PinnedResult> base, Review review, Selection unchecked) {
+    review.requireComplete("which pairs are gone");
+    Review before = base.map(review::at).orElse(review);
+    Result earlier = before.result();
     return new PairListing(
-        result,
-        sink -> new PairDifference(result, base).forEach(sink),
-        List.of("new"),
-        result.hasRules());
+            earlier,
+            base.isEmpty()
+                ? _ -> {}
+                : sink -> new PairDifference(earlier, review.result()).forEach(sink),
+            List.of("gone"),
+            earlier.hasRules() || review.result().hasRules())
+        .narrowedTo(before, unchecked.checkedAgainstEither(review, before));
   }
 
-  public static PairListing lost(Result base, Result result) {
-    return new PairListing(
-        base,
-        sink -> new PairDifference(base, result).forEach(sink),
-        List.of("gone"),
-        base.hasRules() || result.hasRules());
+  /** Keeps the pairs that the user may see and that pass the filters, in the holder's review. */
+  private PairListing narrowedTo(Review review, Selection selection) {
+    if (!selection.concernsWholeClusters()) {
+      return withPairFilters(review, selection);
+    }
+    Consumer<PairSink> ofSelectedClusters =
+        sink -> {
+          IntPredicate selected = selection.byCluster(review);
+          pairs.accept(
+              (a, b, overlap, union) -> {
+                if (selected.test(a)) {
+                  sink.accept(a, b, overlap, union);
+                }
+              });
+        };
+    return new PairListing(holder, ofSelectedClusters, words, withRule)
+        .withPairFilters(review, selection);
   }
 
-  /** Keeps the pairs that the user may see, and that pass the filters of single pairs. */
-  public PairListing narrowedTo(Review review, Selection selection) {
-    ResultRecords records = holder.records();
-    IntPredicate visible = record -> !review.isLimited() || review.sees(records.office(record));
-    Function<PairSink, PairSink> narrow =
-        !selection.concernsPairs() && !review.isLimited()
-            ? sink -> sink
-            : sink ->
+  private PairListing withPairFilters(Review review, Selection selection) {
+    PairFilter filter = new PairFilter(review, selection);
+    Consumer<PairSink> passing =
+        sink ->
+            pairs.accept(
                 (a, b, overlap, union) -> {
-                  if (selection.wantsScore(overlap, union)
-                      && (selection.wants(records, a) || selection.wants(records, b))
-                      && (visible.test(a) || visible.test(b))) {
+                  if (filter.passes(a, b, overlap, union)) {
                     sink.accept(a, b, overlap, union);
                   }
-                };
+                });
     return new PairListing(
         holder,
-        sink -> pairs.accept(narrow.apply(sink)),
+        filter.passesAll() ? pairs : passing,
         Stream.concat(words.stream(), selection.words().stream()).toList(),
         withRule);
   }

@@ -1,6 +1,7 @@
 package nearjoin.server.review;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +40,11 @@ public record Review(
         new PinnedResult(interim.report().against(interim.nightBefore()), interim.result(), false);
     return new Review(
         pairs, InterimLabel.of(interim.facts()), new Verdicts(interim, control), control, user);
+  }
+
+  /** Another complete run, as the same user may see it. */
+  public Review at(PinnedResult other) {
+    return of(other, control, user);
   }
 
   /** For questions about what is absent, which an interim result cannot answer. */
@@ -163,6 +169,17 @@ public record Review(
    */
   IntStream versions(String office, String id) {
     return records().versionsOf(office, id);
+  }
+
+  /** For counts and lists of records, in which two versions of one must not pass for two. */
+  int[] onceEach(int[] versions) {
+    if (interim == null) {
+      return versions;
+    }
+    Set<List<String>> seen = new HashSet<>();
+    return Arrays.stream(versions)
+        .filter(it -> seen.add(List.of(records().office(it), records().id(it))))
+        .toArray();
   }
 
   NearjoinException beyondScope() {

@@ -4,16 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.results.Score;
+import nearjoin.records.tokens.Kinds;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.query.ClusterSet;
-import nearjoin.results.query.ResultRecords;
 
 /**
- * An auditor's filters. The first five concern single pairs, and select the clusters that can have
- * such a pair. The rest concern whole clusters, and select those clusters' pairs.
+ * An auditor's filters. The first five concern single pairs, and select the clusters that have such
+ * a pair. The rest concern whole clusters, and select those clusters' pairs.
  *
  * @param belowPercent scores are under this, so 101 takes identical records too
  */
@@ -44,7 +45,7 @@ public record Selection(
     rule.ifPresent(review::requireRule);
     office.ifPresent(review::requireOffice);
     List<String> kinds = review.records().kinds();
-    if (kind.isPresent() && !kinds.contains(kind.get())) {
+    if (kind.isPresent() && kinds.stream().noneMatch(Kinds.spellingsOf(kind.get()))) {
       throw Review.notFound(
           "No pair of %s has a record of kind '%s'. Its kinds include %s."
               .formatted(review.title(), kind.get(), kinds.stream().sorted().limit(10).toList()));
@@ -57,7 +58,16 @@ public record Selection(
     return this;
   }
 
-  public boolean concernsWholeClusters() {
+  /** For gone pairs, whose rule, office or kind the later run may lack, or only that run have. */
+  public Selection checkedAgainstEither(Review review, Review base) {
+    try {
+      return checkedAgainst(base);
+    } catch (NearjoinException _) {
+      return checkedAgainst(review);
+    }
+  }
+
+  boolean concernsWholeClusters() {
     return onlyNew
         || verdict.isPresent()
         || assignee.isPresent()
@@ -89,18 +99,27 @@ public record Selection(
             assignee
                 .map(name -> review.verdicts().having(mark -> name.equals(mark.assignee())))
                 .orElse(ClusterFilter.ALL),
-            ClusterFilter.scoringBelow(belowPercent));
+            ClusterFilter.scoringBelow(belowPercent),
+            ClusterFilters.withFittingPair(review, this));
   }
 
-  boolean wants(ResultRecords records, int record) {
-    return (rule.isEmpty() || rule.get().equals(records.rule(record)))
-        && (office.isEmpty() || office.get().equals(records.office(record)))
-        && (kind.isEmpty() || kind.get().equals(records.kind(record)));
+  /** Whether a record's cluster is selected. */
+  IntPredicate byCluster(Review review) {
+    ClusterSet chosen = clusters(review);
+    return record -> {
+      int number = review.clusters().numberOf(record).orElse(0);
+      int place = NumberColumn.firstAtLeast(number, chosen.count(), chosen::number);
+      return place < chosen.count() && chosen.number(place) == number;
+    };
   }
 
-  boolean wantsScore(int overlap, int union) {
-    int percent = Score.percent(overlap, union);
+  boolean wantsPercent(int percent) {
     return percent >= leastPercent && percent < belowPercent;
+  }
+
+  /** Whether it has a filter that only records which are still in a cluster can pass. */
+  boolean goesBeyondRuleAndOffice() {
+    return concernsWholeClusters() || kind.isPresent() || !wantsPercent(0) || !wantsPercent(100);
   }
 
   /** The filters in force, as parts of a file's name. */

@@ -122,7 +122,8 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
             state.label(),
             verdict == null ? "" : verdict.note(),
             verdict == null ? "" : verdict.by(),
-            Objects.requireNonNullElse(whole.assignee(), "")));
+            Objects.requireNonNullElse(
+                own.assignee() != null ? own.assignee() : whole.assignee(), "")));
   }
 
   private IntArrayList collect() {

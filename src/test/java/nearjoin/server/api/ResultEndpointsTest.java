@@ -11,6 +11,8 @@ import java.util.Map;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.SideBySide;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,13 +37,13 @@ class ResultEndpointsTest {
   void aWrongQuestionIsRefusedWithItsCause() throws Exception {
     assertRefused("pairs?office=A", 404, "Did you mean 'a'?");
     assertRefused("clusters?office=", 404, "no office ''");
-    assertRefused("clusters?kind=Deed", 404, "[deed, owner]");
+    assertRefused("clusters?kind=deeds", 404, "[deed, owner]");
     assertRefused("pairs?min_percnt=95", 400, "Unknown parameter 'min_percnt'");
     assertRefused("pairs?min_percent=90&below_percent=85", 400, "is empty");
-    assertRefused("pairs?only=new&verdict=none", 400, "only one of");
+    assertRefused("pairs?only=new&cluster=1", 400, "does not go with");
     assertRefused("partners?office=z&id=d1", 404, "no office 'z'");
     assertRefused("partners?office=d&id=7", 404, "d had no record '7' in run 1");
-    assertRefused("exports?content=verdicts&office=a", 400, "does not go with");
+    assertRefused("exports?content=verdicts&only=new", 400, "does not go with");
     assertRefused("pairs?format=xml", 400, "[csv, jsonl, guarded, spreadsheet]");
     assertRefused("pairs?run=9", 404, "9");
     assertRefused("clusters?limit=10001", 400, "at most 10000");
@@ -58,7 +60,7 @@ class ResultEndpointsTest {
     cluster.putPairs(2);
     cluster.nodes.completeRun("a");
 
-    assertThat(firstIds("min_percent=88&below_percent=95")).containsExactly("p0", "p1", "d1");
+    assertThat(firstIds("min_percent=88&below_percent=95")).containsExactly("p0", "p1");
     assertThat(firstIds("below_percent=90")).containsExactly("d1");
     assertThat(firstIds("min_size=3")).containsExactly("d1");
     assertThat(firstIds("max_size=2&office=b")).containsExactly("p0", "p1");
@@ -126,6 +128,17 @@ class ResultEndpointsTest {
     assertThat(late.at("/sides/1/fields")).isEmpty();
     assertThat(late.at("/rules/0/only_a")).isEmpty();
     assertRefused("comparison?office_a=a&id_a=d1&office_b=d&id_b=never", 404, "has none now");
+  }
+
+  /** An erasure reaches the office before it replaces the results, and may break off there. */
+  @Test
+  void aNewRecordUnderTheIdOfAPairedOneIsNotShown() throws Exception {
+    RecordStore store = cluster.nodes.node("d").store();
+    store.erase("007", store.write(List.of(Change.delete("007"))).getFirst().sequence());
+    cluster.put("d", "007", "will", "Nobody has matched this");
+    assertThat(cluster.get("comparison?office_a=a&id_a=d1&office_b=d&id_b=007").toString())
+        .doesNotContain("Nobody")
+        .contains("only an admin");
   }
 
   @Test

@@ -32,6 +32,9 @@ class ChangingUsersTest extends PageScenario {
     browser.reload();
     browser.awaitText("#findings", "14 findings · as of run 1");
 
+    // The cluster of three deeds loses one, and b's still matches another.
+    cluster.call(colleague, "POST verdicts?run=1&kind=deed", "{'finding':'duplicate'}");
+    cluster.delete("c", "d3");
     for (String id : letters("efghijklm")) {
       cluster.delete("b", id);
     }
@@ -39,9 +42,12 @@ class ChangingUsersTest extends PageScenario {
     browser.revisit();
     browser.awaitText(".news", "Run 2 is newer");
     browser.activate("#findings_from-Next");
-    browser.awaitText("#findings", "13–14 of 14");
+    browser.awaitText("#findings", "13–15 of 15");
     browser.activate(".news a");
     browser.awaitText("#findings", "5 findings · as of run 2");
+    browser.activate("#reopened");
+    browser.awaitText("#cluster", "These records still match");
+    assertThat(browser.texts("#findings .id")).containsExactly("d2");
 
     go("interim=2-0123456789ab");
     browser.awaitText(".news", "This interim result has ended");

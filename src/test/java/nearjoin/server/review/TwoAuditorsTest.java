@@ -26,6 +26,7 @@ class TwoAuditorsTest extends PageScenario {
     aKeyNeitherReplacesNorSignsAColleaguesWords();
     discardBringsTheFormBackToLife();
     aLostAnswerIsNotCalledAFailure();
+    anAssignmentHasItsOwnAuthorAndStopsNoSave();
     aNoteThatIsLeftBehindIsShown();
     judgeAllStopsAtAListThatHasGrown();
     anErasureStopsAVerdictOnAClustersNumber();
@@ -95,6 +96,22 @@ class TwoAuditorsTest extends PageScenario {
     awaitPair("i");
     assertThat(browser.texts("#unsaved .notice")).isEmpty();
     assertThat(history(pair("h"))).containsExactly("duplicate");
+  }
+
+  private void anAssignmentHasItsOwnAuthorAndStopsNoSave() throws Exception {
+    cluster.call(colleague, "PUT assignments?run=1&cluster=" + numberOf("i"), "{'assignee':'bo'}");
+    browser.find("#pair-distinct").click();
+    browser.find("#pair-save").click();
+    browser.awaitText("#pair-verdict", "Saved by ada");
+    cluster.call(colleague, "PUT assignments?run=1&cluster=" + numberOf("i"), "{}");
+    browser.activate("#pair-verdict summary");
+    browser.find(".history div");
+    assertThat(browser.texts(".history div"))
+        .map(line -> line.substring(line.indexOf("run")))
+        .containsExactly(
+            "run 1 · bo · assigned to bo",
+            "run 1 · ada · distinct, for bo",
+            "run 1 · bo · no longer assigned");
   }
 
   private void aNoteThatIsLeftBehindIsShown() throws Exception {

@@ -8,7 +8,6 @@ import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.server.api.AuditedCluster;
-import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
@@ -65,7 +64,8 @@ class VerdictFormTest {
     browser.find("#pair-unsure").click();
     browser.find("#pair-replace").click();
     browser.find("#pair-save").click();
-    TestCluster.await("the warning goes", () -> browser.texts("#unsaved .notice").isEmpty());
+    browser.awaitText("#pair-verdict", "Saved by ada");
+    assertThat(browser.texts("#unsaved .notice")).isEmpty();
     assertThat(cluster.get("verdicts?run=1&cluster=2").at("/verdict/finding").asText())
         .isEqualTo("unsure");
   }

@@ -93,13 +93,17 @@ function byOffice(title, caption, figures) {
 }
 
 async function progressByOffice() {
-  /** @type {{offices: Record<string, {open: number, confirmed: number, fixed: number}>}} */
+  /** @type {{offices: Record<string, Record<string, number>>}} */
   const { offices } = await get("progress", source());
+  const states = ["open", "confirmed", "fixed"];
+  if (Object.values(offices).some((it) => it.pending > 0)) {
+    states.push("pending");
+  }
   const figures = Object.entries(offices).map(([office, it]) => ({
     office,
-    values: [it.open, it.confirmed, it.fixed],
+    values: states.map((state) => it[state]),
   }));
-  const key = ["open", "confirmed", "fixed"].map((name, at) => span(`key part-${at}`, name));
+  const key = states.map((name, at) => span(`key part-${at}`, name));
   return [byOffice("Findings by office", span("", ...key), figures)];
 }
 

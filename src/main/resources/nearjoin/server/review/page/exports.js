@@ -61,9 +61,14 @@ export function exportsView({ pairs, new_pairs, gone_pairs, base, kept_runs, int
     comparable &&
       !interim &&
       offer("Pairs that are gone, and why", size(gone_pairs), () => ({ content: "gone" })),
-    offer("Verdicts", "Those that apply to this run, with their notes", () => ({
-      content: "verdicts",
-    })),
+    offer(
+      "Verdicts",
+      `Those that apply to this run, with their notes${narrowed && `: ${narrowed}`}`,
+      () => ({
+        ...filters(),
+        content: "verdicts",
+      }),
+    ),
     el(
       "p",
       { className: "muted" },

@@ -51,6 +51,7 @@ export function filterBar(summary, me) {
     choice("Show", "show", "All clusters", [["new", "New or changed"]]),
     choice("Verdict", "verdict", "Any or none", [
       ["none", "Without a verdict"],
+      ["pending", "Not known yet"],
       ["duplicate", "Duplicate"],
       ["distinct", "Distinct"],
       ["unsure", "Unsure"],
@@ -80,7 +81,7 @@ export function describeFilters() {
     it.rule && `rule ${it.rule}`,
     it.show === "new" && "new or changed",
     (it.verdict === "none" || it.show === "unreviewed") && "without a verdict",
-    it.verdict !== "none" && it.verdict,
+    it.verdict !== "none" && (it.verdict === "pending" ? "verdict not known yet" : it.verdict),
     it.assignee && `assigned to ${it.assignee}`,
     it.office,
     it.kind,

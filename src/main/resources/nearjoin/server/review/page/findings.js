@@ -1,9 +1,9 @@
 /** Confirmed duplicates, as an office's list of records to correct, and those that it has fixed. */
 
-import { get } from "./api.js";
+import { get, poll } from "./api.js";
 import { incomplete } from "./banner.js";
 import { comparison } from "./comparison.js";
-import { div, el, eventually, fill, menu, pager, rowLink, span } from "./dom.js";
+import { div, el, eventually, fill, menu, notice, pager, rowLink, span } from "./dom.js";
 import { exportButton } from "./exports.js";
 import { counted, time } from "./format.js";
 import { linkTo, place, source } from "./place.js";
@@ -14,8 +14,16 @@ import { ruleBadge } from "./rules.js";
 const PAGE_SIZE = 12;
 const STATES = [
   ["", "To correct"],
+  ["reopened", "Back with the auditors"],
   ["fixed", "Fixed"],
 ];
+const MEANING = {
+  confirmed:
+    "Correct or delete the record where your office keeps it. The next run then closes this finding.",
+  reopened:
+    "These records still match, but one was edited, or their cluster gained or lost a record. An auditor must judge them again.",
+  fixed: "These records no longer match: one was corrected or deleted.",
+};
 
 /**
  * @param {Me} me
@@ -72,8 +80,32 @@ export function findingsView(me, allOffices) {
         format: "csv",
       })),
     ),
+    !state && !source().interim && reopenedNotice(office),
     eventually("panes", page.then(panes)),
   );
+}
+
+/**
+ * Findings that leave the list without being fixed must not go unnoticed.
+ *
+ * @param {string | undefined} office
+ */
+function reopenedNotice(office) {
+  const box = div("");
+  const href = linkTo({ state: "reopened", findings_from: undefined, finding: undefined });
+  poll("findings", { ...source(), state: "reopened", office, limit: 0 }).then(
+    ({ total }) =>
+      fill(
+        box,
+        total > 0 &&
+          notice(
+            `Not fixed, but back with the auditors: ${counted(total, "earlier finding")}. `,
+            el("a", { id: "reopened", href }, "Show"),
+          ),
+      ),
+    (error) => fill(box, notice(`Earlier findings cannot be listed now. ${error.message}`)),
+  );
+  return box;
 }
 
 /** @param {Page<Finding>} page */
@@ -100,6 +132,7 @@ function panes(page) {
       "section",
       { id: "findings", className: "card" },
       heading,
+      page.notice && notice(page.notice),
       ...rows,
       pager(page, PAGE_SIZE, "findings_from"),
     ),
@@ -136,14 +169,8 @@ function details(
         records > 2 && `, in a cluster of ${records}`,
       ),
       verdict.note && el("p", {}, `“${verdict.note}”`),
-      el(
-        "p",
-        { className: "muted" },
-        state === "fixed"
-          ? "These records no longer match: one was corrected or deleted."
-          : "Correct or delete the record where your office keeps it. The next run then closes this finding.",
-      ),
+      el("p", { className: "muted" }, MEANING[state]),
     ),
-    state !== "fixed" && eventually("card comparison", comparison(pair)),
+    state === "confirmed" && eventually("card comparison", comparison(pair)),
   );
 }

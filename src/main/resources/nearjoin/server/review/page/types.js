@@ -70,6 +70,7 @@
  * @property {T[]} items
  * @property {number} [previous_from]
  * @property {number} [next_from]
+ * @property {string} [notice]
  */
 
 /** @typedef {{finding: string, note: string, by: string, at: string, run: number}} Verdict */
@@ -80,7 +81,7 @@
 /**
  * @typedef {object} Finding
  * @property {string} [rule]
- * @property {"confirmed" | "fixed"} state
+ * @property {"confirmed" | "reopened" | "fixed"} state
  * @property {string} office
  * @property {string} id
  * @property {string} other_office

@@ -1,0 +1,124 @@
+package nearjoin.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.SideBySide;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The same filters mean the same in every list and export. */
+@SideBySide
+class FiltersTest {
+  private AuditedCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new AuditedCluster(folder, false);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aKindIsFoundInAnyLetterCaseAndAtAnyLength() throws Exception {
+    String longKind = "Assignment of mortgage, leases and rents with a power of attorney";
+    List<String> kinds = List.of("Straße", "STRASSE", longKind, longKind + " and more");
+    for (int at = 0; at < kinds.size(); at++) {
+      for (String office : List.of("a", "b")) {
+        cluster.put(office, "k" + at, kinds.get(at), "u# v# w# x# y# z#".replace("#", "" + at));
+      }
+    }
+    cluster.nodes.completeRun("a");
+
+    assertThat(rows("pairs?kind=strasse")).hasSize(2);
+    assertThat(cluster.get("clusters?kind=strasse").path("total").asInt()).isEqualTo(2);
+    assertThat(rows("pairs?kind=" + encoded(longKind.toUpperCase(Locale.ROOT)))).hasSize(1);
+    assertThat(cluster.get("summary").path("kinds"))
+        .hasSize(5)
+        .allSatisfy(kind -> assertThat(rows("pairs?kind=" + encoded(kind.asText()))).isNotEmpty());
+  }
+
+  /** Of the three deeds, those of a and c are identical, and b's scores 0.85 with each. */
+  @Test
+  void aClusterIsListedOnlyIfOnePairPassesAllFilters() throws Exception {
+    cluster.nodes.completeRun("a");
+    String limited = cluster.add(Credential.of("lim", Role.AUDITOR, List.of("b"), null));
+    for (String secret : List.of(cluster.secret, limited)) {
+      for (String office : List.of("", "&office=a", "&office=b")) {
+        for (String scores :
+            List.of("min_percent=95", "below_percent=90", "min_percent=90&below_percent=95")) {
+          String filters = "min_size=3&" + scores + office;
+          long pairs = cluster.send(secret, "GET pairs?" + filters, "").body().lines().count() - 1;
+          assertThat(cluster.call(secret, "GET clusters?" + filters, "").path("total").asLong())
+              .as(filters)
+              .isEqualTo(Math.min(1, pairs));
+        }
+      }
+    }
+    assertThat(cluster.send(limited, "GET exports", "").headers().firstValue("Content-Disposition"))
+        .hasValueSatisfying(name -> assertThat(name).contains("run-1-pairs-within-b.csv"));
+  }
+
+  @Test
+  void newAndGonePairsVerdictsAndFindingsTakeThemAll() throws Exception {
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", "{'finding':'duplicate'}");
+    assertThat(rows("pairs?only=new&verdict=none")).hasSize(1);
+    assertThat(rows("pairs?only=new&min_size=3&office=b")).hasSize(2);
+
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=2", "{'finding':'duplicate'}");
+    assertThat(rows("exports?content=verdicts")).hasSize(2);
+    assertThat(rows("exports?content=verdicts&office=d"))
+        .singleElement()
+        .asString()
+        .contains("007");
+    assertThat(rows("exports?content=findings&kind=deed")).hasSize(3);
+    assertThat(rows("exports?content=findings&max_size=2&office=a")).hasSize(1);
+
+    cluster.delete("d", "007");
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+    assertThat(rows("exports?content=gone&max_size=2")).hasSize(1);
+    assertThat(rows("pairs?only=gone&min_size=3")).hasSize(2);
+    cluster.assertRefused(
+        cluster.secret,
+        "GET exports?content=findings&state=fixed&min_size=3",
+        "",
+        400,
+        "no cluster");
+  }
+
+  @Test
+  void gonePairsAreFoundByAKindThatHasGoneWithThem() throws Exception {
+    cluster.delete("a", "d1");
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+    cluster.delete("d", "007");
+    cluster.nodes.completeRun("a");
+    assertThat(rows("pairs?only=gone&kind=owner")).hasSize(1);
+    assertThat(rows("exports?content=gone&kind=owner")).hasSize(1);
+    cluster.assertRefused(cluster.secret, "GET pairs?only=gone&kind=lease", "", 404, "lease");
+  }
+
+  private List<String> rows(String resource) throws Exception {
+    HttpResponse<String> answer = cluster.send(cluster.secret, "GET " + resource, "");
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+    return answer.body().lines().skip(1).toList();
+  }
+
+  private static String encoded(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
+  }
+}
