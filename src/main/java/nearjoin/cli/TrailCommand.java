@@ -1,13 +1,11 @@
 package nearjoin.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Patience;
@@ -24,9 +22,6 @@ import picocli.CommandLine.Option;
 /** Merges the audit trails of all nodes. */
 @Command(name = "trail", description = "List who changed the cluster, and who read which record.")
 final class TrailCommand extends ClusterCall {
-  private static final int NAMED_RECORDS = 4;
-  private static final String NO_ANSWER = "begun; it may have taken effect";
-
   @Option(names = "--since", paramLabel = "TIME", description = "How far back. Default: 30d.")
   Duration since = Duration.ofDays(30);
 
@@ -48,16 +43,14 @@ final class TrailCommand extends ClusterCall {
     if (office != null && !nodes.contains(office)) {
       terminal.progress("The cluster has no office '" + office + "' now.");
     }
-    Replies<List<JsonNode>> replies = Parallel.askEach(nodes, node -> entriesOf(client, node));
-    List<JsonNode> entries =
-        replies.answers().values().stream()
-            .flatMap(List::stream)
-            .sorted(Comparator.comparing(entry -> Instant.parse(entry.path("at").asText())))
-            .toList();
-    json.print(
-        terminal,
-        Json.object().putPOJO("entries", entries).putPOJO("not_asked", replies.failures().keySet()),
-        () -> table(entries).print(terminal));
+    Replies<Long> replies;
+    try (TrailOutput output = new TrailOutput(json.wanted)) {
+      replies = Parallel.askEach(nodes, node -> copyEntries(client, node, output));
+      output.print(terminal, replies.failures().keySet());
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED, "The trail cannot be sorted in the temporary folder: " + e, e);
+    }
     terminal.flush();
     if (!replies.failures().isEmpty()) {
       NearjoinException first = replies.failures().values().iterator().next();
@@ -68,7 +61,9 @@ final class TrailCommand extends ClusterCall {
     }
   }
 
-  private List<JsonNode> entriesOf(ClusterClient client, String node) throws InterruptedException {
+  /** Returns how many there were. */
+  private long copyEntries(ClusterClient client, String node, TrailOutput output)
+      throws InterruptedException {
     Target target =
         Target.of("trail")
             .with("since", Instant.now().minus(since))
@@ -77,44 +72,15 @@ final class TrailCommand extends ClusterCall {
             .with("id", id);
     Patience once = new Patience(Patience.DEFAULT.silence(), Duration.ZERO, _ -> {});
     try (InputStream lines = client.office(node).connection().with(once).stream(target)) {
-      List<ObjectNode> entries =
-          Json.MAPPER.readerFor(ObjectNode.class).<ObjectNode>readValues(lines).readAll();
-      return entries.stream().<JsonNode>map(entry -> entry.put("node", node)).toList();
+      MappingIterator<ObjectNode> entries =
+          Json.MAPPER.readerFor(ObjectNode.class).readValues(lines);
+      long count = 0;
+      for (; entries.hasNextValue(); count++) {
+        output.add(entries.nextValue().put("node", node));
+      }
+      return count;
     } catch (IOException e) {
       throw new NearjoinException(ErrorCode.UNREACHABLE, "The trail of " + node + " broke off.", e);
     }
-  }
-
-  private static Table table(List<JsonNode> entries) {
-    Table table = new Table("TIME", "NODE", "BY", "FROM", "WHAT");
-    for (JsonNode entry : entries) {
-      table.row(
-          entry.path("at").asText(),
-          entry.path("node").asText(),
-          entry.path("by").asText(),
-          entry.path("from").asText(),
-          entry.has("read")
-              ? "read " + records(entry.path("read"))
-              : "%s %s (%s)"
-                  .formatted(
-                      entry.path("call").asText(),
-                      entry.path("body"),
-                      entry.path("status").asText(NO_ANSWER)));
-    }
-    return table;
-  }
-
-  private static String records(JsonNode idsByOffice) {
-    List<String> names = new ArrayList<>();
-    idsByOffice.forEachEntry(
-        (home, ids) -> {
-          if (ids.isEmpty()) {
-            names.add("all records of " + home);
-          }
-          ids.forEach(each -> names.add(home + " " + each.asText()));
-        });
-    int others = names.size() - NAMED_RECORDS;
-    return String.join(", ", names.subList(0, Math.min(NAMED_RECORDS, names.size())))
-        + (others > 0 ? " and " + Units.count(others) + " more" : "");
   }
 }
