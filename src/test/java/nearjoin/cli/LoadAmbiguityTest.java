@@ -50,6 +50,10 @@ class LoadAmbiguityTest {
           csv   » pin,who,at¶1,Ann,Ely¶no,who,at¶2,Cy,Rye    » --id-column pin » csv:3: The row looks like a header
           csv   » May,¶id,who¶1,Ann¶June,¶id,who¶2,Cy        »                » csv:4: The row may be a title
           csv   » Parcel¶Parcel;who¶P1;Ann                   » --id-column parcel » may be a title above line 2
+          csv   » id,a¶1,5¶Ward 1 Total,5¶2,6                »                » csv:3: The row may be a total
+          csv   » who,paid¶Ann,5¶Bo,6¶,11                    » --row-numbers  » csv:4: The row may be a total
+          csv   » Sales,North¶who,paid¶Ann,5¶Bo,6            » --row-numbers  » Line 2 looks like a header
+          csv   » Parcel,Name¶P1,Ann¶P2,Bo                   » --columns id,who » Line 1 looks like a header
           csv   » Sales,May,¶who,at,paid¶Ann,Ely,5           » --row-numbers  » Line 1 may be the header, or a title
           csv   » Sales,2024-05-01¶who,paid¶Ann,5            » --row-numbers  » Line 1 may be the header, or a title
           csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5       » --row-numbers  » --delimiter

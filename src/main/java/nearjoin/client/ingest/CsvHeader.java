@@ -69,11 +69,11 @@ record CsvHeader(char delimiter, long line, List<String> names) {
   private static Optional<CsvHeader> choose(List<CsvHeader> rows, FileOptions options) {
     List<String> given = options.csv().columns();
     if (!given.isEmpty()) {
-      return new TableStart(rows).ofColumns(given);
+      return new TableStart(rows, options.csv().allRows()).ofColumns(given);
     }
     IdRule id = options.rows().id();
     if (id.numbersRows()) {
-      return new TableStart(rows).ofNumberedRows();
+      return new TableStart(rows, options.csv().allRows()).ofNumberedRows();
     }
     List<CsvHeader> naming =
         rows.stream()

@@ -15,8 +15,9 @@ final class Decoration {
           "(?iu)((grand )?totals?|grand sum|summe|gesamt|合計|總計|总计|(rows?|records?) ?count"
               + "|(total|number of) (rows|records))( ?:.*)?|(sum|count) ?:.*|[\\p{L} .]+:");
 
-  /** These are surnames too. */
-  private static final Pattern TOTAL_OR_NAME = Pattern.compile("(?i)sum|count");
+  /** These may be names too. */
+  private static final Pattern TOTAL_OR_NAME =
+      Pattern.compile("(?i)sum|count|(sub-?)?totals? .*|.* (sub-?)?totals?");
 
   private static final Pattern REMARK =
       Pattern.compile(
@@ -77,6 +78,10 @@ final class Decoration {
       return byId;
     }
     Kind byFirst = asTotal(first, cells, fullWidth && !hasNoId(cells));
+    if (id.isEmpty() && fullWidth && columns.key().isEmpty() && hasOnlyFigures(cells)) {
+      // Where rows are numbered, a total needs no label to pass for a record.
+      return Kind.UNCLEAR_IF_LAST;
+    }
     if (id.isEmpty()) {
       return !fullWidth && byFirst == Kind.UNCLEAR_IF_LAST ? Kind.FOOTER : byFirst;
     }
@@ -116,6 +121,10 @@ final class Decoration {
         : Kind.RECORD;
   }
 
+  private static boolean hasOnlyFigures(List<String> cells) {
+    return cells.stream().allMatch(cell -> cell.isEmpty() || isFigure(cell));
+  }
+
   private boolean hasNoId(List<String> cells) {
     return !columns.key().isEmpty() && columns.key().stream().map(cells::get).allMatch(""::equals);
   }
@@ -128,7 +137,7 @@ final class Decoration {
       return Kind.RECORD;
     }
     List<String> others = cells.stream().filter(it -> !it.isEmpty() && !it.equals(label)).toList();
-    boolean figuresOnly = others.stream().allMatch(Decoration::isFigure);
+    boolean figuresOnly = hasOnlyFigures(others);
     if (!total) {
       return !figuresOnly ? Kind.RECORD : couldBeRecord ? Kind.UNCLEAR : Kind.FOOTER;
     }

@@ -20,9 +20,15 @@ final class JsonOutlines implements Closeable {
    * @param list the first member that holds a list of objects or of rows
    * @param last whether nothing follows it
    */
-  record Outline(@Nullable String type, int members, @Nullable String list, boolean last) {
+  record Outline(
+      @Nullable String type,
+      int members,
+      boolean hasFeatures,
+      @Nullable String list,
+      boolean last) {
     boolean isCollection() {
-      return GeoJson.COLLECTION.equals(type) || (members == 1 && GeoJson.FEATURES.equals(list));
+      return (hasFeatures && GeoJson.COLLECTION.equals(type))
+          || (members == 1 && GeoJson.FEATURES.equals(list));
     }
   }
 
@@ -52,17 +58,19 @@ final class JsonOutlines implements Closeable {
     String list = null;
     String member = null;
     int members = 0;
+    boolean hasFeatures = false;
     for (JsonToken token = advance(); token != null && depth() > 0; token = advance()) {
       if (depth() == 1 && token == JsonToken.FIELD_NAME) {
         member = parser.currentName();
         members++;
+        hasFeatures |= member.equals(GeoJson.FEATURES);
       } else if (depth() == 1 && token == JsonToken.VALUE_STRING && "type".equals(member)) {
         type = parser.getText();
       } else if (list == null && beginsItem(token)) {
         list = member;
       }
     }
-    return new Outline(type, members, list, advance() == null);
+    return new Outline(type, members, hasFeatures, list, advance() == null);
   }
 
   @Override

@@ -19,7 +19,10 @@ final class TableStart {
   /** The file's first rows, as each delimiter cuts them. */
   private final Map<Character, List<CsvHeader>> readings;
 
-  TableStart(List<CsvHeader> rows) {
+  private final boolean allRows;
+
+  TableStart(List<CsvHeader> rows, boolean allRows) {
+    this.allRows = allRows;
     readings =
         rows.stream().collect(groupingBy(CsvHeader::delimiter, TreeMap::new, Collectors.toList()));
   }
@@ -37,6 +40,7 @@ final class TableStart {
         && rowsFitting(fitting.get(0)) == rowsFitting(fitting.get(1))) {
       throw twoDelimiters(fitting.get(0), fitting.get(1));
     }
+    fitting.stream().findFirst().ifPresent(this::requireRecordFirst);
     return fitting.stream().findFirst();
   }
 
@@ -57,6 +61,7 @@ final class TableStart {
       }
     }
     requireNoTitle(header);
+    requireRecordFirst(header);
     return Optional.of(header);
   }
 
@@ -86,6 +91,38 @@ final class TableStart {
                 .formatted(header.line(), row.line()));
       }
     }
+  }
+
+  /** A row without a digit, above a column that has one in every row, may be the real header. */
+  private void requireRecordFirst(CsvHeader header) {
+    List<CsvHeader> rows =
+        below(header).stream().filter(row -> row.names().size() == header.names().size()).toList();
+    if (allRows || rows.size() < 3) {
+      return;
+    }
+    List<String> first = rows.getFirst().names();
+    if (first.stream().anyMatch(TableStart::hasDigit)
+        || first.stream().allMatch(name -> Columns.isAmong(name, header.names()))) {
+      return;
+    }
+    for (int column = 0; column < first.size(); column++) {
+      int at = column;
+      if (!first.get(at).isEmpty()
+          && rows.stream().skip(1).allMatch(row -> hasDigit(row.names().get(at)))) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "Line %d looks like a header. If it is, %s; if it is a record, add --all-rows."
+                .formatted(
+                    rows.getFirst().line(),
+                    header.line() == 0
+                        ? "remove it or leave out --columns"
+                        : "remove the title above it"));
+      }
+    }
+  }
+
+  private static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
   }
 
   private long rowsFitting(CsvHeader header) {

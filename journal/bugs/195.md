@@ -1,0 +1,11 @@
+# 195. A null word with a comma dropped other values
+
+- **Found by:** a later tester of clients.
+- **How it showed:** `--null 0,00` dropped every `0`.
+- **Cause:** Lists were split at every comma, also in sync.json.
+- **Fix:** `\,` is a comma within an item. An element of a JSON list is one item. `--null` refuses a bare comma between digits.
+- **Cost:** `--null 0,9999` must be written as two options.
+- **Test:** `LoadAmbiguityTest`. Only the script covers sync.json. Not run on the old code.
+- **Script:** `clients2_null_word_with_comma_drops_other_values` exits 0.
+
+Status: fixed

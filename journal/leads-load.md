@@ -1,0 +1,11 @@
+# Leads about `load`
+
+| Lead | Outcome |
+|---|---|
+| A file that is swapped by renaming during a load skips the guards | A bug: [193](bugs/193.md) |
+| A batch that was given up lands late | A bug: [207](bugs/207.md) |
+| A last row with the id `SUM` is dropped as a footer | Part of [89](bugs/89.md). With words in it, it is a record; with only figures, it is refused |
+| A title that is just the id column's name is taken for the header | Refused now, like [95](bugs/95.md) |
+| A feature's id hides `properties.id` | Part of [105](bugs/105.md) |
+| A `.jsonl` line with an `id` and a list of records is saved as one record | Left. That format has one record a line, and records may hold lists |
+| Under `--row-numbers`, a JSON object keyed by ids is saved as one record | Left. It is valid as one record, and the summary says "1 record" |
