@@ -1,6 +1,7 @@
 package nearjoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +12,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.CountedKeys;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Violation;
 import nearjoin.join.postings.messages.JoinRoutes;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  */
 class CheckerBitesTest {
   private static final String KEPT = "broken promises: []";
+  private static final String FORCE = "java.nio.channels.FileChannel.force";
   private static final String STALE_OFFICE = Rig.OFFICES.getLast();
 
   @RegisterExtension final QuietLogs logs = new QuietLogs(true);
@@ -59,10 +63,13 @@ class CheckerBitesTest {
 
   @Test
   void withoutFsyncAPowerCutLosesAcknowledgedWrites() throws Exception {
-    Cut fsync = new Cut("nearjoin.records.store.LogWriter", "java.nio.channels.FileChannel.force");
+    Cut log = new Cut("nearjoin.records.store.LogWriter", FORCE);
+    Cut mark = new Cut("nearjoin.records.store.HighWaterMark", FORCE);
 
     assertThat(new PowerCut().call()).contains(KEPT);
-    assertThat(new Mutant(fsync).run(PowerCut.class)).contains("LOST_WRITE");
+    assertThat(new Mutant(log, mark).run(PowerCut.class)).contains("LOST_WRITE");
+    assertThatThrownBy(() -> new Mutant(log).run(PowerCut.class))
+        .hasMessageContaining("was acknowledged");
   }
 
   static final class OneNight implements Callable<String> {
@@ -118,11 +125,15 @@ class CheckerBitesTest {
     }
   }
 
-  /** The clean loss of all that is unsynced: the store would notice a torn one by itself. */
+  /**
+   * The clean loss of all that is unsynced, which only the checker can notice: the store would see
+   * a torn one, and the voters one of writes that they were told of.
+   */
   static final class PowerCut implements Callable<String> {
     @Override
     public String call() throws IOException, InterruptedException {
       try (Rig rig = new Rig(1)) {
+        rig.cluster.tamper(WithoutPositionReports::new);
         rig.cluster.startAll();
         rig.writeDay(400, 0);
         Rig.OFFICES.forEach(office -> rig.cluster.disk(office).keepNothingUnsynced());
@@ -136,6 +147,17 @@ class CheckerBitesTest {
 
   private static String verdict(Rig rig) {
     return "; broken promises: " + rig.violations().stream().map(Violation::kind).toList();
+  }
+
+  private record WithoutPositionReports(Transport inner) implements ForwardingTransport {
+    @Override
+    public byte[] call(String peer, Route route, byte[] request, Duration patience)
+        throws InterruptedException {
+      if (route.phase().equals("positions")) {
+        throw new NearjoinException(ErrorCode.UNREACHABLE, "The report was lost.");
+      }
+      return inner.call(peer, route, request, patience);
+    }
   }
 
   /** Changes the token order that one office receives. */

@@ -3,52 +3,89 @@ package nearjoin.records.store;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Decides whether one generation of a log may take another's place. A compacted log no longer holds
- * its early positions, so their hashes cannot show where it came from. Its lineage does: a random
- * number that a store logs with its first write, and that every compaction carries over.
+ * Compares the generation of a log that is kept with one that it would replace.
  *
- * @param sources the files that the kept generation is read from
+ * <p>Only a running hash proves that the other is an earlier state of the same history, and a
+ * compacted log no longer holds its early ones. An equal lineage proves less: it is a random number
+ * that a store logs with its first write, so every snapshot and backup of that store has it too,
+ * whatever was written on top of them.
  */
-record Ancestry(Log kept, List<Path> sources) {
-  /** Throws unless the other generation is an earlier state of the kept one's history. */
-  void requireSupersedes(Log other) {
-    long lineage = other.index().lineage();
-    boolean bothKnown =
-        lineage != LogIndex.NO_LINEAGE && kept.index().lineage() != LogIndex.NO_LINEAGE;
-    boolean related =
-        bothKnown
-            ? lineage == kept.index().lineage()
-            : holdsNothingToLose(other) || leadsHere(other);
-    if (!related) {
-      throw MirrorScan.diverged(
-          "nothing shows that generations %d and %d of the log in %s come from the same store"
-              .formatted(other.generation(), kept.generation(), kept.folders().paths()));
+final class Ancestry {
+  private final Log kept;
+  private final Log other;
+  private final Position end;
+  private boolean passesThroughEnd;
+  private boolean contradicts;
+
+  private Ancestry(Log kept, Log other) {
+    this.kept = kept;
+    this.other = other;
+    end = other.index().position();
+    passesThroughEnd = end.sequence() == 0;
+  }
+
+  /**
+   * Whether the kept log is proven to have taken every write that can be read in the other. Throws
+   * if it is proven not to have, or if nothing ties the two to one store.
+   *
+   * @param sources the files that the kept generation is read from
+   */
+  static boolean isProven(Log kept, List<Path> sources, Log other) {
+    Ancestry ancestry = new Ancestry(kept, other);
+    MirrorScan.walk(kept.folders(), sources, finding -> ancestry.compare(finding.frame()));
+    if (!ancestry.isSameStore()) {
+      throw ancestry.diverged("nothing shows that %s come from the same store");
+    }
+    if (!ancestry.passesThroughEnd && ancestry.isForked()) {
+      throw ancestry.diverged("%s hold different writes");
+    }
+    return ancestry.passesThroughEnd;
+  }
+
+  private void compare(Frame frame) {
+    if (frame.kind() == Frame.BLOCK) {
+      Block block = Block.decode(frame);
+      passesThroughEnd |= block.end().equals(end);
+      contradicts |= block.entries().stream().anyMatch(this::isMissingFromOther);
     }
   }
 
-  /** A backup is only read, and a compaction without its horizon was never put in use. */
-  private static boolean holdsNothingToLose(Log log) {
-    return log.index().position().sequence() == 0
-        || log.files().stream().noneMatch(Files::exists)
-        || (log.generation() > 0 && log.index().horizon().equals(Positions.START));
+  private boolean isMissingFromOther(Block.Entry entry) {
+    return entry.makesVersion()
+        && entry.sequence() <= end.sequence()
+        && !kept.index().hasDied(entry.sequence(), end.sequence())
+        && !other.index().isLive(entry);
   }
 
-  /** For a log of release 0.3.0 or earlier, which has no lineage. */
-  private boolean leadsHere(Log other) {
-    Position end = other.index().position();
-    AtomicBoolean found = new AtomicBoolean();
-    MirrorScan.walk(
-        kept.folders(),
-        sources,
-        finding -> {
-          Frame frame = finding.frame();
-          if (frame.kind() == Frame.BLOCK && Block.decode(frame).end().equals(end)) {
-            found.set(true);
-          }
-        });
-    return found.get();
+  /** A log of release 0.3.0 or earlier has no lineage. */
+  private boolean isSameStore() {
+    long lineage = other.index().lineage();
+    if (lineage == LogIndex.NO_LINEAGE || kept.index().lineage() == LogIndex.NO_LINEAGE) {
+      return passesThroughEnd || isOnlyABackup() || mayEndBeforeItsHorizon();
+    }
+    return lineage == kept.index().lineage();
+  }
+
+  private boolean isOnlyABackup() {
+    return other.files().stream().noneMatch(Files::exists);
+  }
+
+  private boolean isForked() {
+    return !mayEndBeforeItsHorizon()
+        && (contradicts || !Positions.precedes(end, kept.index().horizon()));
+  }
+
+  /** Then its last position is made up, and it lacks versions that were live there. */
+  private boolean mayEndBeforeItsHorizon() {
+    return other.generation() > 0 && other.index().horizon().equals(Positions.START);
+  }
+
+  private RuntimeException diverged(String finding) {
+    String logs =
+        "generations %d and %d of the log in %s"
+            .formatted(other.generation(), kept.generation(), kept.folders().paths());
+    return MirrorScan.diverged(finding.replace("%s", logs));
   }
 }

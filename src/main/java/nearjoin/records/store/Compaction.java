@@ -1,6 +1,5 @@
 package nearjoin.records.store;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -15,9 +14,6 @@ import nearjoin.records.tokens.Fields;
 final class Compaction implements AutoCloseable {
   /** Waiting for one version in sixteen to be droppable bounds both the waste and the rewriting. */
   private static final int WORTHWHILE_ONE_IN = 16;
-
-  /** In a quiet office that could take for ever, and a deleted record must not stay so long. */
-  private static final Duration LONGEST_WAIT = Duration.ofDays(30);
 
   /** Syncing in steps keeps a commit's own sync from waiting behind a gigabyte. */
   private static final long SYNC_EVERY_BYTES = 4 << 20;
@@ -46,7 +42,7 @@ final class Compaction implements AutoCloseable {
     long droppable = log.index().deathsUpTo(horizon.sequence());
     return droppable > 0
         && (droppable * WORTHWHILE_ONE_IN >= log.index().versionCount()
-            || log.begunAt().plus(LONGEST_WAIT).isBefore(now));
+            || new OverdueClock(log.folders()).isUpAt(now));
   }
 
   void copyLiveAt(Position horizon) {

@@ -13,8 +13,8 @@ import nearjoin.common.disk.FileFormat;
  * A note, beside each log, of a position that was synced. Unreadable bytes before it are damage;
  * after it they are a torn write that nobody was told of.
  *
- * <p>It is overwritten after each commit but not synced, which would double a write's wait. So it
- * may lag after a power cut, but never leads. It is one frame, smaller than a disk's sector.
+ * <p>It is overwritten and synced after the log, so it never leads, and before the acknowledgement,
+ * so it never lags. It is one frame, smaller than a disk's sector.
  */
 record HighWaterMark(Path file, Position position) {
   private static final FileFormat FORMAT = new FileFormat("record mark", 1);
@@ -38,15 +38,20 @@ record HighWaterMark(Path file, Position position) {
     return marks;
   }
 
-  static void note(StoreFolders folders, Position synced) {
+  /** Syncs each file. One that is new still needs its folder synced. */
+  static void note(StoreFolders folders, List<Path> files, Position synced) {
     byte[] body = synced.write(new ByteWriter().raw(FORMAT.header())).toBytes();
     Frame frame = Frame.of(0, Frame.MARK, body);
-    folders.edit(folders.marks(), channel -> frame.write(channel, 0));
+    folders.edit(
+        files,
+        channel -> {
+          frame.write(channel, 0);
+          channel.force(false);
+        });
   }
 
   static void noteDurably(StoreFolders folders, Position synced) {
-    note(folders, synced);
-    folders.edit(folders.marks(), channel -> channel.force(false));
+    note(folders, folders.marks(), synced);
     folders.syncFolders();
   }
 }

@@ -1,27 +1,12 @@
 package nearjoin.records.store;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Instant;
 import java.util.List;
-import nearjoin.common.disk.DiskErrors;
 
 /** One generation of an office's log: its copies on disk, and its index. */
 record Log(StoreFolders folders, long generation, LogIndex index) {
   List<Path> files() {
     return folders.logs(generation);
-  }
-
-  /** When this generation was written first. */
-  Instant begunAt() {
-    Path file = files().getFirst();
-    try {
-      return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toInstant();
-    } catch (IOException e) {
-      throw DiskErrors.cannotRead(file, e);
-    }
   }
 
   /**

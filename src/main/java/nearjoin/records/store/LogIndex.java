@@ -102,6 +102,10 @@ final class LogIndex {
     return liveIds.candidates(IdTable.hash(id));
   }
 
+  synchronized boolean isLive(Block.Entry put) {
+    return LongStream.of(liveIds.candidates(put.idHash())).anyMatch(it -> it == put.sequence());
+  }
+
   synchronized long[] deadCandidatesFor(String id) {
     return diedAfter(0, id).toArray();
   }

@@ -83,8 +83,8 @@ final class LogWriter implements AutoCloseable {
     owed = null;
     if (!frames.isEmpty()) {
       lastFailure = null;
+      markEverywhere();
     }
-    attempt(() -> HighWaterMark.note(folders, log.index().position()));
   }
 
   /** Replaces the log by the synced pending files, which hold all that it holds. */
@@ -127,12 +127,21 @@ final class LogWriter implements AutoCloseable {
     if (frames.isEmpty()) {
       return;
     }
-    List<Path> files = log.files();
-    StoreFolders.Action<Path> append = file -> append(file, frames);
+    sideBySide(log.files(), files -> StoreFolders.change(files, file -> append(file, frames)));
+  }
+
+  /** The write is saved by now, so a disk that refuses its mark cannot fail it. */
+  private void markEverywhere() {
+    Position synced = log.index().position();
+    sideBySide(folders.marks(), files -> attempt(() -> HighWaterMark.note(folders, files, synced)));
+  }
+
+  /** Works on the store's file and on the mirror's at once. */
+  private void sideBySide(List<Path> files, Consumer<List<Path>> work) {
     CompletableFuture<?> mirror =
-        mirrorThread.start(() -> StoreFolders.change(files.subList(1, files.size()), append));
+        mirrorThread.start(() -> work.accept(files.subList(1, files.size())));
     try {
-      StoreFolders.change(files.subList(0, 1), append);
+      work.accept(files.subList(0, 1));
     } finally {
       Worker.await(mirror);
     }

@@ -1,5 +1,7 @@
 package nearjoin.records.store;
 
+import static java.lang.System.Logger.Level.WARNING;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +18,8 @@ import nearjoin.common.error.NearjoinException;
  * trusted is left exactly as it was found.
  */
 final class Recovery {
+  private static final System.Logger LOGGER = System.getLogger(Recovery.class.getName());
+
   private final StoreFolders folders;
   private final Log log;
   private final List<Path> sources;
@@ -23,14 +27,17 @@ final class Recovery {
   private final List<HighWaterMark> unreached;
   private final Set<Path> incomplete = new HashSet<>();
 
+  /** The logs of other generations that may hold writes which this one has never taken. */
+  private final List<Path> unproven = new ArrayList<>();
+
   /** A copy of a log, outside the folders, that may fill their gaps. It is only read. */
   record Spare(long generation, Path file, HighWaterMark mark) {}
 
   /**
    * Picks the generation that reads furthest. A crash in mid-swap leaves two, and the newer may be
    * on one disk only, and damaged. On a tie the newer wins, which may lack erased text, but only at
-   * the very same position: it may have been cut before its horizon block. Throws unless the winner
-   * may take the place of the others.
+   * the very same position: it may have been cut before its horizon block. Throws if another
+   * generation is seen to belong to another history.
    */
   static Recovery survey(StoreFolders folders, List<Spare> spares) {
     List<Recovery> generations =
@@ -43,10 +50,9 @@ final class Recovery {
         generations.stream()
             .reduce((older, newer) -> newer.reaches(older) ? newer : older)
             .orElseGet(() -> new Recovery(folders, 0, spares));
-    Ancestry ancestry = new Ancestry(best.log, best.sources);
     generations.stream()
         .filter(other -> other.log.generation() != best.log.generation())
-        .forEach(other -> ancestry.requireSupersedes(other.log));
+        .forEach(other -> best.compareWith(other.log));
     return best;
   }
 
@@ -83,12 +89,32 @@ final class Recovery {
     return this;
   }
 
+  /** Throws if a repair would set a log aside whose acknowledged writes may be in no other. */
+  Recovery requireNothingGivenUp() {
+    List<Path> doubtful = unproven.stream().filter(file -> !hasReachedMarkBeside(file)).toList();
+    if (!doubtful.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.DAMAGED,
+          ("%s may hold acknowledged writes that would be lost: the newer log has been compacted,"
+                  + " and no longer shows whether it took them. Nothing was changed. Use --salvage,"
+                  + " which sets the old files aside.")
+              .formatted(doubtful));
+    }
+    return this;
+  }
+
+  /** Says that the caller has kept a copy of every log. */
+  void noteAllSetAside() {
+    unproven.clear();
+  }
+
   /** The logs that lack something which another copy has. */
   Set<Path> incomplete() {
     return incomplete;
   }
 
   Log repair() {
+    setUnprovenAside();
     // A killed process may have left frames unsynced, and a mark must never lead. Marks go before
     // the copying, so that a half-filled copy cannot pass for a whole one.
     folders.edit(log.files().stream().filter(Files::exists).toList(), file -> file.force(false));
@@ -99,12 +125,46 @@ final class Recovery {
     folders.edit(log.files(), file -> file.truncate(log.index().lengthBytes()).force(false));
     folders.syncFolders();
     folders.delete(folders.pendingLogs());
+    folders.delete(List.of(folders.unpackedBackup()));
+    new SetAsideFolders(folders).deleteUnfinished();
     for (long generation : folders.generations()) {
       if (generation != log.generation()) {
         folders.delete(folders.logs(generation));
       }
     }
+    // A power cut must not bring back text that an erasure will report as gone.
+    folders.syncFolders();
     return log;
+  }
+
+  /** Bytes that cannot be read are judged by the mark beside them. */
+  private void compareWith(Log other) {
+    List<Path> files = other.files().stream().filter(Files::exists).toList();
+    boolean proven = Ancestry.isProven(log, sources, other);
+    for (Path file : files) {
+      boolean readToItsEnd = file.toFile().length() <= other.index().lengthBytes();
+      if (!proven || !(readToItsEnd || hasReachedMarkBeside(file))) {
+        unproven.add(file);
+      }
+    }
+  }
+
+  private boolean hasReachedMarkBeside(Path file) {
+    return marks.stream()
+        .anyMatch(it -> it.file().equals(StoreFolders.markBeside(file)) && !unreached.contains(it));
+  }
+
+  private void setUnprovenAside() {
+    List<Path> files =
+        Stream.concat(unproven.stream(), unproven.stream().map(StoreFolders::markBeside))
+            .distinct()
+            .toList();
+    for (Path folder : new SetAsideFolders(folders).copy(files)) {
+      LOGGER.log(
+          WARNING,
+          "Nothing shows that the records hold every write of an older log. It is kept in "
+              + folder);
+    }
   }
 
   private void readCopies() {

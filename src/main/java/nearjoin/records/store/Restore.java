@@ -2,11 +2,7 @@ package nearjoin.records.store;
 
 import java.io.IOException;
 import java.nio.channels.Channels;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import nearjoin.common.disk.Disk;
@@ -21,9 +17,6 @@ import nearjoin.common.identity.Stamp;
  * the store, it keeps in a folder {@code set-aside-*} there.
  */
 public final class Restore {
-  private static final DateTimeFormatter MOMENT =
-      DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HHmmss.SSS'Z-'").withZone(ZoneOffset.UTC);
-
   /** How to treat what the store and its mirror still hold. */
   public enum Mode {
     /** The backup is one more copy: it fills gaps, and later writes stay. Refuses any loss. */
@@ -54,11 +47,10 @@ public final class Restore {
   /** Returns the position that the store has afterwards. */
   public Position from(Path backupFile, Mode mode) {
     try (FolderLock _ = new FolderLock(folders)) {
-      List<Path> unpacked = List.of(folders.paths().getFirst().resolve("backup.unpacked"));
       try {
-        return recover(List.of(unpack(backupFile, unpacked.getFirst())), mode);
+        return recover(List.of(unpack(backupFile, folders.unpackedBackup())), mode);
       } finally {
-        folders.delete(unpacked);
+        folders.delete(List.of(folders.unpackedBackup()));
       }
     }
   }
@@ -83,15 +75,20 @@ public final class Restore {
     Recovery recovery = Recovery.survey(folders, spares);
     if (mode == Mode.SALVAGE) {
       setAside();
+      recovery.noteAllSetAside();
     } else {
-      recovery.requireAcknowledged();
+      recovery.requireAcknowledged().requireNothingGivenUp();
     }
-    Position position = recovery.repair().index().position();
+    Log log = recovery.repair();
+    if (mode == Mode.SALVAGE) {
+      CompressionLibrary.load(folders.paths().getFirst());
+      ErasedVersions.deleteLiveOnes(log);
+    }
     if (adopts) {
       folders.delete(folders.stamps());
     }
     folders.claim();
-    return position;
+    return log.index().position();
   }
 
   private Recovery.Spare unpack(Path backupFile, Path target) {
@@ -110,32 +107,11 @@ public final class Restore {
     }
   }
 
-  /** Copies the logs and marks durably, and returns the originals. The names sort by time. */
+  /** Copies the logs and marks durably, and returns the originals. */
   private List<Path> setAside() {
     List<Path> files = new ArrayList<>(folders.marks());
     folders.generations().forEach(generation -> files.addAll(folders.logs(generation)));
-    files.removeIf(file -> !Files.exists(file));
-    String name = "set-aside-" + MOMENT.format(Instant.now());
-    StoreFolders.change(
-        folders.paths(),
-        folder ->
-            copyAside(folder, name, files.stream().filter(file -> isIn(folder, file)).toList()));
+    var _ = new SetAsideFolders(folders).copy(files);
     return files;
-  }
-
-  private void copyAside(Path folder, String name, List<Path> files) throws IOException {
-    if (!files.isEmpty()) {
-      Path aside = Files.createTempDirectory(folder, name);
-      for (Path file : files) {
-        Path copy = Files.copy(file, aside.resolve(file.getFileName()));
-        folders.edit(List.of(copy), channel -> channel.force(false));
-      }
-      folders.disk().syncFolder(aside);
-      folders.disk().syncFolder(folder);
-    }
-  }
-
-  private static boolean isIn(Path folder, Path file) {
-    return folder.equals(file.getParent());
   }
 }

@@ -24,6 +24,7 @@ final class Retention implements AutoCloseable {
           boolean worthwhile = !closed && Compaction.isWorthwhile(writer.log(), horizon, now);
           if (worthwhile) {
             rewrite(UnaryOperator.identity(), compaction -> compaction.copyLiveAt(horizon));
+            new OverdueClock(writer.log().folders()).stop();
           }
           return worthwhile;
         });

@@ -28,6 +28,7 @@ import nearjoin.common.identity.Stamp;
  * @param paths the store's folder, then the mirror's if there is one
  */
 record StoreFolders(Disk disk, Stamp stamp, List<Path> paths) {
+  private static final String MARK_NAME = "acknowledged";
   private static final String LOG_GLOB = "records-*.log";
   private static final Pattern LOG_NAME = Pattern.compile("records-([0-9]{1,18})\\.log");
 
@@ -77,8 +78,21 @@ record StoreFolders(Disk disk, Stamp stamp, List<Path> paths) {
     return named("records" + SealedFile.PENDING_SUFFIX);
   }
 
+  /** Where a restore keeps the backup's log while it works. */
+  Path unpackedBackup() {
+    return paths.getFirst().resolve("backup.unpacked");
+  }
+
+  Path overdueClock() {
+    return paths.getFirst().resolve("droppable-since");
+  }
+
   List<Path> marks() {
-    return named("acknowledged");
+    return named(MARK_NAME);
+  }
+
+  static Path markBeside(Path log) {
+    return log.resolveSibling(MARK_NAME);
   }
 
   List<Path> locks() {

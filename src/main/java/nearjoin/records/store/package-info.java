@@ -30,6 +30,7 @@
  *
  * <p>Each folder and backup names its cluster and office. A log also holds a random
  * <em>lineage</em>, so that a compacted log replaces an older one only if both come from the same
- * store.
+ * store. The older one is deleted only if its {@link nearjoin.records.store.Ancestry} is proven,
+ * and is otherwise set aside.
  */
 package nearjoin.records.store;

@@ -10,6 +10,7 @@ import static nearjoin.records.store.StoreFixture.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,13 +115,33 @@ class ErasureTest {
   }
 
   @Test
-  void aFewDeadVersionsGoOnceTheLogIsOld() {
+  void aSalvageThatCutsTheDeletionOffLeavesNoRecordWithoutAnId() throws IOException {
+    try (RecordStore store = fixture.open()) {
+      erase(store, PERSON);
+    }
+    for (Path folder : fixture.folders()) {
+      StoreFixture.flipByte(logIn(folder), Files.size(logIn(folder)) - 1);
+    }
+    Position salvaged = fixture.restore().withoutBackup(Restore.Mode.SALVAGE);
+    assertThat(salvaged.records()).isEqualTo(1500);
+    try (RecordStore store = fixture.open()) {
+      assertThat(scan(store.at(salvaged))).hasSize(1500);
+      assertThat(store.retainFrom(salvaged)).isTrue();
+    }
+  }
+
+  @Test
+  void aFewDeadVersionsGoAfterThirtyDaysThoughAnErasureMakesANewFile() {
+    Instant monthAgo = Instant.now().minus(Duration.ofDays(31));
     try (RecordStore store = fixture.open()) {
       store.retainFrom(store.position());
-      store.write(List.of(Change.delete(PERSON)));
+      store.write(List.of(Change.delete("id1")));
+      assertThat(store.retainFrom(store.position(), monthAgo)).isFalse();
+      erase(store, PERSON);
+      assertThat(store.retainFrom(store.position())).isTrue();
+
+      store.write(List.of(Change.delete("id2")));
       assertThat(store.retainFrom(store.position())).isFalse();
-      assertThat(store.retainFrom(store.position(), Instant.now().plus(Duration.ofDays(31))))
-          .isTrue();
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
@@ -78,6 +79,20 @@ class RecoveryTest {
         assertThat(logIn(fixture.store())).hasBinaryContent(damaged);
       }
     }
+  }
+
+  @Test
+  void afterAPowerCutDamageToTheLastWriteOfBothCopiesIsNotTakenForATornOne() throws IOException {
+    FaultyDisk disk = new FaultyDisk(1);
+    disk.keepNothingUnsynced();
+    try (RecordStore store = fixture.open(disk)) {
+      store.write(puts(6, 7, "last"));
+      disk.crash();
+    }
+    for (Path folder : fixture.folders()) {
+      flipByte(logIn(folder), Files.size(logIn(folder)) - 1);
+    }
+    assertFails(ErrorCode.DAMAGED, "write 7 was acknowledged", fixture::open);
   }
 
   @Test

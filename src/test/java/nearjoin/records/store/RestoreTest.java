@@ -15,10 +15,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.identity.Stamps;
 import nearjoin.records.store.Restore.Mode;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +104,44 @@ class RestoreTest {
   }
 
   @Test
+  void whereverARestoreBreaksOffTheFirstFolderUndoesItAndAStartLeavesNoOtherCopy()
+      throws IOException {
+    StoreFixture trial = StoreFixture.in(root.resolve("trial"));
+    boolean crashed = true;
+    for (int operations = 0; crashed; operations++) {
+      StoreFixture.copy(fixture.store(), trial.store());
+      StoreFixture.copy(fixture.mirror(), trial.mirror());
+      FaultyDisk disk = new FaultyDisk(operations);
+      disk.crashAfter(operations);
+      try {
+        new Restore(disk, StoreFixture.STAMP, trial.folders()).from(file, Mode.REPLACE);
+      } catch (NearjoinException _) {
+        assertThat(disk.hasCrashed()).isTrue();
+      }
+      crashed = disk.hasCrashed();
+      for (Path folder : trial.folders()) {
+        for (Path aside : StoreFixture.setAsideIn(folder)) {
+          assertThat(logIn(aside)).hasSameBinaryContentAs(logIn(fixture.store()));
+        }
+      }
+      try {
+        trial.open().close();
+      } catch (NearjoinException e) {
+        assertThat(e.code()).isEqualTo(ErrorCode.DAMAGED);
+        trial.restore().from(file, Mode.REPLACE);
+      }
+      for (Path folder : trial.folders()) {
+        assertThat(folder.toFile().list())
+            .allMatch(
+                name ->
+                    name.matches(
+                        "set-aside-.*|records-0+.log|records.lock|acknowledged|"
+                            + FolderStamp.FILE_NAME));
+      }
+    }
+  }
+
+  @Test
   void aRunningStoreCannotBeRestored() {
     try (RecordStore _ = fixture.open()) {
       assertFails(ErrorCode.NOT_ALLOWED, "in use", () -> fixture.restore().from(file, Mode.MERGE));
@@ -130,9 +170,7 @@ class RestoreTest {
   }
 
   private Path setAside() throws IOException {
-    try (Stream<Path> files = Files.list(fixture.store())) {
-      return files.filter(Files::isDirectory).findFirst().orElseThrow();
-    }
+    return StoreFixture.setAsideIn(fixture.store()).getFirst();
   }
 
   private void damageBoth(long offset) throws IOException {

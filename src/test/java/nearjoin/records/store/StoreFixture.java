@@ -85,6 +85,16 @@ record StoreFixture(Path store, Path mirror) {
     }
   }
 
+  /** Oldest first. */
+  static List<Path> setAsideIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .filter(it -> it.getFileName().toString().startsWith("set-aside-"))
+          .sorted()
+          .toList();
+    }
+  }
+
   static void flipByte(Path file, long offset) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[(int) offset] ^= 0x10;
@@ -95,7 +105,7 @@ record StoreFixture(Path store, Path mirror) {
     Folders.delete(to);
     Files.createDirectories(to);
     try (Stream<Path> files = Files.list(from)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
         Files.copy(file, to.resolve(file.getFileName()));
       }
     }

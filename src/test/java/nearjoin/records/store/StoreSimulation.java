@@ -163,7 +163,7 @@ final class StoreSimulation {
   private void damageFiles(Path folder) throws IOException {
     for (String name : Arrays.stream(folder.toFile().list()).sorted().toList()) {
       Path file = folder.resolve(name);
-      if (Files.size(file) > 0) {
+      if (Files.isRegularFile(file) && Files.size(file) > 0) {
         StoreFixture.flipByte(file, random.nextLong(Files.size(file)));
       }
     }
