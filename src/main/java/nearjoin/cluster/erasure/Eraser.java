@@ -28,7 +28,7 @@ public final class Eraser {
   /**
    * Registers the voter's routes.
    *
-   * @param folders those of its results and verdicts
+   * @param folders those in which this node may set files aside
    */
   public Eraser(
       StoreContext context,
@@ -50,9 +50,7 @@ public final class Eraser {
               Retry.within(context.timing(), () -> sweep(coordinator, folders));
           // Notes pass through the run log on their way into files.
           context.log().dropEntriesUpTo(context.log().applied());
-          return context.log().read(VerdictStore::hasVerdicts)
-              ? old.and(context.log().setAside())
-              : old;
+          return old;
         });
   }
 

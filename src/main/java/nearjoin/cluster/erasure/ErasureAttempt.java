@@ -17,6 +17,7 @@ import nearjoin.cluster.erasure.ErasureCalls.SetAside;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.ResultReplacement;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultEraser;
@@ -27,7 +28,9 @@ import nearjoin.cluster.verdicts.RunSubjects;
 import nearjoin.cluster.verdicts.Subject;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
 
 /**
  * One try at an erasure. The order of its steps keeps runs exact wherever it breaks off:
@@ -66,11 +69,12 @@ final class ErasureAttempt {
   }
 
   ErasureReceipt run(String by) throws InterruptedException {
-    var _ = context.log().readConfirmed(state -> state.roster().member(name.office()));
+    boolean retired = context.log().readConfirmed(this::isRetired);
     try {
-      Optional<Deletion> deletion = askOffice(ErasureCalls.DELETE, name.id());
-      if (deletion.isPresent() && (deletion.get().versions() > 0 || isKnownToVoters())) {
-        erase(deletion.get(), by);
+      if (retired) {
+        eraseOfRetired(by);
+      } else {
+        eraseOfMember(by);
       }
     } catch (NearjoinException e) {
       note(context.self(), "The erasure broke off here. " + e.getMessage());
@@ -86,7 +90,77 @@ final class ErasureAttempt {
         notReached);
   }
 
-  /** An id that nobody knows, such as a mistyped one, costs no run and no bytes. */
+  /** Throws for an office that the cluster has never had. */
+  private boolean isRetired(LogState state) {
+    if (state.position(name.office()).isEmpty()) {
+      var _ = state.roster().member(name.office());
+    }
+    return !state.roster().hasMember(name.office());
+  }
+
+  private void eraseOfMember(String by) throws InterruptedException {
+    Deletion deletion = askOffice(ErasureCalls.DELETE, name.id()).orElse(null);
+    if (deletion == null || (deletion.versions() == 0 && !mayBeKnown(Set.of(name.office())))) {
+      return;
+    }
+    long lastRun = begin();
+    Optional<SetAside> erased = askOffice(ErasureCalls.ERASE, deletion);
+    if (erased.isPresent()) {
+      versions = deletion.versions();
+      note(name.office(), erased.get());
+      eraseElsewhere(lastRun, by);
+    }
+  }
+
+  private void eraseOfRetired(String by) throws InterruptedException {
+    if (mayBeKnown(Set.of())) {
+      requireLeftOutOfLatestRun();
+      long lastRun = begin();
+      requireLeftOutOfLatestRun();
+      eraseElsewhere(lastRun, by);
+    }
+    note(name.office(), "It is retired, so only you can delete its store, mirror and work folder.");
+  }
+
+  /**
+   * A retired office keeps its working files. If it came back, the next run would take its records
+   * from the latest result, and miss the pairs that were erased there.
+   */
+  private void requireLeftOutOfLatestRun() {
+    if (context.log().read(this::latestCutoff).isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "The latest run still covers the retired office. Complete another with 'nearjoin run'.");
+    }
+  }
+
+  private Optional<Position> latestCutoff(LogState state) {
+    return state.runs().latestComplete().map(run -> run.cutoffs().get(name.office()));
+  }
+
+  /**
+   * An id that nobody knows, such as a mistyped one, costs no run and no bytes. But a record that
+   * an office has lost or set aside may have reached the owners, and a node of release 0.4.0 names
+   * its old files only in a whole erasure.
+   */
+  private boolean mayBeKnown(Set<String> office) throws InterruptedException {
+    if (isKnownToVoters()
+        || context.log().read(this::hasLostRecordsSinceLastRun)
+        || context.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
+      return true;
+    }
+    Set<String> nodes = new TreeSet<>(context.voters());
+    nodes.addAll(office);
+    Map<String, SetAside> old = ask(nodes, ErasureCalls.OLD_FILES, Call.Nothing.NOTHING);
+    old.forEach(this::note);
+    return old.containsKey(name.office()) && !old.get(name.office()).folders().isEmpty();
+  }
+
+  private boolean hasLostRecordsSinceLastRun(LogState state) {
+    int read = latestCutoff(state).map(Position::incarnation).orElse(0);
+    return state.position(name.office()).filter(now -> now.incarnation() > read).isPresent();
+  }
+
   private boolean isKnownToVoters() throws InterruptedException {
     List<RunSubjects> kept = keptRuns();
     return openErasure().isPresent()
@@ -101,15 +175,13 @@ final class ErasureAttempt {
         || notes.knows(name, kept);
   }
 
-  private void erase(Deletion deletion, String by) throws InterruptedException {
+  /** Returns the last run that may have the record. */
+  private long begin() throws InterruptedException {
     submitFailingRuns(new Entry.BeginErasure(name.office(), name.id(), clock.millis()));
-    long lastRun = openErasure().orElse(0L);
-    Optional<SetAside> erased = askOffice(ErasureCalls.ERASE, deletion);
-    if (erased.isEmpty()) {
-      return;
-    }
-    versions = deletion.versions();
-    note(name.office(), erased.get());
+    return openErasure().orElse(0L);
+  }
+
+  private void eraseElsewhere(long lastRun, String by) throws InterruptedException {
     var _ = ask(context.log().read(ErasureAttempt::joinNodes), ErasureCalls.FORGET, name.office());
     List<RunSubjects> withTheRecord = keptRuns();
     noteUnreadable(withTheRecord, lastRun);

@@ -31,6 +31,10 @@ public final class ErasureCalls {
   /** Has a voter delete the files that the run log, from this index on, no longer names. */
   static final Call<Long, SetAside> SWEEP = new Call<>(19, PHASE, Long.class, SetAside.class);
 
+  /** Asks a node for its old files, and changes nothing. From the second cluster version on. */
+  public static final Call<Nothing, SetAside> OLD_FILES =
+      new Call<>(166, PHASE, Nothing.class, SetAside.class);
+
   private ErasureCalls() {}
 
   /**
@@ -46,15 +50,12 @@ public final class ErasureCalls {
 
   /** Folders of old files that only an operator may delete, and that may hold the record. */
   public record SetAside(@JsonProperty("folders") List<String> folders) {
-    SetAside and(List<Path> more) {
-      return new SetAside(
-          Stream.concat(folders.stream(), more.stream().map(Path::toString)).toList());
-    }
+    private static final String NAMES = "{set-aside*,run-log.*-*}";
 
     public static SetAside in(Path... parents) {
       List<String> found = new ArrayList<>();
       for (Path parent : Stream.of(parents).filter(Files::isDirectory).toList()) {
-        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, "set-aside*")) {
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, NAMES)) {
           folders.forEach(folder -> found.add(folder.toString()));
         } catch (IOException e) {
           throw DiskErrors.cannotRead(parent, e);

@@ -21,6 +21,7 @@ record ErasureRpcHandlers(NodeContext context, RecordStore store, WriteGate gate
     ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id));
     ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));
     ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
+    ErasureCalls.OLD_FILES.serve(voters, (_, _) -> SetAside.in(context.foldersWithOldFiles()));
   }
 
   private Deletion delete(String id) throws InterruptedException {
@@ -34,7 +35,7 @@ record ErasureRpcHandlers(NodeContext context, RecordStore store, WriteGate gate
     // A platform thread, since rewriting the log computes for long.
     var _ = Parallel.onPlatformThread(() -> store.erase(deletion.id(), deletion.sequence()));
     var _ = forget(context.office());
-    return SetAside.in(context.storeFolder(), context.mirror());
+    return SetAside.in(context.foldersWithOldFiles());
   }
 
   private Nothing forget(String office) throws InterruptedException {

@@ -61,6 +61,15 @@ public record NodeContext(
     return data.resolve("results");
   }
 
+  Path verdictsFolder() {
+    return data.resolve("verdicts");
+  }
+
+  /** Those in which a node sets aside what it must not delete. */
+  Path[] foldersWithOldFiles() {
+    return new Path[] {data, storeFolder(), mirror, resultsFolder(), verdictsFolder()};
+  }
+
   Path rosterFile() {
     return data.resolve("roster");
   }

@@ -45,7 +45,7 @@ final class Voter implements AutoCloseable {
     StoreContext stores = new StoreContext(context.transport(), context.log(), context.timing());
     results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
     repairer = new ResultRepairer(stores, results);
-    Path verdictsFolder = parts.data().resolve("verdicts");
+    Path verdictsFolder = parts.verdictsFolder();
     verdicts = new VerdictStore(stores, parts.disk(), verdictsFolder);
     verdictKeeper = new VerdictKeeper(verdicts, results);
     cluster = parts.cluster();
@@ -53,13 +53,7 @@ final class Voter implements AutoCloseable {
     coordinator = new Coordinator(context, results, joins);
     eraser =
         new Eraser(
-            stores,
-            results,
-            verdicts,
-            coordinator,
-            parts.clock(),
-            parts.resultsFolder(),
-            verdictsFolder);
+            stores, results, verdicts, coordinator, parts.clock(), parts.foldersWithOldFiles());
     delivery = new RosterDelivery(context, edits);
     membership = new Membership(context, delivery);
     NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());

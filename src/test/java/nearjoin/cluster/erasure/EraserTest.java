@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.cluster.verdicts.Subject.Name;
@@ -203,6 +204,47 @@ class EraserTest {
     assertThat(erase("a", "d", "alone").notReached().get("d")).contains(aside.toString());
     Files.delete(aside);
     eraseAll("a", "d", "alone");
+  }
+
+  @Test
+  void oldFilesAreNamedAlthoughNothingElseKnowsTheId() throws Exception {
+    start(Protocol.SIGNATURES);
+    Path log = Files.createDirectory(cluster.parts("b").data().resolve("run-log.diverged-0"));
+    assertThat(erase("a", "d", "rolled back").notReached().get("b")).contains(log.toString());
+    Files.delete(log);
+    Path aside = Files.createDirectory(cluster.parts("d").mirror().resolve("set-aside-1"));
+    assertThat(erase("a", "d", "rolled back").notReached().get("d")).contains(aside.toString());
+    Files.delete(aside);
+    eraseAll("a", "d", "rolled back");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRetiredOfficesRecordLeavesTheMembersAndRunsAreExactIfItReturns(Protocol protocol)
+      throws Exception {
+    start(protocol);
+    write("d", "member", "form", "saltwicket");
+    completeRun();
+    Member retired =
+        cluster.control("a").members().stream()
+            .filter(it -> it.office().equals("d"))
+            .findAny()
+            .orElseThrow();
+    cluster.control("a").retire("d");
+    assertThat(erase("a", "d", "member").notReached().get("a")).contains("nearjoin run");
+    cluster.completeRun("a");
+
+    ErasureReceipt receipt = erase("a", "d", "member");
+    assertThat(receipt.notReached()).containsOnlyKeys("d");
+    assertThat(receipt.rewrittenRuns()).containsExactly(2L);
+    assertThat(filesWith("saltwicket")).allMatch(it -> it.startsWith("d/"));
+    recordsByRun.get(2L).remove(new Name("d", "member"));
+
+    assertKeptRunsAreExact();
+
+    cluster.control("a").putMember(retired);
+    completeRun();
+    assertThat(pairsOf(Review.at(cluster, "a").pinned().result()).equals(bruteForce(4))).isTrue();
   }
 
   @Test
