@@ -7,9 +7,8 @@ import java.nio.file.Path;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.error.ErrorCode;
-import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Backup;
+import nearjoin.records.store.BackupHistory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,28 +22,19 @@ final class BackupCommand extends ClusterCall {
   @Parameters(index = "1", paramLabel = "FILE", description = "Where. Only you can read it.")
   Path file;
 
-  @Option(names = "--overwrite", description = "Replace FILE, once the new backup is whole.")
+  @Option(names = "--overwrite", description = "Replace FILE, if the new backup continues it.")
   boolean overwrite;
 
   @Override
   void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
-    requireFree(file, overwrite);
     Target source = Target.of("offices", office, "backup");
-    try (InputStream stream = client.office(office).connection().stream(source)) {
-      Backup backup = Backup.save(stream, Disk.REAL, file);
+    try (BackupFile target = new BackupFile(file, overwrite);
+        InputStream stream = client.office(office).connection().stream(source)) {
+      Backup backup = Backup.save(stream, Disk.REAL, target.pending());
+      target.commit(BackupHistory::compare, terminal);
       HeldRecords saved = HeldRecords.of(office, backup.position());
       String line = "Saved " + saved.inWords() + ", in " + Units.bytes(Files.size(file)) + ".";
       json.print(terminal, saved, () -> terminal.line(line));
-    }
-  }
-
-  static void requireFree(Path file, boolean overwrite) {
-    if (Files.isDirectory(file)) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, file + " is a folder. Name a file in it.");
-    }
-    if (Files.exists(file) && !overwrite) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, file + " exists. Choose another name, or add --overwrite.");
     }
   }
 }

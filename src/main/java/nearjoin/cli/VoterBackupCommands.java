@@ -5,12 +5,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.cluster.backup.BackupArchive;
+import nearjoin.cluster.backup.BackupContents;
 import nearjoin.cluster.backup.SavedState;
-import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,12 +22,13 @@ final class VoterBackupCommands {
 
   /** What a backup holds. */
   record Contents(List<Long> runs, long verdictEvents, int members) {
-    static Contents of(SavedState saved) {
-      LogState state = saved.state();
+    /** Also says which results are missing. */
+    static Contents of(BackupContents backup, Terminal terminal) {
+      for (long run : backup.lacking()) {
+        terminal.progress("The backup lacks the result of run " + run + ", which no voter had.");
+      }
       return new Contents(
-          state.runs().kept().stream().map(RunReport::run).toList(),
-          state.verdictLog().head().serial() + state.verdicts().size(),
-          state.roster().members().size());
+          backup.runs(), backup.verdictEvents(), backup.state().roster().members().size());
     }
 
     String inWords() {
@@ -44,14 +45,16 @@ final class VoterBackupCommands {
     @Parameters(paramLabel = "FILE", description = "Where. Only you can read it.")
     Path file;
 
-    @Option(names = "--overwrite", description = "Replace FILE, once the new backup is whole.")
+    @Option(names = "--overwrite", description = "Replace FILE, if the new backup continues it.")
     boolean overwrite;
 
     @Override
     void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
-      BackupCommand.requireFree(file, overwrite);
-      try (InputStream stream = client.voters().stream(Target.of("voters", "backup"))) {
-        Contents saved = Contents.of(new BackupArchive(file).save(stream, Disk.REAL));
+      try (BackupFile target = new BackupFile(file, overwrite);
+          InputStream stream = client.voters().stream(Target.of("voters", "backup"))) {
+        BackupContents backup = new BackupArchive(target.pending()).save(stream, Disk.REAL);
+        target.commit((earlier, _) -> backup.compareWith(earlier), terminal);
+        Contents saved = Contents.of(backup, terminal);
         String line = "Saved " + saved.inWords() + ", in " + Units.bytes(Files.size(file)) + ".";
         json.print(terminal, saved, () -> terminal.line(line));
       }
@@ -66,16 +69,23 @@ final class VoterBackupCommands {
     @Override
     void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
       BackupArchive archive = new BackupArchive(file);
-      SavedState saved = archive.read((_, _) -> {});
+      BackupContents backup = BackupContents.of(archive);
+      SavedState saved = backup.saved();
       Target restore = Target.of("voters", "restore");
       client.voters().send("POST", restore.with("check", true), saved.encode());
-      archive.read(
+      archive.forEachFile(
           (entry, content) ->
               client
                   .voters()
                   .send("PUT", Target.of("voters", "backup").with("name", entry.name()), content));
+      if (!backup.lacking().isEmpty()) {
+        restore =
+            restore.with(
+                "lacking",
+                backup.lacking().stream().map(String::valueOf).collect(Collectors.joining(",")));
+      }
       client.voters().send("POST", restore, saved.encode());
-      Contents restored = Contents.of(saved);
+      Contents restored = Contents.of(backup, terminal);
       json.print(terminal, restored, () -> terminal.line("Restored " + restored.inWords() + "."));
     }
   }

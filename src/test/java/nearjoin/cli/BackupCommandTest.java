@@ -44,6 +44,31 @@ class BackupCommandTest {
   }
 
   @Test
+  void anOfficeThatHasLostItsRecordsDoesNotReplaceTheirBackup() throws IOException {
+    byte[] good = Files.readAllBytes(file);
+    office.close();
+    office = new LoneOffice(Files.createDirectory(home.resolve("emptied")), "north");
+
+    for (String id : List.of("2", "3", "4")) {
+      Cli.Outcome refused = call("backup", "north", file, "--overwrite");
+      assertThat(refused.exitCode()).isNotZero();
+      assertThat(refused.err()).contains("may be the last copy");
+      call("record", "put", "north", id, "{\"owner\":\"Bo\"}").succeeded();
+    }
+    assertThat(file).hasBinaryContent(good);
+    assertThat(home).isDirectoryNotContaining("glob:**.pending");
+  }
+
+  @Test
+  void aFileThatCannotBeComparedIsSetAside() throws IOException {
+    Files.writeString(file, "something else");
+
+    assertThat(call("backup", "north", file, "--overwrite").succeeded().err())
+        .contains("set-aside");
+    assertThat(home.resolve("north.backup.set-aside-0")).hasContent("something else");
+  }
+
+  @Test
   void aBackupRestoresIntoItsOwnOfficeOnlyAndIntoAnotherClusterOnRequest() throws IOException {
     Path cluster = home.resolve("cluster");
     LocalCluster.create(cluster, LocalPlan.of(List.of("north", "south")));

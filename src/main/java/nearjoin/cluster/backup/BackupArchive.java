@@ -26,7 +26,8 @@ public record BackupArchive(Path file) {
   }
 
   /** Makes the file, for its owner alone, only once the stream has proved to be a whole backup. */
-  public SavedState save(InputStream stream, Disk disk) throws IOException, InterruptedException {
+  public BackupContents save(InputStream stream, Disk disk)
+      throws IOException, InterruptedException {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     // The JDK gives a temporary file no permissions but its owner's.
     Path pending =
@@ -36,29 +37,47 @@ public record BackupArchive(Path file) {
         stream.transferTo(Channels.newOutputStream(channel));
         channel.force(true);
       }
-      SavedState state = new BackupArchive(pending).read((_, _) -> {});
+      BackupContents contents = BackupContents.of(new BackupArchive(pending));
       disk.rename(pending, file);
       disk.syncFolder(folder);
-      return state;
+      return contents;
     } finally {
       disk.delete(pending);
     }
   }
 
-  /** Visits every entry but the state, which it returns. */
-  public SavedState read(Visitor visitor) throws IOException, InterruptedException {
+  public SavedState state() throws IOException, InterruptedException {
+    return open(
+        zip -> {
+          ZipEntry state = zip.getEntry(BackupEntry.STATE.name());
+          if (state == null) {
+            throw new ZipException("it lacks the run log's state");
+          }
+          return SavedState.decode(content(zip, state));
+        });
+  }
+
+  /** Visits every entry but the state. */
+  public void forEachFile(Visitor visitor) throws IOException, InterruptedException {
+    var _ =
+        open(
+            zip -> {
+              for (ZipEntry entry : Collections.list(zip.entries())) {
+                if (!entry.getName().equals(BackupEntry.STATE.name())) {
+                  visitor.visit(BackupEntry.named(entry.getName()), content(zip, entry));
+                }
+              }
+              return zip;
+            });
+  }
+
+  private interface Reader<T> {
+    T read(ZipFile zip) throws IOException, InterruptedException;
+  }
+
+  private <T> T open(Reader<T> reader) throws IOException, InterruptedException {
     try (ZipFile zip = new ZipFile(file.toFile())) {
-      ZipEntry state = zip.getEntry(BackupEntry.STATE.name());
-      if (state == null) {
-        throw new ZipException("it lacks the run log's state");
-      }
-      SavedState saved = SavedState.decode(content(zip, state));
-      for (ZipEntry entry : Collections.list(zip.entries())) {
-        if (!entry.getName().equals(state.getName())) {
-          visitor.visit(BackupEntry.named(entry.getName()), content(zip, entry));
-        }
-      }
-      return saved;
+      return reader.read(zip);
     } catch (ZipException | EOFException e) {
       throw new NearjoinException(
           ErrorCode.DAMAGED,

@@ -5,6 +5,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.LogState;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.identity.ClusterId;
 
@@ -23,6 +24,11 @@ public record SavedState(ClusterId cluster, byte[] snapshot) {
 
   public LogState state() {
     return ControlCodec.decodeSnapshot(snapshot);
+  }
+
+  /** Names the backup in the run log. */
+  public String digest() {
+    return Hashes.sha256Hex(snapshot);
   }
 
   public byte[] encode() {

@@ -2,15 +2,16 @@ package nearjoin.cluster.backup;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import java.util.Collection;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.Replication;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Waits;
 import nearjoin.cluster.verdicts.VerdictStore;
-import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
@@ -42,7 +43,7 @@ public final class VoterRestore {
           "The backup is of cluster %s, and this is %s. Nothing was changed."
               .formatted(saved.cluster(), cluster));
     }
-    String digest = Hashes.sha256Hex(saved.snapshot());
+    String digest = saved.digest();
     context
         .log()
         .readConfirmed(
@@ -65,14 +66,40 @@ public final class VoterRestore {
     }
   }
 
-  /** Logs the state, and returns once a majority of the voters has every file that it names. */
-  public void finish(SavedState saved, long atMillis) throws InterruptedException {
+  /**
+   * Logs the state, and returns once a majority of the voters has every file that it names.
+   *
+   * @param lacking the runs whose results the backup itself lacks
+   */
+  public void finish(SavedState saved, Collection<Long> lacking, long atMillis)
+      throws InterruptedException {
     check(saved);
+    gatherResults(saved, lacking);
     for (Entry part : Entry.Restore.partsOf(saved.snapshot(), atMillis)) {
       context.log().submit(part);
     }
     new Replication(context, Waits.briefly(context.timing()))
         .spread(SECURE, context.log().applied());
+  }
+
+  /** The files may lie on several voters, or have been lost with one. */
+  private void gatherResults(SavedState saved, Collection<Long> lacking)
+      throws InterruptedException {
+    String backup = saved.digest();
+    for (RunReport run : saved.state().runs().kept()) {
+      String result = run.facts().digest();
+      boolean outdated =
+          context
+              .log()
+              .read(
+                  state -> state.wasRestoredFrom(backup) && !state.runs().files().contains(result));
+      if (!outdated && !lacking.contains(run.run()) && !results.gatherForRestore(result)) {
+        throw new NearjoinException(
+            ErrorCode.NOT_READY,
+            "No voter has all files of the result of run %d. Repeat the restore."
+                .formatted(run.run()));
+      }
+    }
   }
 
   private Nothing secure(long logIndex) throws InterruptedException {

@@ -265,6 +265,17 @@ public final class LogState {
     return append;
   }
 
+  public boolean wasRestoredFrom(String backup) {
+    return restoration.isDone(backup);
+  }
+
+  /** Whether no entry can have been lost or replaced since an earlier state of the same log. */
+  public boolean isUnbrokenSince(LogState earlier) {
+    return epochEnds.equals(earlier.epochEnds)
+        && restoration.endsLike(earlier.restoration)
+        && reconciliation.lastAdopted() == earlier.reconciliation.lastAdopted();
+  }
+
   /** A restore replaces everything, so the log must hold nothing that would be missed. */
   public void requireRestorable(String backup) {
     if (!restoration.isDone(backup)

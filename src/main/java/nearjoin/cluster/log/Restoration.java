@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
@@ -38,6 +39,10 @@ final class Restoration {
 
   boolean isDone(String digest) {
     return digest.equals(restored);
+  }
+
+  boolean endsLike(Restoration other) {
+    return Objects.equals(restored, other.restored);
   }
 
   /** Returns the whole snapshot with its last part. */

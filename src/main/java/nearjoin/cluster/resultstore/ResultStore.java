@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.concurrent.Parallel;
@@ -145,6 +146,21 @@ public final class ResultStore {
           }
           sweeper.spareForRestore(paged ? PagedStore.fileName(digest) : digest);
           return NOTHING;
+        });
+  }
+
+  /** Brings a backup's result onto this disk, to stay like its files. False if no voter has it. */
+  public boolean gatherForRestore(String digest) throws InterruptedException {
+    return changing.take(
+        () -> {
+          if (files.blob(digest).isEmpty()) {
+            return false;
+          }
+          sweeper.spareForRestore(digest);
+          results.filesOf(digest).orElse(Set.of()).stream()
+              .map(PagedStore::fileName)
+              .forEach(sweeper::spareForRestore);
+          return results.open(digest).isPresent();
         });
   }
 

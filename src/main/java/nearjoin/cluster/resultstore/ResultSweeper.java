@@ -70,7 +70,9 @@ final class ResultSweeper {
   /** Returns whether no file is left that may be of a result which an erasure has replaced. */
   boolean sweepAfterErasure() {
     newestInterim = null;
-    return sweep() && sparedFiles.isEmpty();
+    // A restore that is under way notices that its files are gone.
+    restoring.clear();
+    return sweep() && sparedFiles.isEmpty() && restoring.isEmpty();
   }
 
   /** Returns whether it could tell which files are wanted. */
@@ -81,6 +83,10 @@ final class ResultSweeper {
     if (!sweptBefore && (view.passedMark() || mark.isEmpty())) {
       // Before it restarted, this voter may have promised any of them to a run that is still open.
       files.sweeper().list().forEach(name -> sparedFiles.putIfAbsent(name, named.unfinished()));
+      // Or it may have taken them from a backup whose state is yet to be logged.
+      if (view.passedMark()) {
+        restoring.addAll(files.sweeper().list());
+      }
     }
     sweptBefore = true;
     sparedFiles.values().removeIf(runs -> Collections.disjoint(runs, named.unfinished()));

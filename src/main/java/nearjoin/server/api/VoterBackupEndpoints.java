@@ -1,9 +1,13 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import nearjoin.cluster.backup.BackupEntry;
 import nearjoin.cluster.backup.SavedState;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.Control;
 
 /** Backing up what only the voters hold, and restoring it. */
@@ -15,7 +19,10 @@ record VoterBackupEndpoints(Control control) {
   void addTo(Router router) {
     router.get("/v1/voters/backup", Access.ADMIN, this::backup).withFile();
     router.put("/v1/voters/backup", Access.ADMIN, this::take).withFile().takes("name");
-    router.post("/v1/voters/restore", Access.ADMIN, this::restore).withFile().takes("check");
+    router
+        .post("/v1/voters/restore", Access.ADMIN, this::restore)
+        .withFile()
+        .takes("check", "lacking");
   }
 
   private Response backup(Request request) throws InterruptedException {
@@ -34,8 +41,20 @@ record VoterBackupEndpoints(Control control) {
     if (onlyCheck) {
       control.restoreVoters().check(saved);
     } else {
-      control.restoreVoters().finish(saved, System.currentTimeMillis());
+      control.restoreVoters().finish(saved, lacking(request), System.currentTimeMillis());
     }
     return Response.json(Map.of("restored", !onlyCheck));
+  }
+
+  private static List<Long> lacking(Request request) {
+    try {
+      return request.query("lacking").stream()
+          .flatMap(runs -> Stream.of(runs.split(",")))
+          .map(Long::valueOf)
+          .toList();
+    } catch (NumberFormatException e) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "'lacking' takes runs' numbers, with commas between them.", e);
+    }
   }
 }

@@ -10,12 +10,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.PowerCuts;
 import nearjoin.cluster.verdicts.VerdictFilesTest;
+import nearjoin.common.disk.Containment;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.identity.ClusterId;
@@ -77,7 +79,7 @@ class VoterRestoreTest {
   @Test
   void aRestoreThatLosesPowerAtAnyStepShowsNothingAndCanBeRepeated() throws Exception {
     LoneVoter lost = filled();
-    BackupArchive archive = save(new VoterBackup(CLUSTER, lost.log, lost.results, lost.verdicts));
+    BackupArchive archive = saveOf(lost);
     List<Set<String>> pairs = lost.keptPairs();
 
     int cuts =
@@ -103,9 +105,8 @@ class VoterRestoreTest {
   @Test
   void aBackupThatIsCutShortDamagedOrAnotherClustersIsRefused() throws Exception {
     LoneVoter lost = filled();
-    BackupArchive archive = save(new VoterBackup(CLUSTER, lost.log, lost.results, lost.verdicts));
-    LoneVoter empty =
-        new LoneVoter(LoneVoter.founded(List.of()), Disk.REAL, folder.resolve("empty"));
+    BackupArchive archive = saveOf(lost);
+    LoneVoter empty = empty();
     assertFails(
         ErrorCode.BAD_INPUT,
         "Nothing was changed",
@@ -119,6 +120,85 @@ class VoterRestoreTest {
           ErrorCode.DAMAGED, "", () -> archive.save(new ByteArrayInputStream(bad), Disk.REAL));
     }
     assertThat(archive.file()).hasBinaryContent(whole);
+  }
+
+  @Test
+  void filesThatAVoterHasTakenOutlastItsRestart() throws Exception {
+    LoneVoter lost = filled();
+    BackupArchive archive = saveOf(lost);
+    LoneVoter first = empty();
+    first.sweep();
+    archive.forEachFile(restoreInto(first, CLUSTER)::take);
+
+    LoneVoter restarted = new LoneVoter(first.log, Disk.REAL, folder.resolve("empty"));
+    restarted.sweep();
+    restoreInto(restarted, CLUSTER).finish(archive.state(), List.of(), 1);
+
+    assertThat(restarted.keptPairs()).isEqualTo(lost.keptPairs());
+    assertThat(VerdictFilesTest.reader(restarted).all()).hasSize(310);
+  }
+
+  @Test
+  void theStateIsNotLoggedWhileAFileOfItsResultsIsMissing() throws Exception {
+    LoneVoter lost = filled();
+    BackupArchive archive = saveOf(lost);
+    LoneVoter empty = empty();
+    VoterRestore restore = restoreInto(empty, CLUSTER);
+    archive.forEachFile(
+        (entry, content) -> {
+          if (entry.kind() != BackupEntry.Kind.RESULT) {
+            restore.take(entry, content);
+          }
+        });
+
+    assertFails(ErrorCode.NOT_READY, "Repeat", () -> restore.finish(archive.state(), List.of(), 1));
+    assertThat(empty.keptPairs()).isEmpty();
+  }
+
+  @Test
+  void aBackupContainsAnEarlierOneOnlyIfItContinuesIt() throws Exception {
+    LoneVoter lost = filled();
+    Path first = Files.move(saveOf(lost).file(), folder.resolve("first.zip"));
+    VerdictFilesTest.judge(lost, 320);
+    assertThat(contentsOf(lost).compareWith(first)).isEqualTo(Containment.PROVEN);
+    Path second = Files.move(saveOf(lost).file(), folder.resolve("second.zip"));
+
+    LoneVoter again = empty();
+    assertThat(contentsOf(again).compareWith(first)).isEqualTo(Containment.DISPROVEN);
+    restore(new BackupArchive(first), restoreInto(again, CLUSTER));
+    assertThat(contentsOf(again).compareWith(first)).isEqualTo(Containment.PROVEN);
+    assertThat(contentsOf(again).compareWith(second)).isEqualTo(Containment.DISPROVEN);
+    VerdictFilesTest.judge(again, 330);
+    assertThat(contentsOf(again).compareWith(second)).isEqualTo(Containment.UNKNOWN);
+  }
+
+  @Test
+  void aBackupKnowsWhichResultsItLacks() throws Exception {
+    LoneVoter voter = filled();
+    Path whole = Files.move(saveOf(voter).file(), folder.resolve("whole.zip"));
+    String first = voter.log.read(state -> state.runs().kept().getFirst().facts().digest());
+    try (Stream<Path> files = Files.walk(folder.resolve("lost"))) {
+      Files.delete(files.filter(it -> it.endsWith(first)).findFirst().orElseThrow());
+    }
+
+    BackupContents partial =
+        contentsOf(new LoneVoter(voter.log, Disk.REAL, folder.resolve("lost")));
+
+    assertThat(partial.lacking()).containsExactly(1L);
+    assertThat(partial.runs()).containsExactly(2L);
+    assertThat(partial.compareWith(whole)).isEqualTo(Containment.UNKNOWN);
+  }
+
+  private LoneVoter empty() {
+    return new LoneVoter(LoneVoter.founded(List.of()), Disk.REAL, folder.resolve("empty"));
+  }
+
+  private BackupContents contentsOf(LoneVoter voter) throws Exception {
+    return BackupContents.of(saveOf(voter));
+  }
+
+  private BackupArchive saveOf(LoneVoter voter) throws Exception {
+    return save(new VoterBackup(CLUSTER, voter.log, voter.results, voter.verdicts));
   }
 
   /** Two runs and one under way, and verdicts both in a file and in the log. */
@@ -148,8 +228,9 @@ class VoterRestoreTest {
   }
 
   private static boolean restore(BackupArchive archive, VoterRestore voter) throws Exception {
-    voter.check(archive.read((_, _) -> {}));
-    voter.finish(archive.read(voter::take), System.currentTimeMillis());
+    voter.check(archive.state());
+    archive.forEachFile(voter::take);
+    voter.finish(archive.state(), List.of(), System.currentTimeMillis());
     return true;
   }
 }

@@ -1,0 +1,95 @@
+package nearjoin.cluster.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Containment;
+import nearjoin.results.segment.Manifests;
+import nearjoin.results.update.WholeResultFile;
+
+/**
+ * What a backup of the voters really holds.
+ *
+ * @param lacking the kept runs whose results no voter had when it was made
+ */
+public record BackupContents(SavedState saved, LogState state, List<Long> lacking) {
+  /** Checks every file of the archive. */
+  public static BackupContents of(BackupArchive archive) throws IOException, InterruptedException {
+    SavedState saved = archive.state();
+    LogState state = saved.state();
+    Set<String> results =
+        state.runs().kept().stream().map(run -> run.facts().digest()).collect(Collectors.toSet());
+    Set<String> present = new HashSet<>();
+    Map<String, Set<String>> parts = new HashMap<>();
+    archive.forEachFile(
+        (entry, content) -> {
+          present.add(entry.digest());
+          if (results.contains(entry.digest())) {
+            parts.put(
+                entry.digest(),
+                WholeResultFile.isOne(content) ? Set.of() : Manifests.decode(content).files());
+          }
+        });
+    parts.values().removeIf(needed -> !present.containsAll(needed));
+    return new BackupContents(
+        saved,
+        state,
+        state.runs().kept().stream()
+            .filter(run -> !parts.containsKey(run.facts().digest()))
+            .map(RunReport::run)
+            .toList());
+  }
+
+  /** The runs whose results are whole. */
+  public List<Long> runs() {
+    return state.runs().kept().stream()
+        .map(RunReport::run)
+        .filter(run -> !lacking.contains(run))
+        .toList();
+  }
+
+  public long verdictEvents() {
+    return state.verdictLog().head().serial() + state.verdicts().size();
+  }
+
+  public Containment compareWith(Path earlierFile) throws IOException, InterruptedException {
+    BackupContents earlier = of(new BackupArchive(earlierFile));
+    Containment history =
+        state.wasRestoredFrom(earlier.saved.digest())
+            ? Containment.PROVEN
+            : compareHistory(earlier.state);
+    return history == Containment.PROVEN && earlier.runs().stream().anyMatch(lacking::contains)
+        ? Containment.UNKNOWN
+        : history;
+  }
+
+  private Containment compareHistory(LogState earlier) {
+    if (state.roster().version() < earlier.roster().version()
+        || state.verdictLog().head().serial() < earlier.verdictLog().head().serial()) {
+      return Containment.DISPROVEN;
+    }
+    Optional<RunReport> last = earlier.runs().latestComplete();
+    if (last.isEmpty()) {
+      // Without a run, nothing tells one founding from another.
+      return Containment.UNKNOWN;
+    }
+    Optional<RunReport> same = state.runs().find(last.get().run());
+    if (same.isEmpty()) {
+      boolean forgotten =
+          state.runs().newest(1).stream().anyMatch(it -> it.run() > last.get().run());
+      return forgotten ? Containment.UNKNOWN : Containment.DISPROVEN;
+    } else if (same.get().requestedAtMillis() != last.get().requestedAtMillis()
+        || same.get().state() != RunReport.State.COMPLETE) {
+      return Containment.DISPROVEN;
+    }
+    return state.isUnbrokenSince(earlier) ? Containment.PROVEN : Containment.UNKNOWN;
+  }
+}
