@@ -99,7 +99,7 @@ final class ErasureAttempt {
   }
 
   private void eraseOfMember(String by) throws InterruptedException {
-    Deletion deletion = askOffice(ErasureCalls.DELETE, name.id()).orElse(null);
+    Deletion deletion = delete().orElse(null);
     if (deletion == null || (deletion.versions() == 0 && !mayBeKnown(Set.of(name.office())))) {
       return;
     }
@@ -109,6 +109,15 @@ final class ErasureAttempt {
       versions = deletion.versions();
       note(name.office(), erased.get());
       eraseElsewhere(lastRun, by);
+    }
+  }
+
+  private Optional<Deletion> delete() throws InterruptedException {
+    try {
+      return Optional.of(new DeletionStep(context, name.office(), name.id()).run());
+    } catch (NearjoinException e) {
+      note(name.office(), String.valueOf(e.getMessage()));
+      return Optional.empty();
     }
   }
 

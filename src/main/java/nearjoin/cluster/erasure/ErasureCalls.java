@@ -16,7 +16,15 @@ import nearjoin.common.disk.DiskErrors;
 public final class ErasureCalls {
   private static final String PHASE = "erasures";
 
-  /** Has the record's office delete the id. */
+  /** The sequence number of the office's last write. */
+  public static final Call<Nothing, Long> LAST_WRITE =
+      new Call<>(180, PHASE, Nothing.class, Long.class);
+
+  /** Has the record's office delete the id, unless it was written later. */
+  public static final Call<DeleteUpTo, Deletion> DELETE_UP_TO =
+      new Call<>(181, PHASE, DeleteUpTo.class, Deletion.class);
+
+  /** Has it delete whatever the id holds, while a node of release 0.4.0 is left. */
   public static final Call<String, Deletion> DELETE =
       new Call<>(16, PHASE, String.class, Deletion.class);
 
@@ -36,6 +44,9 @@ public final class ErasureCalls {
       new Call<>(166, PHASE, Nothing.class, SetAside.class);
 
   private ErasureCalls() {}
+
+  /** An id, and the last write that its deletion may undo. */
+  public record DeleteUpTo(@JsonProperty("id") String id, @JsonProperty("upTo") long upTo) {}
 
   /**
    * A record that is deleted.

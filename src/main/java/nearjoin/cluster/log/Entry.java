@@ -57,6 +57,44 @@ public sealed interface Entry {
   }
 
   /**
+   * A change that a {@link ClientCall} asks for. Refused if that may have been given up.
+   *
+   * @param changesSeen {@link CallTable#changesLike} before the client was last seen to wait
+   */
+  @JsonTypeName("ForClient")
+  record ForClient(
+      @JsonProperty("key") @Nullable Long key,
+      @JsonProperty("attempt") long attempt,
+      @JsonProperty("changesSeen") long changesSeen,
+      @JsonProperty("change") Entry change)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Math.max(Release.SECOND_VERSION, change.sinceVersion());
+    }
+  }
+
+  /** Earlier attempts of a client's call change nothing from now on. */
+  @JsonTypeName("NoteRetry")
+  record NoteRetry(@JsonProperty("key") long key, @JsonProperty("attempt") long attempt)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.SECOND_VERSION;
+    }
+  }
+
+  /** The erasure under a key spares its office's writes after this one. The first bound stays. */
+  @JsonTypeName("BoundErasure")
+  record BoundErasure(@JsonProperty("key") long key, @JsonProperty("sequence") long sequence)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.SECOND_VERSION;
+    }
+  }
+
+  /**
    * Begins the log.
    *
    * @param known the roster that outlived an earlier log, if one was lost on every voter

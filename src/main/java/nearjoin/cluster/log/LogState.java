@@ -74,6 +74,9 @@ public final class LogState {
   @JsonProperty("displacedVerdicts")
   private DisplacedVerdicts displacedVerdicts = new DisplacedVerdicts();
 
+  @JsonProperty("calls")
+  private final CallTable calls = new CallTable();
+
   public boolean founded() {
     return roster.version() >= 0;
   }
@@ -149,6 +152,10 @@ public final class LogState {
     }
   }
 
+  CallTable calls() {
+    return calls;
+  }
+
   public CredentialTable credentials() {
     return credentials;
   }
@@ -207,6 +214,13 @@ public final class LogState {
       case Entry.Barrier _ -> {}
       case Entry.Reconcile reconcile -> reconciliation.begin(reconcile);
       case Entry.Adopt part -> reconciliation.add(part).ifPresent(whole -> adopt(whole, part));
+      case Entry.ForClient asked -> {
+        calls.requireTimely(asked);
+        apply(asked.change());
+        calls.count(asked.change());
+      }
+      case Entry.NoteRetry retry -> calls.note(retry);
+      case Entry.BoundErasure bound -> calls.note(bound);
       case Entry.Found found -> found(found);
       case Entry.ChangeSettings change -> {
         requireSettingsAsRead(change);

@@ -22,7 +22,8 @@ public interface RunLog extends AutoCloseable {
 
   /**
    * Like {@link #append}, but through whichever voter leads, and waiting out an election. Without a
-   * quorum it throws {@code NOT_READY}.
+   * quorum it throws {@code NOT_READY}. On a thread that serves a {@link ClientCall}, the entry is
+   * logged only while that is still wanted.
    */
   void submit(Entry entry) throws InterruptedException;
 

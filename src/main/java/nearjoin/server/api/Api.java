@@ -39,6 +39,7 @@ public final class Api {
     AuditTrail trail =
         new AuditTrail(config.data().resolve("trail"), config.mirror().resolve("trail"));
     Router router = new Router(trail::add);
+    router.logChangesIn(node::runLog);
     new TrailEndpoint(trail).addTo(router);
     new CredentialEndpoints(node.credentials()).addTo(router);
     new NodeEndpoints(node).addTo(router);

@@ -20,10 +20,12 @@ final class Dispatch {
   private final List<Route> routes;
   private final Credentials credentials;
   private final Consumer<TrailEntry> trail;
+  private final ClusterChanges clusterChanges;
 
   Dispatch(Router router, Credentials credentials) {
     this.routes = router.routes();
     this.trail = router.trail();
+    this.clusterChanges = router.changes();
     this.credentials = credentials;
   }
 
@@ -75,7 +77,7 @@ final class Dispatch {
         caller.name(), () -> callAs(permit, route, variables, exchange, notes));
   }
 
-  private static Response callAs(
+  private Response callAs(
       Permit permit, Route route, Map<String, String> variables, Exchange exchange, CallTrail notes)
       throws IOException, InterruptedException {
     Optional<String> ended = permit.whyEnded();
@@ -92,9 +94,11 @@ final class Dispatch {
     Request request = new Request(exchange, variables, permit, notes);
     route.requireKnown(exchange.query().keySet());
     Router.Handler handler;
-    if (changes) {
-      handler =
-          writes || !route.needsQuorum() ? route.handler() : confirmed(route.handler(), permit);
+    if (writes) {
+      handler = route.handler();
+    } else if (changes) {
+      Router.Handler fenced = change -> clusterChanges.serve(route, change, exchange.segments());
+      handler = route.needsQuorum() ? confirmed(fenced, permit) : fenced;
     } else {
       // A voter that was cut off may have caught up while the read waited for a quorum.
       handler = read -> permit.guard(route.handler().handle(read));

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.log.ClientCall;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.server.node.Control;
 
@@ -54,6 +55,9 @@ final class ErasureEndpoint {
       return Response.json(Map.of("state", "running")).withStatus(202);
     } catch (ExecutionException e) {
       forget(key);
+      if (e.getCause() instanceof ClientCall.GivenUp givenUp) {
+        throw givenUp;
+      }
       throw Parallel.explain(e);
     }
   }
@@ -70,7 +74,8 @@ final class ErasureEndpoint {
     if (tries.size() > REMEMBERED) {
       tries.pollFirstEntry();
     }
-    Thread.startVirtualThread(task);
+    ScopedValue.Carrier call = ScopedValue.where(ClientCall.CURRENT, ClientCall.CURRENT.get());
+    Thread.startVirtualThread(() -> call.run(task));
     return task;
   }
 

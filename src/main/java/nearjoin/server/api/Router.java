@@ -3,7 +3,10 @@ package nearjoin.server.api;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.server.trail.TrailEntry;
 
 /** The API's routes. In a path such as {@code /v1/runs/{run}}, braces stand for one segment. */
@@ -15,6 +18,7 @@ public final class Router {
 
   private final List<Route> routes = new ArrayList<>();
   private final Consumer<TrailEntry> trail;
+  private ClusterChanges changes = new ClusterChanges(Optional::empty);
 
   /** For a stand-in, which keeps no audit trail. */
   public Router() {
@@ -27,6 +31,15 @@ public final class Router {
 
   Consumer<TrailEntry> trail() {
     return trail;
+  }
+
+  /** Gives it the run log, for the times when the node is a voter. */
+  void logChangesIn(Supplier<Optional<RunLog>> log) {
+    changes = new ClusterChanges(log);
+  }
+
+  ClusterChanges changes() {
+    return changes;
   }
 
   public Route get(String path, Access access, Handler handler) {

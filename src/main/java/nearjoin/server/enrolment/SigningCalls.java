@@ -2,6 +2,7 @@ package nearjoin.server.enrolment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -47,6 +48,7 @@ final class SigningCalls {
       throws InterruptedException {
     NearjoinException reason = noAuthority();
     for (String voter : peers.roster().get().voters()) {
+      ClientCall.current().ifPresent(ClientCall::requireClient);
       try {
         return call.ask(peers.members(), voter, question, timing.briefPatience());
       } catch (NearjoinException e) {

@@ -4,6 +4,8 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureCalls.Deletion;
@@ -11,23 +13,42 @@ import nearjoin.cluster.erasure.ErasureCalls.SetAside;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.DiskErrors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Change;
+import nearjoin.records.store.Receipt;
 import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.WriteGuard;
 
 /** What a node does for an erasure as the record's office, and as an owner. */
 record ErasureRpcHandlers(NodeContext context, RecordStore store, WriteGate gate, Joins joins) {
   void serve(Transport voters) {
-    ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id));
+    ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id, Long.MAX_VALUE));
+    ErasureCalls.LAST_WRITE.serve(voters, (_, _) -> lastWrite());
+    ErasureCalls.DELETE_UP_TO.serve(voters, (_, asked) -> delete(asked.id(), asked.upTo()));
     ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));
     ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
     ErasureCalls.OLD_FILES.serve(voters, (_, _) -> SetAside.in(context.foldersWithOldFiles()));
   }
 
-  private Deletion delete(String id) throws InterruptedException {
+  private long lastWrite() throws InterruptedException {
     gate.requireOpen();
-    long sequence = store.write(List.of(Change.delete(id))).getFirst().sequence();
-    return new Deletion(id, sequence, store.deadVersionsOf(id));
+    return store.position().sequence();
+  }
+
+  private Deletion delete(String id, long upTo) throws InterruptedException {
+    gate.requireOpen();
+    WriteGuard guard =
+        new WriteGuard(OptionalLong.empty(), () -> false, upTo, WriteGuard.NO_SOURCE, Set.of());
+    Receipt receipt = store.write(List.of(Change.delete(id)), guard).getFirst();
+    if (receipt.left()) {
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED,
+          "The id was written after this erasure was first asked for, and that record is kept."
+              + " A new erasure, under a new key, erases it too.");
+    }
+    return new Deletion(id, receipt.sequence(), store.deadVersionsOf(id));
   }
 
   private SetAside erase(Deletion deletion) throws InterruptedException {

@@ -12,6 +12,7 @@ import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
@@ -83,6 +84,7 @@ final class Membership {
                     new NearjoinException(
                         ErrorCode.BAD_INPUT,
                         "The voters know of no write at " + office + ", so no loss is known."));
+    ClientCall.requireCurrentWanted(context.log());
     Position left;
     try {
       left =
@@ -107,15 +109,17 @@ final class Membership {
   }
 
   void replaceVoter(String leaving, String joining) throws InterruptedException {
-    Replacement change = new Replacement(leaving, joining);
     Retry.within(
         context.timing(),
-        () ->
-            NodeCalls.REPLACE_VOTER.ask(
-                context.transport(),
-                context.log().requireLeader(),
-                change,
-                context.timing().patience()));
+        () -> {
+          long rosterVersion = context.log().readConfirmed(LogState::roster).version();
+          ClientCall.requireCurrentWanted(context.log());
+          return NodeCalls.REPLACE_VOTER.ask(
+              context.transport(),
+              context.log().requireLeader(),
+              new Replacement(leaving, joining, rosterVersion),
+              context.timing().patience());
+        });
   }
 
   /** Two at once could each remove a voter by a list that the other has outdated. */
@@ -134,7 +138,10 @@ final class Membership {
   private Nothing replaceAsLeader(Replacement change) throws InterruptedException {
     context.log().append(new Entry.Barrier());
     Roster roster = context.log().read(LogState::roster);
-    if (!isStillToDo(change, roster)) {
+    if (change.rosterVersion() != null && change.rosterVersion() != roster.version()) {
+      // A request that was held up on its way must not undo a later replacement.
+      throw new NearjoinException(ErrorCode.NOT_READY, "The members have changed meanwhile.");
+    } else if (!isStillToDo(change, roster)) {
       return NOTHING;
     }
     // The joining office must answer before the log counts on it.

@@ -14,6 +14,7 @@ import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
@@ -197,6 +198,11 @@ public final class Node implements AutoCloseable {
 
   public Traffic traffic() {
     return context.traffic();
+  }
+
+  /** Empty unless this node is a voter now. */
+  public Optional<RunLog> runLog() {
+    return voterRole.current().map(Voter::log);
   }
 
   public void requireVoter() throws InterruptedException {

@@ -111,6 +111,11 @@ final class NodeCalls {
 
   record Reports(@JsonProperty("reports") List<RunReport> reports) {}
 
+  /**
+   * @param rosterVersion when its client was last seen to wait. Release 0.4.0 sends none
+   */
   record Replacement(
-      @JsonProperty("leaving") String leaving, @JsonProperty("joining") String joining) {}
+      @JsonProperty("leaving") String leaving,
+      @JsonProperty("joining") String joining,
+      @JsonProperty("rosterVersion") @Nullable Long rosterVersion) {}
 }

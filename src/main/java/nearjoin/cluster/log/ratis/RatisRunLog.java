@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -96,7 +97,7 @@ public final class RatisRunLog implements RunLog {
   public void submit(Entry entry) throws InterruptedException {
     // Here as well as at the leader, whose release may not know that the entry must wait.
     requireVersionFor(entry);
-    awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), entry)));
+    awaitApplied(Retry.within(timing, () -> submitTo(requireLeader(), guarded(entry))));
     if (entry instanceof Entry.Barrier && whyDisagreed().isPresent()) {
       // The caller is about to read. This waits until the voters agree again, or throws.
       submit(entry);
@@ -245,6 +246,10 @@ public final class RatisRunLog implements RunLog {
   private LogPosition commitFor(String voter, Entry entry) throws InterruptedException {
     server.giveUpLeadIfNeglecting(voter);
     return commit(entry);
+  }
+
+  private Entry guarded(Entry entry) {
+    return ClientCall.current().map(call -> call.guard(entry, this)).orElse(entry);
   }
 
   private LogPosition submitTo(String leader, Entry entry) throws InterruptedException {

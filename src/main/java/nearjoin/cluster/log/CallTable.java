@@ -1,0 +1,99 @@
+package nearjoin.cluster.log;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+
+/** What the log keeps of clients' calls, to refuse a late attempt. See {@link ClientCall}. */
+public final class CallTable {
+  private static final int REMEMBERED_KEYS = 1000;
+
+  /** Subjects share counters, which bounds the table. Sharing one costs only a second try. */
+  private static final int COUNTERS = 128;
+
+  private record Noted(@JsonProperty("key") long key, @JsonProperty("value") long value) {}
+
+  /** The highest attempt of each call that had more than one, oldest first. */
+  @JsonProperty("retries")
+  private final List<Noted> retries = new ArrayList<>();
+
+  @JsonProperty("erasures")
+  private final List<Noted> erasures = new ArrayList<>();
+
+  @JsonProperty("changes")
+  private final SortedMap<Integer, Long> changes = new TreeMap<>();
+
+  boolean isReplaced(@Nullable Long key, long attempt) {
+    return key != null && find(retries, key).orElse(attempt) > attempt;
+  }
+
+  Optional<Long> boundOfErasure(long key) {
+    return find(erasures, key);
+  }
+
+  /** Rises whenever a client changes something that this entry might undo. */
+  long changesLike(Entry entry) {
+    return counterOf(entry).map(counter -> changes.getOrDefault(counter, 0L)).orElse(0L);
+  }
+
+  void note(Entry.NoteRetry retry) {
+    if (!isReplaced(retry.key(), retry.attempt())) {
+      retries.removeIf(noted -> noted.key() == retry.key());
+      add(retries, new Noted(retry.key(), retry.attempt()));
+    }
+  }
+
+  void note(Entry.BoundErasure bound) {
+    if (boundOfErasure(bound.key()).isEmpty()) {
+      add(erasures, new Noted(bound.key(), bound.sequence()));
+    }
+  }
+
+  void requireTimely(Entry.ForClient asked) {
+    if (isReplaced(asked.key(), asked.attempt())
+        || changesLike(asked.change()) != asked.changesSeen()) {
+      // This code has the sender check its client again, and repeat the entry if that still waits.
+      throw new NearjoinException(ErrorCode.NOT_LEADER, "Another change came first.");
+    }
+  }
+
+  void count(Entry change) {
+    counterOf(change).ifPresent(counter -> changes.merge(counter, 1L, Long::sum));
+  }
+
+  private static Optional<Integer> counterOf(Entry entry) {
+    String subject =
+        switch (entry) {
+          case Entry.PutMember put -> put.member().office();
+          case Entry.Retire retire -> retire.office();
+          case Entry.AddCredential add -> add.added().credential().name();
+          case Entry.RevokeCredential revoke -> revoke.name();
+          // These have a condition of their own, or can undo nothing.
+          case Entry.AppendVerdicts _,
+              Entry.RequestRun _,
+              Entry.Revoke _,
+              Entry.RosterDelivered _,
+              Entry.NoteRelease _ ->
+              null;
+          default -> "";
+        };
+    return Optional.ofNullable(subject).map(it -> Math.floorMod(it.hashCode(), COUNTERS));
+  }
+
+  private static Optional<Long> find(List<Noted> table, long key) {
+    return table.stream().filter(noted -> noted.key() == key).map(Noted::value).findFirst();
+  }
+
+  private static void add(List<Noted> table, Noted noted) {
+    table.add(noted);
+    if (table.size() > REMEMBERED_KEYS) {
+      table.removeFirst();
+    }
+  }
+}
