@@ -253,9 +253,13 @@ class EnrolmentTest {
     Path token = invite("sion", 7);
     Path backup = folder.resolve("backup");
     Folders.replace(backup, authority.folder());
+    Path invitation = folder.resolve("north/data/invitations/sion.json");
+    String unused = Files.readString(invitation);
     enrol(token, "sion").succeeded();
     Folders.replace(authority.folder(), backup);
     assertRefused(token, "has been used");
+    Files.writeString(invitation, unused);
+    assertRefused(token, "sion has joined");
 
     admin("authority", "revoke", authority.folder(), "sion").succeeded();
 

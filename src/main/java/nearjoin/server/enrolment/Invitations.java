@@ -108,8 +108,13 @@ final class Invitations {
                 throw refusal(
                     "The token has been used, with other keys. If that was not this office, have its certificates revoked.");
               }
-              return answer(
-                  Objects.requireNonNullElseGet(invitation.joining(), () -> member(office)), use);
+              // After the use is saved, so that a member and an unused token mean a disk that went
+              // back.
+              Member joining = invitation.joining();
+              if (joining != null && (invitation.used() == null || !check.hasJoined(joining))) {
+                node.control().putMember(joining);
+              }
+              return answer(Objects.requireNonNullElseGet(joining, () -> member(office)), use);
             });
   }
 
@@ -137,9 +142,6 @@ final class Invitations {
                     Certificates.pem(
                         authority.certifyServer(List.of(host), serverKey, CERTIFICATE_LIFE)))
             .orElse(null);
-    if (joining != null) {
-      node.control().putMember(joining);
-    }
     return new Invitation.Use(
         request,
         Certificates.pem(authority.certifyNode(office, generation, nodeKey, CERTIFICATE_LIFE)),

@@ -48,6 +48,11 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
     }
   }
 
+  boolean hasJoined(Member place) {
+    Member member = roster().members().get(place.office());
+    return member != null && isAt(member, place);
+  }
+
   /** Founders and voters may be needed for the quorum, so they go by what this node knows. */
   private void catchUp(String office) throws InterruptedException {
     Roster known = roster();
@@ -74,8 +79,8 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
       return Optional.of(office + " was retired");
     } else if (member != null
         && !isAt(member, then.member())
-        && !isAt(member, invitation.joining())) {
-      return Optional.of(office + " was given other addresses");
+        && !(invitation.used() != null && isAt(member, invitation.joining()))) {
+      return Optional.of(office + " has joined, or was given other addresses,");
     } else if (roster().revoked().stream()
         .anyMatch(entry -> !then.revoked().contains(entry) && concerns(entry, office))) {
       return Optional.of("A certificate of " + office + " was revoked");

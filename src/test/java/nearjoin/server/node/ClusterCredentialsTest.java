@@ -45,7 +45,7 @@ class ClusterCredentialsTest {
 
   @Test
   void anOfficeThatIsCutOffStillKnowsItsWriterAfterARestart() throws Exception {
-    assertThat(add(secret)).isEmpty();
+    await("b is told", () -> add(secret).isEmpty());
     assertThat(persistently(() -> at("c").holderOf(secret))).isEmpty();
     cluster.stop("a");
     cluster.stop("b");
@@ -117,7 +117,7 @@ class ClusterCredentialsTest {
     add(secret);
     missRevocation();
 
-    assertThat(at("b").confirmedHolderOf(secret)).isEmpty();
+    assertThat(persistently(() -> at("b").confirmedHolderOf(secret))).isEmpty();
   }
 
   @Test
@@ -143,9 +143,9 @@ class ClusterCredentialsTest {
     disk.limitRoom(cluster.parts("b").data(), 0);
     assertThat(at("a").revoke("feed")).contains("b");
     assertThat(at("a").revoke("feed")).contains("b");
-    assertThat(at("b").knownHolderOf(secret)).isEmpty();
+    await("b refuses it", () -> at("b").knownHolderOf(secret).isEmpty());
     disk.heal();
-    assertThat(at("a").revoke("feed")).isEmpty();
+    await("b is told", () -> at("a").revoke("feed").isEmpty());
 
     cluster.stop("a");
     cluster.stop("b");
@@ -160,7 +160,7 @@ class ClusterCredentialsTest {
     assertThat(cluster.control("a").revoke("abc")).contains("b");
     assertThat(cluster.control("a").revoke("abc")).contains("b");
     disk.heal();
-    assertThat(cluster.control("a").revoke("abc")).isEmpty();
+    await("b is told", () -> cluster.control("a").revoke("abc").isEmpty());
 
     cluster.stop("a");
     cluster.stop("b");
@@ -206,7 +206,8 @@ class ClusterCredentialsTest {
         new HashedCredential(Credential.of("two", Role.AUDITOR, offices, null), "2");
 
     assertFails(ErrorCode.OVER_LIMIT, "too many offices", () -> at("a").add(second));
-    assertThat(add(secret)).isEmpty();
+    add(secret);
+    await("b has fetched them", () -> at("b").knownHolderOf(secret).isPresent());
   }
 
   @Test

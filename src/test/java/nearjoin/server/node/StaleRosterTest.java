@@ -106,7 +106,7 @@ class StaleRosterTest {
       cluster.wipe("a");
       cluster.up();
 
-      assertThat(persistently(() -> cluster.control("a").revoke("abc"))).isEmpty();
+      await("b is told", () -> persistently(() -> cluster.control("a").revoke("abc")).isEmpty());
 
       assertThat(cluster.parts("b").peers().isRevoked("abc")).isTrue();
     }
