@@ -14,6 +14,7 @@ but an option is no protection. Scripts, on the other hand, rely on exact ids fr
 
 A pipe is read by a program, and gets exact ids. A file is what people open. There only an id that could compute or call something gets an apostrophe: it starts with `=`,
 or with `+`, `-` or `@` and goes on with more than a name or number. An id that already has apostrophes before such a start gets one more, so no two ids become one.
+The same goes for a sign after a separator inside an id, since [a spreadsheet may split there](bugs/117.md).
 Standard error says so when it happens. `--format csv` is exact wherever it goes, and so is `/v1/pairs`.
 
 **What it costs.** A script that saves the plain output to a file, and has such ids, must add `--format csv`. A file made through a pipe, as by `| tee` or `ssh`, is not

@@ -71,11 +71,12 @@ class ReleasedFilesTest extends StoredCluster {
     assertThat(blocks.blockOf(AS_IT_WAS, 2)).as("copy-1's block").isNotEqualTo(Blocks.NONE);
     String pair = "office_a=office-0000&office_b=office-0001&id_a=pair-4&id_b=pair-4";
     long latest = nodes.getFirst().openResult(OptionalLong.empty()).report().run();
+    String digest = Json.MAPPER.readTree(get(AS_IT_WAS, "/v1/summary")).path("digest").asText();
     send(
         AS_IT_WAS,
         "admin",
         "PUT",
-        "/v1/verdicts?run=" + latest + "&" + pair,
+        "/v1/verdicts?run=" + latest + "&digest=" + digest + "&" + pair,
         "{\"finding\":\"unsure\"}");
     aNightBuildsOnIt();
     for (Member member : TestCluster.persistently(nodes.getFirst().control()::members)) {

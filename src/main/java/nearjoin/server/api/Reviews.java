@@ -34,7 +34,7 @@ final class Reviews {
 
   Review open(Request request) throws InterruptedException {
     Review review = openAsItIsNow(request);
-    if (!request.query("digest").stream().allMatch(review.result().digest()::equals)) {
+    if (!request.query("digest").stream().allMatch(review.digest()::equals)) {
       throw new NearjoinException(
           ErrorCode.NOT_FOUND,
           "The result of run %d does not have that digest. An erasure replaces a result, and renumbers its clusters."

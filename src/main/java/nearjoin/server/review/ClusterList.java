@@ -13,6 +13,6 @@ public record ClusterList(@JsonUnwrapped Page<ClusterRow> page, String digest, l
 
   /** Takes a page that was made in this review. */
   public static ClusterList of(Review review, Page<ClusterRow> page) {
-    return new ClusterList(page, review.result().digest(), review.verdicts().serial());
+    return new ClusterList(page, review.digest(), review.verdicts().serial());
   }
 }

@@ -65,6 +65,11 @@ public record Review(
     return pinned.report().run();
   }
 
+  /** As the run's summary gives it. A result that 0.3.0 stored has another once it is opened. */
+  public String digest() {
+    return interim == null ? pinned.report().facts().digest() : result().digest();
+  }
+
   public Result result() {
     return pinned.result();
   }

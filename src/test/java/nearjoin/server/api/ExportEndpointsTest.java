@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.StringReader;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,17 @@ class ExportEndpointsTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void neitherAFieldNorItsNameBecomesAFormulaAtASemicolon() throws Exception {
+    byte[] record = "{\"id\":\"f\",\"x;=2\":\"lot 9;=1+1;\"}".getBytes(StandardCharsets.UTF_8);
+    cluster.put("a", record);
+    cluster.put("b", record);
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.export("content=worklist&fields=x%3B%3D2").body())
+        .contains("a_x;'=2", "lot 9;'=1+1;")
+        .doesNotContain(";=");
   }
 
   @Test

@@ -97,6 +97,21 @@ class VerdictPreconditionsTest {
     assertThat(total("verdict=distinct")).isOne();
   }
 
+  @Test
+  void aListIsHandedOverAndSaysWhatWasBeyondTheUser() throws Exception {
+    String bo = cluster.add(Credential.of("bo", Role.AUDITOR, List.of("b"), null));
+    call("POST verdicts?run=1", "{'assignee':'bo'}");
+    assertThat(cluster.call(bo, asListed("assignee=bo"), TO_ADA).toString())
+        .contains("\"saved\":6,\"beyond_scope\":1");
+
+    call("PUT assignments?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2", TO_ADA);
+    assertThat(cluster.export("content=worklist&kind=deed").body().lines())
+        .filteredOn(row -> row.contains("\"ada\""))
+        .singleElement()
+        .asString()
+        .contains("d1", "d2");
+  }
+
   private String asListed(String filters) throws Exception {
     JsonNode revision = cluster.get("clusters?" + filters).path("revision");
     return "POST verdicts?run=1&" + filters + "&revision=" + revision;
