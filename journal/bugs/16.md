@@ -8,9 +8,9 @@
 
 **Fix.** Every write of the commands takes a fencing token first, and the store applies a record's writes in the order of their tokens. This covers batches of `load` and `sync`. A write without a token is dropped if its client's end of file is in the socket when it is committed. See [the design](../write-guard.md).
 
-**Tried or considered.** A sequence number as the only precondition misses a later write that changed nothing, such as the deletion of an absent record, which is acknowledged too. For a client that sends no token there is no complete fix: over a cut link or through a proxy, its late request is byte for byte a new one. The early batches of its long bulk write are not covered either, since the end of file is behind them.
+**Tried or considered.** A sequence number as the only precondition misses a later write that changed nothing, such as the deletion of an absent record, which is acknowledged too. For a client that sends no token there is no complete fix: over a cut link or through a proxy, its late request is byte for byte a new one. The end of file is behind all that was sent, so the first 5 MiB of such a bulk write are read before any is saved; one without a length is a stream, whose early lines are not covered.
 
-**Cost.** One more round trip for each write or batch, and about 4 MB of heap while writers overlap. A client without a token that half-closes while it waits gets `SUPERSEDED`.
+**Cost.** One more round trip for each write or batch, about 4 MB of heap while writers overlap, and fewer large writes at once in a small heap. A client without a token that half-closes while it waits gets `SUPERSEDED`.
 
 **Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. `known_L7_late_write_undoes_a_later_one` exits 0.
 

@@ -1,5 +1,9 @@
 package nearjoin.server.api;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,6 +20,9 @@ import nearjoin.records.store.WriteGuard;
 final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "source");
 
+  /** More than Linux keeps by default in the two sockets of a connection that nobody reads. */
+  static final int HELD_BACK_BYTES = 5 << 20;
+
   private final Request request;
   private final RecordEndpoints.CheckedStore gate;
   private final RecordStore store;
@@ -24,6 +31,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final long after;
   private final long source;
   private final RetryFence.Attempt attempt;
+  private volatile boolean bodyIsRead;
 
   GuardedWrite(
       Request request,
@@ -42,13 +50,30 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
   }
 
+  /**
+   * A bulk write's body. The end of an abandoned connection is behind all that its client sent, so
+   * without a token, that much is read before any of it is saved. A body of unknown length may be a
+   * slow stream, whose lines cannot wait.
+   */
+  InputStream body() throws IOException {
+    Optional<Long> length = request.header("Content-Length").map(Long::parseLong);
+    if (token.isPresent() || length.isEmpty()) {
+      return request.body();
+    }
+    byte[] start = new byte[Math.clamp(length.get(), 0, HELD_BACK_BYTES)];
+    int read = request.body().readNBytes(start, 0, start.length);
+    bodyIsRead = read == length.get();
+    InputStream held = new ByteArrayInputStream(start, 0, read);
+    return bodyIsRead ? held : new SequenceInputStream(held, request.body());
+  }
+
   /** Without a token, a closed connection is the only sign that the client has given up. */
   @Override
   public List<Receipt> save(List<Change> changes, boolean last) throws InterruptedException {
     // Since the last batch, the office may have been retired, or its writer revoked.
     var _ = gate.get();
     request.permit().require();
-    boolean watched = last && token.isEmpty();
+    boolean watched = (last || bodyIsRead) && token.isEmpty();
     WriteGuard guard =
         new WriteGuard(token, () -> watched && request.clientHasLeft(), after, source, others());
     return attempt.write(() -> store.write(changes, guard));

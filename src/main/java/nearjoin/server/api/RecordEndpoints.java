@@ -33,8 +33,8 @@ final class RecordEndpoints {
   private static final String OFFICE = "/v1/offices/{office}";
   private static final int SMALL_BODY_BYTES = 16 << 10;
 
-  /** What a batch, and the parsing of the longest line, can take. */
-  private static final long HEAP_PER_LARGE_WRITE = 16 << 20;
+  /** What a batch, the parsing of the longest line, and the start of a body can take. */
+  private static final long HEAP_PER_LARGE_WRITE = (16 << 20) + GuardedWrite.HELD_BACK_BYTES;
 
   /** Throws while the office may not answer, as when it is behind its logged position. */
   interface CheckedStore {
@@ -199,7 +199,7 @@ final class RecordEndpoints {
       throws IOException, InterruptedException {
     RecordStore store = storeFor(request);
     try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
-      return new BulkWrite(request.body(), parse, write, store.position().sequence()).run();
+      return new BulkWrite(write.body(), parse, write, store.position().sequence()).run();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that comes late, or rests on an old look at the office, undoes no other. */
 class LateWriteTest {
@@ -72,6 +75,24 @@ class LateWriteTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("SUPERSEDED");
     }
     assertThat(north.records()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000_000})
+  void noBatchOfAnAbandonedBulkWriteIsSaved(int bytesNeverSent) throws Exception {
+    office.write(lines(1, "corrected"));
+    String ids = "\"0\"\n".repeat(5_000);
+    north.pause();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+      String head =
+          "POST /v1/offices/north/deletions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(north.secret(), ids.length() + bytesNeverSent);
+      socket.getOutputStream().write(bytes(head + ids));
+      socket.shutdownOutput();
+      north.resume();
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(north.records()).containsKey("0");
   }
 
   @Test
