@@ -1,5 +1,7 @@
 package nearjoin.cluster.log;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,6 +69,10 @@ public final class LogState {
   /** The term and index of the last entry of each epoch that has ended. */
   @JsonProperty("epochEnds")
   private final SortedMap<Long, Long> epochEnds = new TreeMap<>();
+
+  /** Those of the terms above that only a restart of all voters ended. */
+  @JsonProperty("endedAtRestart")
+  private final SortedSet<Long> endedAtRestart = new TreeSet<>();
 
   @JsonProperty("reconciliation")
   private final Reconciliation reconciliation = new Reconciliation();
@@ -192,7 +198,10 @@ public final class LogState {
 
   /** Changes whenever the voters go on from a log that may have lost entries. */
   public long lastEndedEpoch() {
-    return epochEnds.isEmpty() ? 0 : epochEnds.lastKey();
+    return epochEnds.reversed().keySet().stream()
+        .filter(term -> !endedAtRestart.contains(term))
+        .findFirst()
+        .orElse(0L);
   }
 
   /**
@@ -205,6 +214,12 @@ public final class LogState {
     if (founded() && rosterVersion > 0) {
       roster = roster.renumbered(rosterVersion);
     }
+  }
+
+  /** No loss is known, but offices may have a roster from entries that all voters have lost. */
+  public void endEpochAtRestart(long term, long index, long rosterVersion) {
+    endEpoch(term, index, rosterVersion);
+    endedAtRestart.add(term);
   }
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
@@ -337,7 +352,10 @@ public final class LogState {
   private void overwrite(byte[] snapshot) {
     byte[] ownVoters = votersEntry;
     Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
+    Set<Long> ownRestarts = Set.copyOf(endedAtRestart);
     ControlCodec.overwrite(this, snapshot);
+    endedAtRestart.clear();
+    endedAtRestart.addAll(ownRestarts);
     votersEntry = ownVoters;
     epochEnds.clear();
     epochEnds.putAll(ownEpochs);

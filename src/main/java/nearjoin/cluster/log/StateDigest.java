@@ -42,7 +42,7 @@ public final class StateDigest {
   private IdentityHashMap<Object, Long> met = new IdentityHashMap<>();
 
   /** What each voter keeps for itself. */
-  @JsonIgnoreProperties({"votersEntry", "epochEnds", "displacedVerdicts"})
+  @JsonIgnoreProperties({"votersEntry", "epochEnds", "endedAtRestart", "displacedVerdicts"})
   private interface OwnParts {}
 
   public long of(LogState state) {

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import nearjoin.cluster.log.Settings;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static nearjoin.server.node.TestCluster.await;
@@ -54,6 +55,72 @@ class DivergedLogTest extends VoterCluster {
       assertThat(setAside(cluster, "c")).containsExactly("run-log.diverged-0");
       awaitKept(cluster, "c", lost);
       assertThat(setAside(cluster, "a")).isEmpty();
+    }
+  }
+
+  @Test
+  void aNewerDiskThatReturnsAfterAllWentBackIsSetAside() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      for (String voter : VOTERS) {
+        persistently(() -> cluster.control(voter).members());
+      }
+      cluster.close();
+      List<Path> old = List.of(cluster.copy("a"), cluster.copy("b"), cluster.copy("c"));
+      cluster.up();
+      for (int seconds = 1; seconds <= 30; seconds++) {
+        setDeadline(cluster, "c", seconds);
+      }
+      cluster.close();
+      Path newer = cluster.copy("c");
+      for (String voter : VOTERS) {
+        cluster.putBack(voter, old.get(VOTERS.indexOf(voter)));
+      }
+      cluster.up();
+      setDeadline(cluster, "a", 77);
+      cluster.stop("c");
+      cluster.putBack("c", newer);
+      cluster.up();
+
+      assertThat(deadlineAt(cluster, "c")).isEqualTo(77);
+      assertThat(setAside(cluster, "c")).containsExactly("run-log.diverged-0");
+      assertThat(setAside(cluster, "a")).isEmpty();
+    }
+  }
+
+  @Test
+  void aNewClusterWaitsRatherThanAdoptALeftoverLog() throws Exception {
+    try (TestCluster trial = new TestCluster(folder.resolve("trial"), 3, 3).up();
+        TestCluster cluster = new TestCluster(folder.resolve("own"), 3, 3)) {
+      setDeadline(trial, "a", 77);
+      trial.close();
+      Path leftover = Files.createDirectories(cluster.folder("a").resolve("data")).resolve("run-log");
+      Folders.replace(leftover, log(trial, "a"));
+      VOTERS.forEach(cluster::start);
+
+      for (String voter : VOTERS) {
+        awaitProblem(cluster, voter, "may be an earlier cluster's");
+      }
+      cluster.stop("a");
+      Folders.wipe(leftover);
+      cluster.up();
+      assertThat(deadlineAt(cluster, "b")).isEqualTo(Settings.DEFAULT.deadlineSeconds());
+    }
+  }
+
+  @Test
+  void aForeignLogBesideOneOwnAndOneEmptyIsSetAside() throws Exception {
+    try (TestCluster trial = new TestCluster(folder.resolve("trial"), 3, 3).up();
+        TestCluster cluster = new TestCluster(folder.resolve("own"), 3, 3).up()) {
+      setDeadline(trial, "b", 66);
+      trial.close();
+      setDeadline(cluster, "a", 77);
+      cluster.close();
+      Folders.replace(log(cluster, "b"), log(trial, "b"));
+      Folders.wipe(log(cluster, "c"));
+      cluster.up();
+
+      assertThat(deadlineAt(cluster, "b")).isEqualTo(77);
+      assertThat(setAside(cluster, "b")).containsExactly("run-log.diverged-0");
     }
   }
 

@@ -7,9 +7,15 @@ package nearjoin.cluster.log.ratis;
  * majority remembers the terms that it has used. Where it may not, at a founding or after most
  * voters lost their logs, the voters begin an <em>epoch</em>: they skip to a term whose high bits
  * are the time in milliseconds. The logs of release 0.3.0 and earlier lie in epoch 0.
+ *
+ * <p>When all voters have restarted, all their disks may have gone back together, and a newer one
+ * may return later. So they begin an epoch then too. It is a <em>restart's</em> epoch, whose terms
+ * have the highest of the low bits set: as far as the voters can tell, nothing was lost before it.
  */
 final class Epochs {
   private static final int TERM_BITS = 20;
+
+  private static final long AFTER_RESTART = 1L << (TERM_BITS - 1);
 
   /** The year 2109. However wrong a clock is, it must leave room for later epochs. */
   private static final long LATEST_MILLIS = 1L << 42;
@@ -22,6 +28,14 @@ final class Epochs {
 
   static long firstTerm(long epoch) {
     return epoch << TERM_BITS;
+  }
+
+  static long firstTermAfterRestart(long epoch) {
+    return firstTerm(epoch) | AFTER_RESTART;
+  }
+
+  static boolean isOfARestart(long term) {
+    return (term & AFTER_RESTART) != 0;
   }
 
   static long at(long millis) {

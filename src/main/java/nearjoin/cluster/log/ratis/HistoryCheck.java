@@ -70,6 +70,7 @@ final class HistoryCheck {
             throw diverge("Most voters hold another run log than this one, as " + name + " does.");
           }
         });
+    requireUndoubted(voters, voterCount, needed);
     voters.forEach(
         (one, log) ->
             voters.forEach(
@@ -81,6 +82,18 @@ final class HistoryCheck {
                             .formatted(one, other));
                   }
                 }));
+  }
+
+  /** Where counting decides nothing, a log that its own disk doubts yields to one that is not. */
+  private void requireUndoubted(Map<String, PeerLogStatus> voters, int voterCount, int needed) {
+    PeerLogStatus own = voters.get(transport.self());
+    if (own != null
+        && own.doubted()
+        && voters.size() >= voterCount
+        && voters.values().stream().filter(it -> !it.holdsNothing() && !it.sharesNothingWith(own)).count() < needed
+        && voters.values().stream().anyMatch(it -> it.sharesNothingWith(own) && !it.doubted())) {
+      throw diverge("This run log is not the one that this voter has followed.");
+    }
   }
 
   /** Whether this voter, if it is among those that answered, has nothing in common with the log. */

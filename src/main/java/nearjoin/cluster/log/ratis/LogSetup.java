@@ -11,6 +11,7 @@ import nearjoin.config.Timing;
  * @param founders the voters in this node's configuration
  * @param replicated whether other voters can make good what this one's log has lost
  * @param openedAtMillis names the epoch that the voters begin, if they need a new one
+ * @param knownDisk whether the disk around the log has been part of the cluster
  */
 public record LogSetup(
     Path folder,
@@ -18,4 +19,5 @@ public record LogSetup(
     boolean replicated,
     Timing timing,
     LogSizes sizes,
-    long openedAtMillis) {}
+    long openedAtMillis,
+    boolean knownDisk) {}

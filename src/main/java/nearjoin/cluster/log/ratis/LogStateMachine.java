@@ -178,8 +178,12 @@ final class LogStateMachine extends BaseStateMachine {
     if (whyStuck == null) {
       LogPosition before = LogPosition.of(super.getLastAppliedTermIndex());
       if (!before.equals(LogPosition.NONE) && before.epoch() < Epochs.of(term)) {
-        // Leaving epoch 0 is an upgrade, which forgets nothing.
-        state.endEpoch(before.term(), before.index(), before.epoch() == 0 ? 0 : Epochs.of(term));
+        if (Epochs.isOfARestart(term)) {
+          state.endEpochAtRestart(before.term(), before.index(), Epochs.of(term));
+        } else {
+          // Leaving epoch 0 is an upgrade, which forgets nothing.
+          state.endEpoch(before.term(), before.index(), before.epoch() == 0 ? 0 : Epochs.of(term));
+        }
         agreement.changed(state, index);
       }
       super.notifyTermIndexUpdated(term, index);

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  *     Ratis does not let such a voter stand for election after a start
  * @param epochEnds its last entry in each of the {@link Epochs} before that of {@code last}
  * @param nextEpoch the one that it would begin, should the voters need a new one
+ * @param starting whether it has not caught up since it started. False until all are upgraded
+ * @param doubted whether the rest of its disk speaks against the log; see {@link FollowedLog}
  */
 record PeerLogStatus(
     @JsonProperty("term") long term,
@@ -24,7 +26,27 @@ record PeerLogStatus(
     @JsonProperty("lostLog") boolean lostLog,
     @JsonProperty("sidelined") boolean inReconfiguration,
     @JsonProperty("epochEnds") List<LogPosition> epochEnds,
-    @JsonProperty("nextEpoch") long nextEpoch) {
+    @JsonProperty("nextEpoch") long nextEpoch,
+    @JsonProperty("starting") boolean starting,
+    @JsonProperty("doubted") boolean doubted) {
+
+  PeerLogStatus(long term, LogPosition last, List<String> voters, boolean leads, boolean lostLog, boolean inReconfiguration, List<LogPosition> epochEnds, long nextEpoch) {
+    this(term, last, voters, leads, lostLog, inReconfiguration, epochEnds, nextEpoch, false, false);
+  }
+
+  /** With what only the parts around Ratis know. */
+  PeerLogStatus with(boolean isStarting, boolean isDoubted) {
+    return new PeerLogStatus(term, last, voters, leads, lostLog, inReconfiguration, epochEnds, nextEpoch, isStarting, isDoubted);
+  }
+
+  /** The log's first epoch after that of release 0.3.0, or 0. */
+  long founding() {
+    return Stream.concat(epochEnds.stream(), Stream.of(last))
+        .mapToLong(LogPosition::epoch)
+        .filter(epoch -> epoch > 0)
+        .findFirst()
+        .orElse(0);
+  }
 
   /** Whether its disk shows no sign of an earlier log. */
   boolean looksNew() {

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
+import nearjoin.cluster.log.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class RatisRunLog implements RunLog {
   private final Timing timing;
   private final ToIntFunction<Entry> sinceVersion;
   private final LogFolder folder;
+  private final FollowedLog followed;
   private final RecoveryProtocol recovery = new RecoveryProtocol();
   private final LogStateMachine machine = new LogStateMachine(Disk.REAL);
   private final Quiescence quiescence;
@@ -64,6 +66,7 @@ public final class RatisRunLog implements RunLog {
     this.setup = setup;
     timing = setup.timing();
     folder = new LogFolder(setup.folder());
+    followed = new FollowedLog(setup);
     quiescence = new Quiescence(timing, () -> machine.read(state -> state.runs().areAtRest()));
     RaftLink link = new RaftLink(transport, recovery, quiescence, timing);
     history = link.history();
@@ -75,7 +78,7 @@ public final class RatisRunLog implements RunLog {
       throw cannotOpen(e, setup.replicated());
     }
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
-    RaftRoutes.STATUS.serve(transport, (_, _) -> server.status(folder.wasDamaged()));
+    RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
     catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
     reconciler = new Reconciler(transport, timing, server, machine, new WayIn());
@@ -205,6 +208,12 @@ public final class RatisRunLog implements RunLog {
     history.whyDiverged().ifPresent(folder::setAsideAsDiverged);
   }
 
+  private PeerLogStatus status(Roster known) {
+    PeerLogStatus log = server.status(folder.wasDamaged());
+    boolean starting = !caughtUp && known.clusterVersion() >= Release.SECOND_VERSION;
+    return log.with(starting, !caughtUp && followed.doubts(log));
+  }
+
   private Optional<String> whyDisagreed() {
     return machine.differs() || read(state -> state.reconciliation().isUnderWay())
         ? Optional.of("The voters' states differ, and they are bringing them into agreement.")
@@ -260,6 +269,7 @@ public final class RatisRunLog implements RunLog {
     Optional<LogPosition> barrier = catchUp.commitBarrier();
     if (barrier.isPresent()) {
       awaitApplied(barrier.get());
+      followed.note(server.status(false));
       caughtUp = true;
     }
     return caughtUp;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * a floor that only its log reached would stop every election. Nothing is lost by that: one voter
  * changes at a time, and every majority is large enough to leave an intact disk besides that one.
  *
- * <p>If the voters that answer cannot vouch for all that was committed, the floor's term begins a
+ * <p>If the voters that answer cannot vouch for all that was committed, or have all restarted, the floor's term begins a
  * new epoch; see {@link Epochs}.
  */
 final class RecoveryProtocol {
@@ -117,13 +117,16 @@ final class RecoveryProtocol {
         Epochs.of(floor.term()) == 0
             || !statuses.keySet().containsAll(voters)
             || 2 * logs < voters.size();
+    // All floors then come from rounds, so no voter has entries beyond the next leader's.
+    boolean allRestarted = statuses.values().stream().allMatch(one -> one.starting() && !one.leads());
     // An only voter elects itself without a floor, and has no other log to disagree with.
-    if (!needed || voters.size() == 1) {
+    if (!(needed || allRestarted) || voters.size() == 1) {
       return floor;
     }
     // The highest proposal, so that all who hear the same voters begin the same epoch.
     long epoch = statuses.values().stream().mapToLong(PeerLogStatus::nextEpoch).max().orElse(0);
-    return new Floor(Math.max(floor.term(), Epochs.firstTerm(epoch)), floor.last());
+    long term = needed ? Epochs.firstTerm(epoch) : Epochs.firstTermAfterRestart(epoch);
+    return new Floor(Math.max(floor.term(), term), floor.last());
   }
 
   private static List<String> votersAmong(Map<String, PeerLogStatus> statuses) {
@@ -159,6 +162,11 @@ final class RecoveryProtocol {
     } else if (statuses.values().stream().filter(PeerLogStatus::lostLog).count()
         > voters.size() / 2) {
       return Optional.of("most voters have set a damaged log aside");
+    }
+    List<PeerLogStatus> logs = statuses.values().stream().filter(one -> !one.holdsNothing()).toList();
+    if (!logs.isEmpty() && 2 * logs.size() < voters.size() && logs.stream().allMatch(PeerLogStatus::doubted)) {
+      return Optional.of(
+          "the only run log is on a disk that has not followed it, so it may be an earlier cluster's. If so, stop that voter and move its run-log folder away");
     }
     return Optional.empty();
   }

@@ -70,7 +70,7 @@ abstract class RealVoters {
                 founders.size() > 1,
                 TestCluster.TIMING,
                 LogSizes.DEFAULT,
-                System.currentTimeMillis()),
+                System.currentTimeMillis(), true),
             connect(voter),
             () -> Roster.founding(members()),
             entry -> sinceVersion(voter, entry)));

@@ -147,7 +147,7 @@ abstract class ScriptedLeader {
   }
 
   static LogSetup setup(Path log, List<String> founders, Timing timing) {
-    return new LogSetup(log, founders, founders.size() != 1, timing, LogSizes.DEFAULT, 0);
+    return new LogSetup(log, founders, founders.size() != 1, timing, LogSizes.DEFAULT, 0, true);
   }
 
   static AppendEntriesRequestProto.Builder appendAt(long first) {
