@@ -65,6 +65,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 | [Raft over our transport](raft-over-our-transport.md) | One port and one byte count; a read commits an entry |
 | [Voter admission](voter-admission.md) | No starting voter trusts its disk |
 | [Epochs and proven damage](epochs-and-proven-damage.md) | A run log says which history it is of, and is set aside only on proof |
+| [Voters that differ](voters-that-differ.md) | Barriers carry a digest of the state, and a donor's state is adopted through the log |
 | [Publication and the byte count](publication-and-byte-count.md) | Files are named by content; one end reports each byte |
 | [Outsiders](outsiders.md) | A certificate alone opens nothing, and a stranger gets ten seconds |
 | [The HTTP server](http-server.md) | Jetty, in place of the JDK's server and a relay |

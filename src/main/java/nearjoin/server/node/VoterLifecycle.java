@@ -136,7 +136,8 @@ final class VoterLifecycle implements AutoCloseable {
             roster.get().voters().size() > 1,
             parts.timing(),
             parts.logSizes(),
-            parts.clock().millis(), roster.isSaved());
+            parts.clock().millis(),
+            roster.isSaved());
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
     voter = new Voter(parts, context, joins, roster.edits());

@@ -1,6 +1,5 @@
 package nearjoin.server.node;
 
-import nearjoin.cluster.log.Settings;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
 import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
 import static nearjoin.server.node.TestCluster.await;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.FolderStamp;
@@ -93,7 +93,8 @@ class DivergedLogTest extends VoterCluster {
         TestCluster cluster = new TestCluster(folder.resolve("own"), 3, 3)) {
       setDeadline(trial, "a", 77);
       trial.close();
-      Path leftover = Files.createDirectories(cluster.folder("a").resolve("data")).resolve("run-log");
+      Path leftover =
+          Files.createDirectories(cluster.folder("a").resolve("data")).resolve("run-log");
       Folders.replace(leftover, log(trial, "a"));
       VOTERS.forEach(cluster::start);
 

@@ -90,7 +90,10 @@ final class HistoryCheck {
     if (own != null
         && own.doubted()
         && voters.size() >= voterCount
-        && voters.values().stream().filter(it -> !it.holdsNothing() && !it.sharesNothingWith(own)).count() < needed
+        && voters.values().stream()
+                .filter(it -> !it.holdsNothing() && !it.sharesNothingWith(own))
+                .count()
+            < needed
         && voters.values().stream().anyMatch(it -> it.sharesNothingWith(own) && !it.doubted())) {
       throw diverge("This run log is not the one that this voter has followed.");
     }

@@ -30,13 +30,31 @@ record PeerLogStatus(
     @JsonProperty("starting") boolean starting,
     @JsonProperty("doubted") boolean doubted) {
 
-  PeerLogStatus(long term, LogPosition last, List<String> voters, boolean leads, boolean lostLog, boolean inReconfiguration, List<LogPosition> epochEnds, long nextEpoch) {
+  PeerLogStatus(
+      long term,
+      LogPosition last,
+      List<String> voters,
+      boolean leads,
+      boolean lostLog,
+      boolean inReconfiguration,
+      List<LogPosition> epochEnds,
+      long nextEpoch) {
     this(term, last, voters, leads, lostLog, inReconfiguration, epochEnds, nextEpoch, false, false);
   }
 
   /** With what only the parts around Ratis know. */
   PeerLogStatus with(boolean isStarting, boolean isDoubted) {
-    return new PeerLogStatus(term, last, voters, leads, lostLog, inReconfiguration, epochEnds, nextEpoch, isStarting, isDoubted);
+    return new PeerLogStatus(
+        term,
+        last,
+        voters,
+        leads,
+        lostLog,
+        inReconfiguration,
+        epochEnds,
+        nextEpoch,
+        isStarting,
+        isDoubted);
   }
 
   /** The log's first epoch after that of release 0.3.0, or 0. */

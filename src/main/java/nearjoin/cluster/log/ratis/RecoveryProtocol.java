@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * a floor that only its log reached would stop every election. Nothing is lost by that: one voter
  * changes at a time, and every majority is large enough to leave an intact disk besides that one.
  *
- * <p>If the voters that answer cannot vouch for all that was committed, or have all restarted, the floor's term begins a
- * new epoch; see {@link Epochs}.
+ * <p>If the voters that answer cannot vouch for all that was committed, or have all restarted, the
+ * floor's term begins a new epoch; see {@link Epochs}.
  */
 final class RecoveryProtocol {
   private volatile @Nullable Floor floor;
@@ -118,7 +118,8 @@ final class RecoveryProtocol {
             || !statuses.keySet().containsAll(voters)
             || 2 * logs < voters.size();
     // All floors then come from rounds, so no voter has entries beyond the next leader's.
-    boolean allRestarted = statuses.values().stream().allMatch(one -> one.starting() && !one.leads());
+    boolean allRestarted =
+        statuses.values().stream().allMatch(one -> one.starting() && !one.leads());
     // An only voter elects itself without a floor, and has no other log to disagree with.
     if (!(needed || allRestarted) || voters.size() == 1) {
       return floor;
@@ -163,8 +164,11 @@ final class RecoveryProtocol {
         > voters.size() / 2) {
       return Optional.of("most voters have set a damaged log aside");
     }
-    List<PeerLogStatus> logs = statuses.values().stream().filter(one -> !one.holdsNothing()).toList();
-    if (!logs.isEmpty() && 2 * logs.size() < voters.size() && logs.stream().allMatch(PeerLogStatus::doubted)) {
+    List<PeerLogStatus> logs =
+        statuses.values().stream().filter(one -> !one.holdsNothing()).toList();
+    if (!logs.isEmpty()
+        && 2 * logs.size() < voters.size()
+        && logs.stream().allMatch(PeerLogStatus::doubted)) {
       return Optional.of(
           "the only run log is on a disk that has not followed it, so it may be an earlier cluster's. If so, stop that voter and move its run-log folder away");
     }

@@ -70,7 +70,8 @@ abstract class RealVoters {
                 founders.size() > 1,
                 TestCluster.TIMING,
                 LogSizes.DEFAULT,
-                System.currentTimeMillis(), true),
+                System.currentTimeMillis(),
+                true),
             connect(voter),
             () -> Roster.founding(members()),
             entry -> sinceVersion(voter, entry)));
