@@ -4,7 +4,7 @@
 - **How it showed:** The office had no records.
 - **Cause:** Only the given nodes counted as offices.
 - **Fix:** The members count too.
-- **Cost:** A writer's credential cannot list them, and knows only the nodes that it is given.
+- **Cost:** A writer's credential cannot list them, and knows only the nodes that it is given. With another credential, a folder that holds other files too needs the list of members.
 - **Test:** `LoadCommandTest`. Not run on the old code.
 - **Script:** `clients2_load_by_url_leaves_an_office_out` exits 0.
 

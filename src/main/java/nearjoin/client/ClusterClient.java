@@ -97,9 +97,15 @@ public final class ClusterClient implements AutoCloseable {
     return List.copyOf(offices.keySet());
   }
 
-  /** Those, and the other members, as far as the nodes that answer at once can tell. */
+  /** Those that answer, and all members if the credential may list them. */
   public synchronized List<String> knownOffices() throws InterruptedException {
-    var _ = lookFor(null);
+    Retries retries = new Retries(1, patience);
+    while (mayAskForMembers) {
+      Optional<NearjoinException> failure = lookFor(null);
+      if (failure.isPresent() && mayAskForMembers) {
+        retries.after(failure.get(), Duration.ZERO);
+      }
+    }
     return List.copyOf(offices.keySet());
   }
 

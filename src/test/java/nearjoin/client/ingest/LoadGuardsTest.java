@@ -3,6 +3,7 @@ package nearjoin.client.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -155,6 +157,11 @@ class LoadGuardsTest {
           .isNull();
     }
     assertThat(office.records()).hasSize(1);
+
+    Patience none = new Patience(Patience.DEFAULT.silence(), Duration.ZERO, _ -> {});
+    try (var cutOff = new ClusterClient(Map.of(), List.of(down), office.secret(), null, none)) {
+      assertThatThrownBy(cutOff::knownOffices).hasMessageContaining("does not answer");
+    }
   }
 
   private void correct(String... ids) {
