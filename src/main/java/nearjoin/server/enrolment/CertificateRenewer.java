@@ -15,6 +15,7 @@ import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.NodeConfig;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
+import nearjoin.net.pki.RenewableIdentity;
 import nearjoin.server.enrolment.SigningCalls.OfficeCertificates;
 import nearjoin.server.node.Node;
 
@@ -36,6 +37,10 @@ public final class CertificateRenewer implements AutoCloseable {
   private final Thread thread;
 
   public CertificateRenewer(Node node, NodeConfig config) {
+    if (config.https() != null) {
+      RenewableIdentity shown = RenewableIdentity.of(config.https());
+      node.vitals().watchApiCertificate(() -> shown.get().certificate().getNotBefore().toInstant());
+    }
     thread =
         Thread.ofVirtual()
             .name(config.office() + " renews its certificates")

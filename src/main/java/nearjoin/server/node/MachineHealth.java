@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * What a node can say of its machine, whatever state the cluster is in.
  *
  * @param certificatesEndMillis when the first of its certificates expires; null if it has none
+ * @param apiCertificateStartMillis from when its API's certificate holds; null if it has none
  */
 public record MachineHealth(
     @JsonProperty("release") Release release,
     @JsonProperty("clockMillis") long clockMillis,
     @JsonProperty("disks") List<DiskSpace> disks,
     @JsonProperty("mirrorSharesDisk") boolean mirrorSharesDisk,
-    @JsonProperty("certificatesEndMillis") @Nullable Long certificatesEndMillis) {
+    @JsonProperty("certificatesEndMillis") @Nullable Long certificatesEndMillis,
+    @JsonProperty("apiCertificateStartMillis") @Nullable Long apiCertificateStartMillis) {
   private static final long FULL_BYTES = 1 << 20;
   private static final long AMPLE_BYTES = 1 << 30;
   private static final int LOW_PERCENT = 5;
@@ -66,6 +68,11 @@ public record MachineHealth(
         && certificatesEndMillis - clockMillis < RENEWAL_NOTICE.toMillis()) {
       Instant end = Instant.ofEpochMilli(certificatesEndMillis).truncatedTo(ChronoUnit.SECONDS);
       warnings.add("Its certificate expires at " + end + ". Renew it.");
+    }
+    if (apiCertificateStartMillis != null && apiCertificateStartMillis > clockMillis) {
+      warnings.add(
+          "Its API's certificate holds only from %s. Check the clocks, and renew it."
+              .formatted(Instant.ofEpochMilli(apiCertificateStartMillis)));
     }
     return warnings;
   }

@@ -11,11 +11,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Release;
 import nearjoin.server.node.MachineHealth.DiskSpace;
+import org.jspecify.annotations.Nullable;
 
 /** Measures a node's {@link MachineHealth}. */
 public final class MachineProbe {
   private final NodeContext context;
   private final List<Supplier<Instant>> certificateEnds = new CopyOnWriteArrayList<>();
+
+  private volatile @Nullable Supplier<Instant> apiCertificateStart;
 
   MachineProbe(NodeContext context) {
     this.context = context;
@@ -24,6 +27,11 @@ public final class MachineProbe {
   /** Adds a certificate that the node shows, by its expiry. */
   public void watchCertificate(Supplier<Instant> end) {
     certificateEnds.add(end);
+  }
+
+  /** Unlike the node's own, the API's certificate is shown even before its start. */
+  public void watchApiCertificate(Supplier<Instant> start) {
+    apiCertificateStart = start;
   }
 
   public MachineHealth read() {
@@ -40,6 +48,9 @@ public final class MachineProbe {
         certificateEnds.stream()
             .map(end -> end.get().toEpochMilli())
             .min(Long::compare)
+            .orElse(null),
+        Optional.ofNullable(apiCertificateStart)
+            .map(start -> start.get().toEpochMilli())
             .orElse(null));
   }
 

@@ -768,18 +768,19 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     post:
-      summary: Revoke a node's certificate
+      summary: Revoke nodes' certificates
+      description: Give `serial` for one certificate, `office` with `key_sha256` for all with that public key, or `office` alone for all that were issued to it so far.
       x-access: ADMIN
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [serial], properties: {serial: {type: string}}}
+            schema: {type: object, properties: {serial: {type: string}, office: {type: string}, key_sha256: {type: string}, generation: {type: integer, description: "With `office` alone, the highest that the authority has issued, in case the cluster has forgotten it."}}}
       responses:
         "200":
           description: It is logged.
           content:
             application/json:
-              schema: {type: object, properties: {serial: {type: string}, not_told: {type: array, items: {type: string}}}}
+              schema: {type: object, properties: {serial: {type: string}, generation: {type: integer, description: "That of the office's next certificate."}, not_told: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/me:
     get:
@@ -806,6 +807,7 @@ paths:
   /v1/credentials/{name}:
     put:
       summary: Add a credential, by the SHA-256 of a random secret that the caller has made
+      description: A name that exists is refused with 400, unless this repeats the request that made it, within 15 minutes. So is a secret that has another name.
       x-access: ADMIN
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
@@ -1491,7 +1493,7 @@ components:
               problem: {type: [string, "null"]}
               warnings: {type: array, items: {type: string}}
               release: {type: [string, "null"]}
-              told: {type: boolean, description: "False while it may not know of a revocation, a retirement or a voter's new address."}
+              told: {type: boolean, description: "False while it may not know of a revocation, a retirement, a change of credentials or a voter's new address."}
     Rules:
       type: object
       required: [rules]
@@ -1529,6 +1531,7 @@ components:
     Members:
       type: object
       properties:
+        told: {type: boolean, description: "After a retirement, whether the office itself could be told."}
         members:
           type: array
           items:

@@ -2,10 +2,13 @@ package nearjoin.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import nearjoin.cluster.log.Release;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VitalsTest {
   private static final long GIB = 1 << 30;
@@ -30,6 +33,16 @@ class VitalsTest {
     MachineHealth.DiskSpace disk =
         new MachineHealth.DiskSpace("data", "/data", freeBytes, 100 * GIB);
     return new MachineHealth(
-        Release.THIS, 0, List.of(disk), false, Duration.ofDays(certificateDays).toMillis());
+        Release.THIS, 0, List.of(disk), false, Duration.ofDays(certificateDays).toMillis(), null);
+  }
+
+  @Test
+  void statusWarnsOfAnApiCertificateThatDoesNotHoldYet(@TempDir Path own) throws Exception {
+    try (TestCluster lone = new TestCluster(own, 1, 1).up()) {
+      lone.node("a").vitals().watchApiCertificate(() -> Instant.now().plus(Duration.ofDays(2)));
+
+      assertThat(lone.control("a").status().nodes().getFirst().warnings())
+          .anyMatch(warning -> warning.contains("holds only from"));
+    }
   }
 }
