@@ -5,7 +5,7 @@
 - **Cause:** Nothing looked for them.
 - **Fix:** A document that is one object with a list of objects is refused, and so is a subtotal between records. JSON gets the note that CSV has about a name that no record has.
 - **Cost:** A `.json` file of one record with a list of objects must be put in `[ ]`.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** There is no script.
 
 Status: fixed

@@ -5,7 +5,7 @@
 - **Cause:** The escape was undone, and encoding then put `?`.
 - **Fix:** It is escaped again, so that the record's parser refuses it.
 - **Cost:** None.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** `clients2_json_array_lone_surrogate_becomes_question_mark` exits 0.
 
 Status: fixed

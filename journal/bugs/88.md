@@ -6,7 +6,7 @@
 - **Fix:** A quoted cell is refused if its first and last lines, or most, could be rows. It passes as prose only if a space follows each of its commas, the file does not write its delimiters so, and its quote does not stand alone.
 - **Rejected on paper:** Refusing every such cell would refuse ordinary addresses of two lines.
 - **Cost:** More well-formed files need `--quotes strict`.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** `reports_ditto_marks_swallow_rows` exits 0.
 
 Status: fixed

@@ -5,7 +5,7 @@
 - **Cause:** A pattern over the first 4,096 characters decided.
 - **Fix:** `JsonOutlines` reads ahead through each outermost object. A collection among other records is refused.
 - **Cost:** Such files are parsed twice.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** `reports_geojson_member_order` exits 0.
 
 Status: fixed

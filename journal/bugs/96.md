@@ -5,7 +5,7 @@
 - **Cause:** The first delimiter that fitted one row won.
 - **Fix:** The one that fits most of the first rows wins, and a tie is refused.
 - **Cost:** None.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** `reports_headerless_wrong_delimiter` exits 0.
 
 Status: fixed

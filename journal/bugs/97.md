@@ -6,7 +6,7 @@
 - **Fix:** They apply at any depth. `--strip-zeros` and `--date-columns`, which name columns, apply to keys. The others never change an id, and `load` says when they would have.
 - **Rejected on paper:** Applying all to keys would turn the parcel `10-12-2001` into a date.
 - **Cost:** Ids change for those who named a key column in `--strip-zeros`.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** `reports_cell_options_skip_keys_and_nested` exits 0.
 
 Status: fixed

@@ -5,7 +5,7 @@
 - **Cause:** Commons CSV compares with the null string after it has undone escapes.
 - **Fix:** `\N`, `\v` and `\0` are undone before the parser sees the line.
 - **Cost:** None.
-- **Test:** `LoadAmbiguityTest`. Not run on the old code.
+- **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
 - **Script:** `leads_escapes_drop_a_backslash_n_cell` exits 0.
 
 Status: fixed
