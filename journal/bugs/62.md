@@ -10,6 +10,6 @@
 
 **Cost.** Lists that combine a score with an office or kind read the pairs of clusters in doubt; this was not timed. A cluster stays listed if 500,000 of its pairs do not settle it. The filters of size still count versions in an interim result.
 
-**Test.** `FiltersTest`, `KeysTest` and `VerdictPreconditionsTest`. The header was checked by a screenshot, and the interim count has no test. There is no script.
+**Test.** `FiltersTest`, `KeysTest` and `VerdictPreconditionsTest`. The header was checked by a screenshot. There is no script.
 
 Status: fixed

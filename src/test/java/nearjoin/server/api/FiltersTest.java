@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -110,6 +111,20 @@ class FiltersTest {
     assertThat(rows("pairs?only=gone&kind=owner")).hasSize(1);
     assertThat(rows("exports?content=gone&kind=owner")).hasSize(1);
     cluster.assertRefused(cluster.secret, "GET pairs?only=gone&kind=lease", "", 404, "lease");
+  }
+
+  /** The old version is still paired with the office that is away, and the new one with another. */
+  @Test
+  void anInterimClusterCountsAnEditedRecordOnce() throws Exception {
+    cluster.nodes.completeRun("a");
+    cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier junior");
+    cluster.put("a", "new", "will", "the same few words");
+    cluster.put("c", "new", "will", "the same few words");
+    cluster.awaitInterimWithout("b", 5);
+    JsonNode row = cluster.get("clusters?interim=true&kind=deed&members=9").at("/items/0");
+    assertThat(row.path("records").asInt()).isEqualTo(3);
+    assertThat(row.path("members").findValuesAsText("id"))
+        .containsExactlyInAnyOrder("d1", "d2", "d3");
   }
 
   private List<String> rows(String resource) throws Exception {
