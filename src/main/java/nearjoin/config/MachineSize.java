@@ -19,7 +19,7 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
   private static final double LEAST_HEAP_BYTES = 0.85 * GIGABYTE;
 
   /** 30 million pairs that share no record, with UUIDs, fit in 6 GB. The rest is for other work. */
-  private static final double HEAP_BYTES_FOR_A_PAIR = 8 * GIGABYTE / 30e6;
+  public static final double HEAP_BYTES_FOR_A_PAIR = 8 * GIGABYTE / 30e6;
 
   /** The launcher gives this JVM the heap that it gives a node. */
   static MachineSize here(Path data) throws IOException {
@@ -34,7 +34,7 @@ public record MachineSize(long heapBytes, int cores, long freeDiskBytes) {
     return needed <= GIGABYTE
         ? Optional.empty()
         : Optional.of(
-            "Give each voter %s of heap for the first run, or it may run out and exit. Pairs in large clusters need far less. `nearjoin config check` shows a node's heap."
+            "Give each voter %s of heap for the first run, or it fails. Pairs in large clusters need far less. `nearjoin config check` shows a node's heap."
                 .formatted(gigabytes(needed)));
   }
 

@@ -26,6 +26,7 @@ import nearjoin.join.postings.owner.ShardTask;
 import nearjoin.join.postings.verify.RecordQueryClient;
 import nearjoin.join.postings.verify.VerificationResult;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
 
 /** One pass of a run, on the leader. */
 final class JoinPass implements AutoCloseable {
@@ -67,6 +68,12 @@ final class JoinPass implements AutoCloseable {
 
   private Optional<Join.Outcome> search(TokenOrder order) throws IOException, InterruptedException {
     List<FinishedShard> shards = filter(order);
+    long members =
+        shards.stream()
+            .mapToLong(shard -> shard.report().groups().stream().mapToLong(it -> it.length).sum())
+            .max()
+            .orElse(0);
+    requireHeapFor(0, members);
     Merger merger = new Merger(plan);
     List<long[]> groups = node.cores().compute(() -> merger.merge(shards));
 
@@ -83,6 +90,9 @@ final class JoinPass implements AutoCloseable {
     if (verified == null) {
       return Optional.empty();
     }
+
+    requireHeapFor(
+        verified.stream().mapToLong(it -> it.matches().overlaps().length).sum(), members);
 
     progress.enter("ledger");
     var answers =
@@ -193,5 +203,10 @@ final class JoinPass implements AutoCloseable {
     int build = (int) answer.fixed(Integer.BYTES);
     earlierBuilds.forEach(earlier -> offices.requireSameIndex(init.plan().name(), earlier, build));
     return OfficeChecksums.read(answer);
+  }
+
+  private static void requireHeapFor(long pairs, long blockMembers) {
+    ResultHeap.OF_THIS_NODE.require(
+        ResultHeap.bytesFor(pairs, blockMembers), "The run's pairs and clusters");
   }
 }

@@ -8,6 +8,9 @@ import nearjoin.net.transport.Transport;
 
 /** Compresses a message if it holds text. */
 public final class Packing {
+  /** Text of this size or more is not unpacked. */
+  public static final int TEXT_LIMIT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
+
   private static final int ZSTD_LEVEL = 6;
 
   private Packing() {}
@@ -24,7 +27,7 @@ public final class Packing {
     if (!isText) {
       return in;
     }
-    int size = in.below(Transport.MAX_MESSAGE_BYTES / 4);
+    int size = in.below(TEXT_LIMIT_BYTES);
     try {
       return new ByteReader(Zstd.decompress(in.raw(in.remaining()), size));
     } catch (ZstdException e) {

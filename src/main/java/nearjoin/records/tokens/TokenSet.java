@@ -45,6 +45,11 @@ public final class TokenSet {
     return ends[index] - starts[index];
   }
 
+  /** Of all tokens, in bytes of UTF-8. */
+  public long textBytes() {
+    return IntStream.range(0, size()).mapToLong(this::length).sum();
+  }
+
   public byte byteAt(int index, int offset) {
     return utf8[starts[index] + offset];
   }

@@ -62,6 +62,13 @@ final class Footprint {
     return groupSizes.toArray();
   }
 
+  /** How many records the touched clusters have together with those that the changes add. */
+  long recordsWith(Changes changes) {
+    long touched = Arrays.stream(groupSizes()).asLongStream().sum();
+    long added = Arrays.stream(known).filter(it -> it == RecordTable.ABSENT).count();
+    return Math.max(touched + added, changes.records().size());
+  }
+
   int groupOfRecord(int record) {
     LiveSegment home = base.ofRecord(record);
     return groupOf(home, home.clusters().of(record - home.firstRecord()));

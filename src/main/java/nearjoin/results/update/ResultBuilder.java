@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import nearjoin.results.RecordTable;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.blocks.BlockCounts;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
@@ -43,6 +44,9 @@ final class ResultBuilder {
    */
   SortedMap<Integer, BlockCounts> add(
       Changes changes, Footprint footprint, Map<Integer, BlockCounts> known) {
+    ResultHeap.OF_THIS_NODE.require(
+        ResultHeap.RECORD_BYTES * footprint.recordsWith(changes),
+        "The clusters that the run changes");
     GraphLoader loader = new GraphLoader(base.segments(), footprint.clusters());
     GraphMerge merge = new GraphMerge(loader, changes);
     Graph graph = merge.finish(options.threshold(), births(changes, footprint), known);

@@ -4,6 +4,7 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.query.Result;
 
 /**
@@ -37,7 +38,7 @@ public record UpdateOptions(
         threshold,
         delta.fromNothing(),
         base.segments().manifest().generation(),
-        SEGMENT_RECORDS,
+        ResultHeap.OF_THIS_NODE.segmentRecords(SEGMENT_RECORDS),
         true,
         false,
         true);

@@ -17,6 +17,7 @@ import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.net.transport.Rate;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Snapshots;
+import nearjoin.results.ResultHeap;
 
 /** Makes a node's part in both join protocols. */
 public interface JoinFactory {
@@ -63,7 +64,8 @@ public interface JoinFactory {
                     node.timing(),
                     link.kilobitsPerSecond() * 1000,
                     leastCells,
-                    new LiveRules()),
+                    new LiveRules(),
+                    ResultHeap.OF_THIS_NODE),
                 () -> dropPostingFiles(node.workFolder())));
   }
 

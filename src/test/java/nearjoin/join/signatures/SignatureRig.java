@@ -29,6 +29,7 @@ import nearjoin.net.transport.Traffic;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.results.ResultHeap;
 
 /** The signature protocol alone, on real stores and a network in memory. */
 final class SignatureRig implements AutoCloseable {
@@ -46,6 +47,9 @@ final class SignatureRig implements AutoCloseable {
 
   MatchSettings settings = MatchSettings.DEFAULT;
   List<String> owners;
+
+  /** Of the offices that are started from now on. */
+  ResultHeap heap = ResultHeap.OF_THIS_NODE;
 
   private final Path folder;
   private final int cells;
@@ -109,7 +113,8 @@ final class SignatureRig implements AutoCloseable {
             TIMING,
             10_000_000,
             cells,
-            new LiveRules());
+            new LiveRules(),
+            heap);
     counters.add(network.traffic(office));
     joins.put(office, new SignatureJoin(node, () -> {}));
     cut(office);

@@ -13,6 +13,7 @@ import nearjoin.join.OpenRuns;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.records.store.Position;
+import nearjoin.results.ResultHeap;
 
 /**
  * All that this leader has been told. It outlasts an attempt, so a new night asks only for news.
@@ -22,6 +23,10 @@ final class Accounts {
   final List<OfficeAccount> offices;
 
   final List<CellAccount> cells;
+
+  /** That of the session at work, which all rules share. */
+  HeapBudget budget = new HeapBudget(ResultHeap.OF_THIS_NODE);
+
   private final List<String> names;
   private final long planDigest;
 
@@ -62,6 +67,12 @@ final class Accounts {
       offices.forEach(office -> office.named.clear());
       cells.forEach(CellAccount::forgetFindings);
     }
+  }
+
+  /** See {@link HeapBudget}. */
+  long heapBytes() {
+    return cells.stream().mapToLong(CellAccount::heapBytes).sum()
+        + offices.stream().mapToLong(office -> office.named.heapBytes()).sum();
   }
 
   OfficeAccount homeOf(long version) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class CellAccount {
   final List<FindingsPage> pages = new ArrayList<>();
   CellProgress progress = CellProgress.STARTING;
+  private long heapBytes;
   private long mark;
   private long stamp;
   private long lastToken = Nonce.next() >>> 1;
@@ -32,6 +33,11 @@ final class CellAccount {
 
   long mark() {
     return mark;
+  }
+
+  /** See {@link HeapBudget}. */
+  long heapBytes() {
+    return heapBytes;
   }
 
   long nextToken() {
@@ -83,8 +89,10 @@ final class CellAccount {
     boolean changed = !decoded.isEmpty() || (status.findings().restart() && !pages.isEmpty());
     if (status.findings().restart()) {
       pages.clear();
+      heapBytes = 0;
     }
     pages.addAll(decoded);
+    heapBytes += decoded.stream().mapToLong(HeapBudget::bytesFor).sum();
     mark = status.findings().head();
     reportedToken = status.token();
     firstUndecided = status.firstUndecided();
@@ -98,6 +106,7 @@ final class CellAccount {
 
   void forgetFindings() {
     pages.clear();
+    heapBytes = 0;
     mark = 0;
     reportedToken = 0;
     firstValidToken = lastToken + 1;

@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.leader;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -115,13 +116,14 @@ final class CellClient implements AutoCloseable {
             cell,
             token,
             node.ticks(waits && firstUndecided() > 0 ? LONGEST_HOLD_TICKS : PROGRESS_TICKS));
+    HeapBudget budget = accounts.budget;
+    long held = account.heapBytes();
     polls.start(
         owner,
         () -> {
           CellStatus status =
               CellStatus.decode(node.call(owner, SignatureRoutes.POLL, poll.encode()));
-          return new Polled(
-              status, status.findings().pages().stream().map(FindingsPage::decode).toList());
+          return new Polled(status, decode(status.findings(), budget, held));
         },
         polled -> {
           List<String> lost = polled.status().lost();
@@ -131,5 +133,21 @@ final class CellClient implements AutoCloseable {
           }
         },
         _ -> acknowledged = null);
+  }
+
+  private static List<FindingsPage> decode(
+      CellStatus.Findings findings, HeapBudget budget, long held) {
+    List<FindingsPage> pages = new ArrayList<>();
+    try (HeapBudget.Arrival arrival = budget.arrival()) {
+      // After a restart these pages take the place of those that the account holds.
+      arrival.add(findings.restart() ? -held : 0);
+      for (byte[] page : findings.pages()) {
+        pages.add(
+            FindingsPage.decode(
+                page, versions -> arrival.requireRoomFor(HeapBudget.leastFor(versions))));
+        arrival.add(HeapBudget.bytesFor(pages.getLast()));
+      }
+    }
+    return pages;
   }
 }

@@ -97,15 +97,20 @@ final class IdFetcher implements AutoCloseable {
     if (owed.ids().length == 0 && members.isEmpty()) {
       return;
     }
+    HeapBudget budget = accounts.budget;
     calls.start(
         account.office,
         () -> {
           List<Consumer<NamedVersions>> answers = new ArrayList<>();
-          fetchIds(account.office, cutHash, owed.ids(), answers);
-          List<NamedVersions.Tokens> tokens =
-              new MemberFetch(account.office, cutHash, members)
-                  .all(request -> node.call(account.office, SignatureRoutes.MEMBERS, request));
-          answers.add(named -> tokens.forEach(named::add));
+          try (HeapBudget.Arrival arrival = budget.arrival()) {
+            fetchIds(account.office, cutHash, owed.ids(), answers, arrival);
+            List<NamedVersions.Tokens> tokens =
+                new MemberFetch(account.office, cutHash, members)
+                    .all(
+                        request -> node.call(account.office, SignatureRoutes.MEMBERS, request),
+                        arrival::add);
+            answers.add(named -> tokens.forEach(named::add));
+          }
           return answers;
         },
         answers -> {
@@ -121,7 +126,11 @@ final class IdFetcher implements AutoCloseable {
   }
 
   private void fetchIds(
-      String office, long cutHash, long[] names, List<Consumer<NamedVersions>> into)
+      String office,
+      long cutHash,
+      long[] names,
+      List<Consumer<NamedVersions>> into,
+      HeapBudget.Arrival arrival)
       throws InterruptedException {
     for (int from = 0; from < names.length; ) {
       long[] some = Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_PER_REQUEST));
@@ -129,6 +138,7 @@ final class IdFetcher implements AutoCloseable {
           IdAnswers.decode(
               node.call(office, SignatureRoutes.IDS, new IdRequest(cutHash, some).encode()));
       answers.requireSomeOf(some.length);
+      arrival.add(HeapBudget.bytesFor(answers));
       into.add(named -> named.addIds(Arrays.copyOf(some, answers.count()), answers));
       from += answers.count();
     }

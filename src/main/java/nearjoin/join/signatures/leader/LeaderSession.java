@@ -29,6 +29,7 @@ final class LeaderSession implements AutoCloseable {
   private final List<RuleSession> rules;
   private final Timeline timeline;
   private final InterimOffers interims;
+  private final HeapBudget budget;
   private OpenRuns.Window window;
   private long cutoffNanos = System.nanoTime();
 
@@ -47,12 +48,15 @@ final class LeaderSession implements AutoCloseable {
     this.rules = rules;
     this.timeline = timeline;
     this.window = window;
+    budget = new HeapBudget(node.heap());
+    rules.forEach(rule -> rule.accounts.budget = budget);
     interims = new InterimOffers(node, runs, cores, rules);
   }
 
   /** Empty if the offices have changed, or the records have outgrown a plan. */
   Optional<OverlappingJoin.Completed> run() throws InterruptedException {
     while (readWindow()) {
+      budget.require(rules.stream().mapToLong(rule -> rule.accounts.heapBytes()).sum());
       rules.forEach(rule -> rule.askOffices(window));
       boolean more = !all(rule -> rule.statements.isQuiet()) || areCutoffsComing();
       for (RuleSession rule : rules) {

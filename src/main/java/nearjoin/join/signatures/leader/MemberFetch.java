@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.LongConsumer;
 import nearjoin.join.signatures.messages.IdRequest;
 import nearjoin.join.signatures.messages.MemberAnswers;
 import nearjoin.join.signatures.messages.MemberRequest;
@@ -53,7 +54,10 @@ final class MemberFetch {
         .forEach(pending::add);
   }
 
-  List<NamedVersions.Tokens> all(Call call) throws InterruptedException {
+  /**
+   * @param admit hears of the heap that each answer takes, and may throw
+   */
+  List<NamedVersions.Tokens> all(Call call, LongConsumer admit) throws InterruptedException {
     List<NamedVersions.Tokens> fetched = new ArrayList<>();
     while (!pending.isEmpty()) {
       List<Pending> blocks = takeSome();
@@ -61,6 +65,11 @@ final class MemberFetch {
       List<MemberAnswers.Group> groups =
           MemberAnswers.decode(call.ask(request.encode()))
               .read(request, blocks.stream().map(Pending::pivot).toList(), office);
+      admit.accept(
+          groups.stream()
+              .flatMap(it -> it.members().stream())
+              .mapToLong(HeapBudget::bytesFor)
+              .sum());
       for (int i = blocks.size() - 1; i >= 0; i--) {
         Pending block = blocks.get(i);
         int done = i < groups.size() ? groups.get(i).members().size() : 0;

@@ -37,12 +37,21 @@ final class NamedVersions {
   private final List<IdPage> ids = new ArrayList<>();
   private final LongObjectHashMap<Tokens> members = new LongObjectHashMap<>();
 
+  private long heapBytes;
+
+  /** See {@link HeapBudget}. */
+  long heapBytes() {
+    return heapBytes;
+  }
+
   void addIds(long[] names, IdAnswers answers) {
     ids.add(new IdPage(names, answers));
+    heapBytes += HeapBudget.bytesFor(answers);
   }
 
   void add(Tokens tokens) {
     members.put(tokens.member().record().sequence(), tokens);
+    heapBytes += HeapBudget.bytesFor(tokens.member());
   }
 
   boolean hasId(long name) {
@@ -63,6 +72,10 @@ final class NamedVersions {
   void retain(LongPredicate needed) {
     ids.removeIf(page -> Arrays.stream(page.names()).noneMatch(needed));
     Arrays.stream(members.keys().toArray()).filter(needed.negate()).forEach(members::remove);
+    heapBytes = ids.stream().mapToLong(page -> HeapBudget.bytesFor(page.answers())).sum();
+    for (var kept : members.values()) {
+      heapBytes += HeapBudget.bytesFor(kept.value.member());
+    }
   }
 
   void clear() {

@@ -1,24 +1,33 @@
 package nearjoin.join.signatures.messages;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.RangeDecoder;
 import nearjoin.common.codec.RangeEncoder;
 import nearjoin.join.shared.Packing;
+import nearjoin.records.tokens.TokenSet;
 
 /**
  * An office's answers, in the order of its {@link Questions}.
  *
  * @param refined for each step after the first, in the code of {@code coding.RefinementCode}
  * @param names those of {@link Questions#namedPlaces}
+ * @param tokens as many of the first that were asked for as fit a message
  */
 public record Answers(
     List<byte[]> refined, long[] names, List<CheckAnswer> checks, List<Tokens> tokens) {
 
+  public static final int MOST_TEXT_BYTES = Packing.TEXT_LIMIT_BYTES - 1;
+
   /** A record's whole token set. */
   public record Tokens(long name, List<String> tokens) {}
+
+  /** What a token set takes of {@link #MOST_TEXT_BYTES}, with its name and all lengths. */
+  public static long mostBytesOf(TokenSet tokens) {
+    return 16 + 3L * tokens.size() + tokens.textBytes();
+  }
 
   public byte[] encode(Questions asked) {
     ByteWriter out = Versioned.writer(1);
@@ -43,10 +52,10 @@ public record Answers(
     long[] names = code.names(asked.namedPlaces(), coded);
     List<CheckAnswer> checks = CheckAnswer.readAll(asked.checks(), coded);
     ByteReader text = Packing.unpack(asked.tokens().length > 0, in.raw(in.remaining()));
-    List<Tokens> tokens =
-        Arrays.stream(asked.tokens())
-            .mapToObj(_ -> new Tokens(text.number(), text.list(text::text)))
-            .toList();
+    List<Tokens> tokens = new ArrayList<>();
+    while (tokens.size() < asked.tokens().length && (tokens.isEmpty() || text.remaining() > 0)) {
+      tokens.add(new Tokens(text.number(), text.list(text::text)));
+    }
     return new Answers(refined, names, checks, tokens);
   }
 }

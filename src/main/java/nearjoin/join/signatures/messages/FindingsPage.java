@@ -2,6 +2,7 @@ package nearjoin.join.signatures.messages;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
@@ -46,6 +47,15 @@ public record FindingsPage(Pairs pairs, List<long[]> groups) {
   }
 
   public static FindingsPage decode(byte[] message) {
+    return decode(message, _ -> {});
+  }
+
+  /**
+   * For a reader whose heap may be too small for the page.
+   *
+   * @param admit hears how many versions the page names, before its pairs and groups are read
+   */
+  public static FindingsPage decode(byte[] message, IntConsumer admit) {
     ByteReader in = Versioned.reader(message, 1, FindingsPage.class);
     long[] offices = Gaps.read(in);
     MixingCoder coded = MixingCoder.reader(in.raw(in.remaining()));
@@ -53,6 +63,7 @@ public record FindingsPage(Pairs pairs, List<long[]> groups) {
     if (versions.offices() != offices.length) {
       throw ByteReader.malformed("versions of " + versions.offices() + " offices");
     }
+    admit.accept(versions.size());
     long[] named = new long[versions.size()];
     Arrays.setAll(
         named, at -> VersionId.of((int) offices[versions.officeOf(at)], versions.sequences()[at]));

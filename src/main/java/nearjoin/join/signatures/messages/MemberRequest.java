@@ -15,7 +15,7 @@ import nearjoin.results.coding.GroupCode;
  * @param pivots for each block. That of an empty pivot asks for all tokens
  */
 public record MemberRequest(IdRequest versions, List<int[]> groups, List<PivotSketch> pivots) {
-  /** An office answers for the first versions that have so many tokens together. */
+  /** An office answers for the first versions that have at most so many short tokens together. */
   public static final int ENOUGH_TOKENS = 400_000;
 
   public byte[] encode() {

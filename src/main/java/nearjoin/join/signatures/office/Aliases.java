@@ -25,13 +25,24 @@ record Aliases(long[] sequences, long[] names, long[] diedInRuns) {
     return at < 0 ? sequence : names[at];
   }
 
-  /** The newest version under each of the ascending names. */
-  long[] newestOf(long[] wanted) {
+  /**
+   * The newest version under each of the ascending names. It reads the encoded aliases in place,
+   * since those of all rules would not fit the heap as arrays.
+   */
+  static long[] newestOf(long[] wanted, byte[] encoded) {
+    ByteReader gaps = new ByteReader(encoded);
+    ByteReader names = new ByteReader(encoded);
+    int count = gaps.count();
+    for (int skipped = 0; skipped <= count; skipped++) {
+      var _ = names.number();
+    }
     long[] newest = wanted.clone();
-    for (int i = 0; i < sequences.length; i++) {
-      int at = Arrays.binarySearch(wanted, names[i]);
+    long sequence = 0;
+    for (int i = 0; i < count; i++) {
+      sequence += gaps.number();
+      int at = Arrays.binarySearch(wanted, names.number());
       if (at >= 0) {
-        newest[at] = sequences[i];
+        newest[at] = sequence;
       }
     }
     return newest;

@@ -1,5 +1,6 @@
 package nearjoin.join.signatures.office;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -7,72 +8,112 @@ import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.join.signatures.coding.RefinementCode;
 import nearjoin.join.signatures.messages.Answers;
+import nearjoin.join.signatures.messages.Check;
+import nearjoin.join.signatures.messages.CheckAnswer;
 import nearjoin.join.signatures.messages.Questions;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Signer;
 import nearjoin.join.signatures.signature.SignatureList;
 import nearjoin.join.signatures.verify.SortedTokens;
-import nearjoin.records.store.Version;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
+import nearjoin.results.NumberColumn;
 
-/** Answers one round of an owner's questions. */
+/** Answers one round of an owner's questions, record by record, and keeps only the answers. */
 final class Answering {
   private final Plan plan;
   private final Questions asked;
+  private final Signer signer;
   private final long[] places;
   private final long[] names;
-  private final TokenSet[] tokens;
+  private final List<Refinement> refinements = new ArrayList<>();
+  private final CheckAnswer[] checks;
+  private final FittingPrefix<Answers.Tokens> wholeSets =
+      new FittingPrefix<>(Answers.MOST_TEXT_BYTES);
 
-  Answering(Plan plan, Questions asked, Function<long[], long[]> namesAt, VersionReader versions) {
-    this.plan = plan;
-    this.asked = asked;
-    places = asked.places();
-    names = namesAt.apply(places);
-    long[] sorted = Arrays.stream(names).sorted().toArray();
-    List<Version> read = versions.read(sorted);
-    Tokeniser tokeniser = new Tokeniser(plan.settings());
-    tokens = new TokenSet[places.length];
-    Arrays.setAll(
-        tokens, i -> tokeniser.tokenise(read.get(Arrays.binarySearch(sorted, names[i])).fields()));
+  /** The signatures of one step and of the step before, in the order of reading. */
+  private final class Refinement {
+    private final int step;
+    private final long[] wanted;
+    private final int[] readAs;
+    private final SignatureList known = new SignatureList();
+    private final SignatureList finer = new SignatureList();
+
+    Refinement(int step) {
+      this.step = step;
+      wanted = asked.refine().get(step - 1);
+      readAs = new int[wanted.length];
+    }
+
+    void offer(long place, TokenSet tokens) {
+      int at = Arrays.binarySearch(wanted, place);
+      if (at >= 0) {
+        readAs[at] = known.count();
+        signer.sign(tokens, step - 1, known);
+        signer.sign(tokens, step, finer);
+      }
+    }
+
+    byte[] encode() {
+      return wanted.length == 0
+          ? new byte[0]
+          : RefinementCode.encode(plan, step, asAsked(known), asAsked(finer));
+    }
+
+    private SignatureList asAsked(SignatureList read) {
+      SignatureList ordered = new SignatureList();
+      Arrays.stream(readAs).forEach(at -> ordered.add(read, at));
+      return ordered;
+    }
   }
 
-  Answers answers() {
+  Answering(Plan plan, Questions asked, Function<long[], long[]> namesAt) {
     if (asked.refine().size() != plan.steps() - 1) {
       throw ByteReader.malformed("questions about " + asked.refine().size() + " steps");
     }
-    Signer signer = plan.signer();
-    return new Answers(
-        IntStream.range(1, plan.steps()).mapToObj(this::refined).toList(),
-        Arrays.stream(asked.namedPlaces()).map(this::nameAt).toArray(),
-        asked.checks().stream()
-            .map(it -> SortedTokens.kept(tokensAt(it.place()), it, signer).answer(it.wanted()))
-            .toList(),
-        Arrays.stream(asked.tokens())
-            .mapToObj(it -> new Answers.Tokens(nameAt(it), tokensAt(it).tokens()))
-            .toList());
+    this.plan = plan;
+    this.asked = asked;
+    signer = plan.signer();
+    places = asked.places();
+    names = namesAt.apply(places);
+    checks = new CheckAnswer[asked.checks().size()];
+    IntStream.range(1, plan.steps()).forEach(step -> refinements.add(new Refinement(step)));
   }
 
-  private byte[] refined(int step) {
-    long[] wanted = asked.refine().get(step - 1);
-    if (wanted.length == 0) {
-      return new byte[0];
+  Answers answers(VersionReader versions) {
+    long[] sorted = Arrays.stream(names).sorted().toArray();
+    int[] asAsked = new int[names.length];
+    for (int at = 0; at < names.length; at++) {
+      asAsked[Arrays.binarySearch(sorted, names[at])] = at;
     }
-    Signer signer = plan.signer();
-    SignatureList known = new SignatureList();
-    SignatureList finer = new SignatureList();
-    for (long place : wanted) {
-      signer.sign(tokensAt(place), step - 1, known);
-      signer.sign(tokensAt(place), step, finer);
+    Tokeniser tokeniser = new Tokeniser(plan.settings());
+    versions.read(
+        sorted,
+        _ -> true,
+        (version, at) -> answerFor(places[asAsked[at]], tokeniser.tokenise(version.fields())));
+    return new Answers(
+        refinements.stream().map(Refinement::encode).toList(),
+        Arrays.stream(asked.namedPlaces()).map(this::nameAt).toArray(),
+        List.of(checks),
+        wholeSets.list());
+  }
+
+  private void answerFor(long place, TokenSet tokens) {
+    refinements.forEach(refinement -> refinement.offer(place, tokens));
+    List<Check> all = asked.checks();
+    for (int at = NumberColumn.firstAtLeast(place, all.size(), i -> all.get(i).place());
+        at < all.size() && all.get(at).place() == place;
+        at++) {
+      checks[at] = SortedTokens.kept(tokens, all.get(at), signer).answer(all.get(at).wanted());
     }
-    return RefinementCode.encode(plan, step, known, finer);
+    int whole = Arrays.binarySearch(asked.tokens(), place);
+    if (whole >= 0 && wholeSets.mayTake(whole)) {
+      wholeSets.add(
+          whole, new Answers.Tokens(nameAt(place), tokens.tokens()), Answers.mostBytesOf(tokens));
+    }
   }
 
   private long nameAt(long place) {
     return names[Arrays.binarySearch(places, place)];
-  }
-
-  private TokenSet tokensAt(long place) {
-    return tokens[Arrays.binarySearch(places, place)];
   }
 }

@@ -19,10 +19,9 @@ final class GuardedState {
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock(true);
   private @Nullable OfficeState state;
   private @Nullable Plan plan;
-  private Aliases aliases = Aliases.NONE;
 
   /** The state as a preparation left it. */
-  record Prepared(OfficeState state, Plan plan, Aliases aliases) {}
+  record Prepared(OfficeState state, Plan plan) {}
 
   interface Reading<T> {
     T from(Prepared prepared) throws InterruptedException;
@@ -65,7 +64,7 @@ final class GuardedState {
       if (state == null || plan == null) {
         throw notPrepared();
       }
-      return reading.from(new Prepared(state, plan, aliases));
+      return reading.from(new Prepared(state, plan));
     } catch (NearjoinException e) {
       if (e.code() != ErrorCode.DAMAGED) {
         throw e;
@@ -84,7 +83,6 @@ final class GuardedState {
     try {
       state = null;
       plan = null;
-      aliases = Aliases.NONE;
       files.clear();
     } finally {
       lock.writeLock().unlock();
@@ -98,13 +96,13 @@ final class GuardedState {
   private OfficeStatement advance(Preparation work, @Nullable OfficeState old) {
     OfficeState next = work.from(old);
     OfficeStatement statement = next.statement(work.request().known(), files);
-    Aliases loaded = next.lineage().aliases(files);
+    // Damage must show here, where it begins a new lineage, and not only to readers.
+    var _ = files.get(next.lineage().aliases());
     if (!next.equals(old)) {
       next.commit(files);
     }
     state = next;
     plan = work.plan();
-    aliases = loaded;
     return statement;
   }
 
@@ -120,7 +118,6 @@ final class GuardedState {
     try {
       OfficeState found = stored();
       if (found != null && plan == null) {
-        aliases = found.lineage().aliases(files);
         state = found;
         plan = plans.held(found.planDigest()).orElse(null);
       }

@@ -1,9 +1,6 @@
 package nearjoin.join.signatures.office;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import nearjoin.join.shared.Ids;
 import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.join.signatures.messages.IdRequest;
@@ -17,39 +14,47 @@ import nearjoin.results.RecordRef;
 
 /** Answers the leader's questions about versions, or about as many as a small heap holds. */
 record NamedRecords(VersionReader versions, MatchSettings settings) {
-  private static final int NAMES_AT_ONCE = 1024;
-  private static final int ENOUGH_ID_CHARACTERS = 1 << 20;
+  private static final int MOST_ID_CHARACTERS = 1 << 20;
+
+  /** A token weighs its text, or this much for its place in a {@link TokenSet}. */
+  private static final int TOKEN_BYTES = 16;
+
+  private record Member(RecordRef record, TokenSet tokens) {}
 
   IdAnswers ids(IdRequest request) {
-    return IdAnswers.of(read(request.names(), ENOUGH_ID_CHARACTERS, it -> it.id().length()));
+    FittingPrefix<RecordRef> records = new FittingPrefix<>(MOST_ID_CHARACTERS);
+    versions.read(
+        request.names(),
+        records::mayTake,
+        (version, at) -> {
+          RecordRef record = refOf(version);
+          records.add(at, record, record.id().length() + record.kind().length());
+        });
+    return IdAnswers.of(records.list());
   }
 
   MemberAnswers members(MemberRequest request) {
     Tokeniser tokeniser = new Tokeniser(settings);
-    List<TokenSet> tokens = new ArrayList<>();
-    List<RecordRef> records =
-        read(
-            request.versions().names(),
-            MemberRequest.ENOUGH_TOKENS,
-            version -> {
-              tokens.add(tokeniser.tokenise(version.fields()));
-              return tokens.getLast().size();
-            });
-    return MemberAnswers.of(request, records, tokens);
+    FittingPrefix<Member> fitting =
+        new FittingPrefix<>((long) TOKEN_BYTES * MemberRequest.ENOUGH_TOKENS);
+    versions.read(
+        request.versions().names(),
+        fitting::mayTake,
+        (version, at) -> {
+          if (fitting.mayTake(at)) {
+            TokenSet tokens = tokeniser.tokenise(version.fields());
+            long weight = Math.max((long) TOKEN_BYTES * tokens.size(), tokens.textBytes());
+            fitting.add(at, new Member(refOf(version), tokens), weight);
+          }
+        });
+    List<Member> members = fitting.list();
+    return MemberAnswers.of(
+        request,
+        members.stream().map(Member::record).toList(),
+        members.stream().map(Member::tokens).toList());
   }
 
-  /** Reads versions until their weights add up to enough. */
-  private List<RecordRef> read(long[] names, int enough, ToIntFunction<Version> weigh) {
-    List<RecordRef> records = new ArrayList<>();
-    for (long weight = 0; records.size() < names.length && weight < enough; ) {
-      int end = Math.min(names.length, records.size() + NAMES_AT_ONCE);
-      for (Version version : versions.read(Arrays.copyOfRange(names, records.size(), end))) {
-        if (weight < enough) {
-          records.add(new RecordRef("", version.sequence(), version.id(), Ids.kindOf(version)));
-          weight += weigh.applyAsInt(version);
-        }
-      }
-    }
-    return records;
+  private static RecordRef refOf(Version version) {
+    return new RecordRef("", version.sequence(), version.id(), Ids.kindOf(version));
   }
 }

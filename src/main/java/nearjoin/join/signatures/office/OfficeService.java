@@ -129,8 +129,8 @@ public final class OfficeService {
           Places places = chainWith(asked.head(), asked.cell(), now).places();
           return cores.compute(
               () ->
-                  new Answering(now.plan(), asked, at -> places.namesAt(at, files), versions(now))
-                      .answers()
+                  new Answering(now.plan(), asked, at -> places.namesAt(at, files))
+                      .answers(versions(now))
                       .encode(asked));
         });
   }
@@ -159,7 +159,7 @@ public final class OfficeService {
   }
 
   private VersionReader versions(GuardedState.Prepared now) {
-    return new VersionReader(node.snapshots(), now.state().lineage(), now.aliases());
+    return new VersionReader(node.snapshots(), now.state().lineage(), files);
   }
 
   private static Chain chainWith(long hash, int cell, GuardedState.Prepared now) {

@@ -31,14 +31,17 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
     long[] died = now.diedAfter(before.sequence());
     Aliases aliases = lineage.aliases(files);
 
-    LongIntHashMap diedById = new LongIntHashMap(died.length);
+    LongIntHashMap diedById = new LongIntHashMap();
     LongArrayList contents = new LongArrayList(died.length);
     BitSet signed = new BitSet();
     new TokenisingScan<>(
             settings,
             Rewrites::contentOf,
             content -> {
-              diedById.put(content.idHash(), contents.size());
+              // No other node has heard of a version without tokens, so its name need not last.
+              if (content.hasTokens()) {
+                diedById.put(content.idHash(), contents.size());
+              }
               signed.set(contents.size(), content.hasTokens());
               contents.add(content.hash());
             })
@@ -65,7 +68,7 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
             versions ->
                 now.scanAfter(
                     before.sequence(),
-                    _ -> died.length > 0,
+                    _ -> !diedById.isEmpty(),
                     version -> {
                       if (diedById.containsKey(hashOf(version.id()))) {
                         versions.accept(version);

@@ -19,7 +19,7 @@ import nearjoin.net.transport.Route;
 
 /** One round of questions to one office: for its crowded records, and for its candidates. */
 final class QuestionRound {
-  /** An office holds the records of a round in memory, and may have a heap of 64 MB. */
+  /** An office holds the answers of a round in memory, and may have a heap of 64 MB. */
   private static final long MOST_TOKENS = 400_000;
 
   private static final int MOST_CROWDED = 8192;
@@ -95,6 +95,7 @@ final class QuestionRound {
       }
       unasked.remove(source.number, id -> Arrays.binarySearch(ids, id) >= 0);
     }
+    leftSome |= outcome.answers().tokens().size() < questions.tokens().length;
     state.verifier.accept(pairs, outcome.answers());
   }
 

@@ -8,6 +8,7 @@ import nearjoin.config.Timing;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Snapshots;
+import nearjoin.results.ResultHeap;
 
 /**
  * What the signature protocol takes from its node.
@@ -25,12 +26,22 @@ public record SignatureContext(
     Timing timing,
     long linkBitsPerSecond,
     int leastCells,
-    LiveRules rules) {
+    LiveRules rules,
+    ResultHeap heap) {
 
   /** The same node, for the work under one rule. */
   public SignatureContext with(Transport ofSlot, Path slotFolder) {
     return new SignatureContext(
-        ofSlot, snapshots, disk, stamp, slotFolder, timing, linkBitsPerSecond, leastCells, rules);
+        ofSlot,
+        snapshots,
+        disk,
+        stamp,
+        slotFolder,
+        timing,
+        linkBitsPerSecond,
+        leastCells,
+        rules,
+        heap);
   }
 
   /** The unit of the protocol's waits: a second by default. No answer rests on a wait. */

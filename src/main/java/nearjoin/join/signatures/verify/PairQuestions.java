@@ -64,7 +64,7 @@ public final class PairQuestions {
         forChecks.get(i).subject.name = answers.names()[name++];
       }
     }
-    for (int i = 0; i < forTokens.size(); i++) {
+    for (int i = 0; i < answers.tokens().size(); i++) {
       forTokens.get(i).name = answers.tokens().get(i).name();
       forTokens.get(i).tokens = SortedTokens.of(answers.tokens().get(i).tokens());
     }

@@ -90,7 +90,8 @@ class MemberFetchTest {
   }
 
   private void assertAllComeBack() throws InterruptedException {
-    List<NamedVersions.Tokens> fetched = new MemberFetch("a", 0, members).all(this::answer);
+    List<NamedVersions.Tokens> fetched =
+        new MemberFetch("a", 0, members).all(this::answer, _ -> {});
     assertThat(fetched.stream().map(it -> it.member().record()))
         .containsExactlyInAnyOrderElementsOf(members.stream().map(it -> ref(it.name())).toList());
     for (NamedVersions.Tokens tokens : fetched) {

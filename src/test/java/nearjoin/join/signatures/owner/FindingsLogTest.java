@@ -12,6 +12,7 @@ import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import nearjoin.join.signatures.verify.Match;
+import nearjoin.results.ResultHeap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +26,16 @@ class FindingsLogTest {
     ManifestFolder files =
         new ManifestFolder(
             new SignatureContext(
-                null, null, Disk.REAL, Stamps.of("a"), folder, null, 0, 1, new LiveRules()),
+                null,
+                null,
+                Disk.REAL,
+                Stamps.of("a"),
+                folder,
+                null,
+                0,
+                1,
+                new LiveRules(),
+                ResultHeap.OF_THIS_NODE),
             folder);
     FindingsLog before = new FindingsLog(files);
     IntStream.range(0, MATCHES).forEach(i -> before.add(new Match(i, 1, i + 1, 2, 9, 10, 1)));

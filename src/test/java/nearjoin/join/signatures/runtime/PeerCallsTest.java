@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
+import nearjoin.results.ResultHeap;
 import org.junit.jupiter.api.Test;
 
 class PeerCallsTest {
@@ -21,7 +22,16 @@ class PeerCallsTest {
     try (PeerCalls calls =
         new PeerCalls(
             new SignatureContext(
-                null, null, null, null, Path.of(""), TIMING, 0, 1, new LiveRules()),
+                null,
+                null,
+                null,
+                null,
+                Path.of(""),
+                TIMING,
+                0,
+                1,
+                new LiveRules(),
+                ResultHeap.OF_THIS_NODE),
             mailbox)) {
       for (int peer = 0; peer < 20; peer++) {
         calls.start(

@@ -17,6 +17,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.results.ResultHeap;
 import org.junit.jupiter.api.Test;
 
 class SlotMultiplexerTest {
@@ -85,6 +86,15 @@ class SlotMultiplexerTest {
     three.set(0b111);
     return new SlotMultiplexer(
         new SignatureContext(
-            network.join(office), null, null, null, Path.of(""), TIMING, 0, 1, three));
+            network.join(office),
+            null,
+            null,
+            null,
+            Path.of(""),
+            TIMING,
+            0,
+            1,
+            three,
+            ResultHeap.OF_THIS_NODE));
   }
 }

@@ -1,0 +1,104 @@
+package nearjoin.join.signatures.leader;
+
+import nearjoin.common.error.NearjoinException;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.join.signatures.messages.IdAnswers;
+import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts what the leader is told, as it arrives, by the heap that it will take to publish. A run
+ * that cannot fit then fails, before it ends the node. Safe for many threads.
+ */
+final class HeapBudget {
+  private static final String WHAT = "The pairs and clusters found so far";
+
+  /** The sizes of {@link ResultHeap} include an id that codes to this, as a UUID does. */
+  private static final int USUAL_ID_BYTES = 24;
+
+  /** An id is held in code, as text, and in the result's table. */
+  private static final int HEAP_BYTES_FOR_A_CODED_BYTE = 5;
+
+  private static final int STRING_BYTES = 48;
+
+  /** They also include this much of a member's own tokens. */
+  private static final int USUAL_TEXT_BYTES = 130;
+
+  private final ResultHeap heap;
+  private long held;
+  private long arriving;
+  private @Nullable NearjoinException refusal;
+
+  /** What one call has received. It counts until it is closed, when the accounts take it over. */
+  final class Arrival implements AutoCloseable {
+    private long bytes;
+
+    /** Throws, and so will the next {@link HeapBudget#require}, if these do not fit as well. */
+    void add(long more) {
+      synchronized (HeapBudget.this) {
+        requireRoomFor(more);
+        bytes += more;
+        arriving += more;
+      }
+    }
+
+    /** The same, without counting them. */
+    void requireRoomFor(long more) {
+      synchronized (HeapBudget.this) {
+        try {
+          heap.require(held + arriving + more, WHAT);
+        } catch (NearjoinException e) {
+          refusal = e;
+          throw e;
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (HeapBudget.this) {
+        arriving -= bytes;
+      }
+    }
+  }
+
+  HeapBudget(ResultHeap heap) {
+    this.heap = heap;
+  }
+
+  Arrival arrival() {
+    return new Arrival();
+  }
+
+  /** Throws {@code OVER_LIMIT} if the accounts, or anything on its way to them, did not fit. */
+  synchronized void require(long accountsBytes) {
+    if (refusal != null) {
+      throw refusal;
+    }
+    held = accountsBytes;
+    heap.require(held, WHAT);
+  }
+
+  /** Each version of a page is a block's member, or at least half of a pair. */
+  static long leastFor(int versions) {
+    return ResultHeap.bytesFor(versions / 2, 0);
+  }
+
+  static long bytesFor(FindingsPage page) {
+    return ResultHeap.bytesFor(
+        page.pairs().size(), page.groups().stream().mapToLong(group -> group.length).sum());
+  }
+
+  /** Beyond what their pairs or blocks were counted with. */
+  static long bytesFor(IdAnswers ids) {
+    return HEAP_BYTES_FOR_A_CODED_BYTE
+        * Math.max(0, ids.code().length - (long) USUAL_ID_BYTES * ids.count());
+  }
+
+  /** Beyond what any member was counted with. Its text is copied while its block is built. */
+  static long bytesFor(ResultDelta.Member member) {
+    long text = member.extra().stream().mapToLong(it -> STRING_BYTES + 4L * it.length()).sum();
+    return Math.max(0, text - USUAL_TEXT_BYTES);
+  }
+}

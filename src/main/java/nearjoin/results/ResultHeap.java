@@ -1,0 +1,48 @@
+package nearjoin.results;
+
+import java.util.Locale;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.MachineSize;
+
+/**
+ * The heap that a voter needs to make a result. A node that runs out exits, and the next leader
+ * would do the same, so work is counted and refused before it is allocated.
+ */
+public record ResultHeap(long heapBytes) {
+  public static final ResultHeap OF_THIS_NODE = new ResultHeap(Runtime.getRuntime().maxMemory());
+
+  /** For each record of a block, or of a segment that is being built. */
+  public static final long RECORD_BYTES = 250;
+
+  /** What an idle node holds. The sizes include a quarter for other work, which may be less. */
+  private static final long NODE_BYTES = 32 << 20;
+
+  public static long bytesFor(long pairs, long blockMembers) {
+    return (long) (pairs * MachineSize.HEAP_BYTES_FOR_A_PAIR) + blockMembers * RECORD_BYTES;
+  }
+
+  /** The most records of a segment that takes half of the heap to build. */
+  public int segmentRecords(int atMost) {
+    return Math.clamp((heapBytes - NODE_BYTES) / (2 * RECORD_BYTES), 1, atMost);
+  }
+
+  /**
+   * Throws {@code OVER_LIMIT}, with the heap that is needed, unless so many bytes fit.
+   *
+   * @param what the subject of the message, in the plural
+   */
+  public void require(long bytes, String what) {
+    long needed = Math.max(bytes, NODE_BYTES + bytes / 4 * 3);
+    if (needed > heapBytes) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          String.format(
+              Locale.ROOT,
+              "%s need at least %,d MB of heap on each voter, and this one has %,d MB. Set -Xmx in NEARJOIN_JAVA_OPTS, or make the rules stricter.",
+              what,
+              Math.ceilDiv(needed, 1 << 20),
+              heapBytes >> 20));
+    }
+  }
+}

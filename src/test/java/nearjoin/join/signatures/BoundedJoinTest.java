@@ -1,0 +1,120 @@
+package nearjoin.join.signatures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.common.SmallHeap;
+import nearjoin.common.json.Json;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.ResultHeap;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs whose records, tokens or pairs are more than a heap or a message holds at once. */
+class BoundedJoinTest {
+  private static final List<String> TWO = List.of("a", "b");
+
+  @TempDir Path folder;
+
+  @Test
+  void anOfficeAnswersAboutMoreRecordsThanItsHeapHolds() throws Exception {
+    SmallHeap.run(96, getClass(), "largeRecords", folder);
+  }
+
+  static void largeRecords(Path folder) {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      for (int i = 0; i < 600; i++) {
+        write(rig, "a", i, 1, at -> deed(at) + " ".repeat(200_000));
+      }
+      write(rig, "b", 0, 600, BoundedJoinTest::deed);
+      assertThat(pairsOfARun(rig)).isEqualTo(600);
+    }
+  }
+
+  @Test
+  void aRunWithTooManyPairsFailsAndNamesTheHeap() {
+    requireFailureInASmallHeap(6000, BoundedJoinTest::deed);
+  }
+
+  @Test
+  void soDoesOneWithTooLargeACluster() {
+    requireFailureInASmallHeap(
+        4000, at -> deed(1) + " " + deed(2) + " " + Registry.word("own", at));
+  }
+
+  private void requireFailureInASmallHeap(int records, IntFunction<String> text) {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      rig.heap = new ResultHeap(33 << 20);
+      for (String office : TWO) {
+        rig.restart(office, _ -> {});
+        write(rig, office, 0, records, text);
+      }
+      assertThatThrownBy(() -> pairsOfARun(rig))
+          .rootCause()
+          .hasMessageContaining("need at least 34 MB of heap");
+    }
+  }
+
+  @Test
+  void wholeTokenSetsArriveInSeveralAnswers() {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      for (int i = 0; i < 100; i++) {
+        String deed = Registry.word("deed", i) + "x";
+        for (String office : TWO) {
+          // They differ in too many words for power sums.
+          Stream<String> words =
+              Stream.of(
+                      Registry.words(deed, 1800),
+                      Registry.words(office + deed, 200),
+                      List.of(deed + "y".repeat(200_000)))
+                  .flatMap(List::stream);
+          rig.registry.put(office, deed, words.toList());
+        }
+      }
+      assertThat(rig.runExactly().result().summary().pairs()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void nothingIsKeptOfRewrittenRecordsWithoutTokens() throws IOException {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      TWO.forEach(office -> write(rig, office, 0, 1, BoundedJoinTest::deed));
+      write(rig, "b", 1, 50_000, _ -> " ");
+      assertThat(pairsOfARun(rig)).isEqualTo(1);
+      long before = PathUtils.sizeOfDirectory(rig.work("b"));
+
+      write(rig, "b", 1, 50_000, _ -> "  ");
+
+      assertThat(pairsOfARun(rig)).isEqualTo(1);
+      assertThat(PathUtils.sizeOfDirectory(rig.work("b"))).isLessThan(before + 10_000);
+    }
+  }
+
+  private static long pairsOfARun(SignatureRig rig) {
+    return rig.awaitPublished(rig.begin(false)).result().summary().pairs();
+  }
+
+  private static String deed(int number) {
+    return String.join(" ", Registry.words(Registry.word("deed", number) + "x", 8));
+  }
+
+  private static void write(
+      SignatureRig rig, String office, int from, int count, IntFunction<String> text) {
+    rig.stores
+        .get(office)
+        .write(
+            IntStream.range(from, from + count)
+                .mapToObj(i -> new ValidRecord("r" + i, Json.bytes(Map.of("text", text.apply(i)))))
+                .map(Change::put)
+                .toList());
+  }
+}
