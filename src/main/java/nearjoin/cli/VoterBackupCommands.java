@@ -66,12 +66,20 @@ final class VoterBackupCommands {
     @Parameters(paramLabel = "FILE", description = "From `nearjoin voter backup`.")
     Path file;
 
+    @Option(
+        names = "--adopt",
+        description = "Take another cluster's backup, as after the loss of the authority.")
+    boolean adopt;
+
     @Override
     void execute(Terminal terminal, ClusterClient client) throws IOException, InterruptedException {
       BackupArchive archive = new BackupArchive(file);
       BackupContents backup = BackupContents.of(archive);
       SavedState saved = backup.saved();
       Target restore = Target.of("voters", "restore");
+      if (adopt) {
+        restore = restore.with("adopt", true);
+      }
       client.voters().send("POST", restore.with("check", true), saved.encode());
       archive.forEachFile(
           (entry, content) ->

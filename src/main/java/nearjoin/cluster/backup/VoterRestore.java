@@ -3,9 +3,11 @@ package nearjoin.cluster.backup;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.util.Collection;
+import java.util.Optional;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.Replication;
 import nearjoin.cluster.resultstore.ResultStore;
@@ -22,25 +24,38 @@ public final class VoterRestore {
       new Call<>(28, "result-copies", Long.class, Nothing.class);
 
   private final ClusterId cluster;
+  private final Collection<String> founders;
   private final StoreContext context;
   private final ResultStore results;
   private final VerdictStore verdicts;
 
+  /**
+   * @param founders the offices in this voter's founding file
+   */
   public VoterRestore(
-      ClusterId cluster, StoreContext context, ResultStore results, VerdictStore verdicts) {
+      ClusterId cluster,
+      Collection<String> founders,
+      StoreContext context,
+      ResultStore results,
+      VerdictStore verdicts) {
     this.cluster = cluster;
+    this.founders = founders;
     this.context = context;
     this.results = results;
     this.verdicts = verdicts;
     SECURE.serve(context.transport(), (_, logIndex) -> secure(logIndex));
   }
 
-  /** Throws unless the backup may be restored here. */
-  public void check(SavedState saved) throws InterruptedException {
-    if (!saved.cluster().equals(cluster)) {
+  /**
+   * Throws unless the backup may be restored here.
+   *
+   * @param adopt whether it may be another cluster's
+   */
+  public void check(SavedState saved, boolean adopt) throws InterruptedException {
+    if (!adopt && !saved.cluster().equals(cluster)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "The backup is of cluster %s, and this is %s. Nothing was changed."
+          "The backup is of cluster %s, and this is %s. Nothing was changed. If this cluster takes that one's place, add --adopt."
               .formatted(saved.cluster(), cluster));
     }
     String digest = saved.digest();
@@ -71,12 +86,21 @@ public final class VoterRestore {
    *
    * @param lacking the runs whose results the backup itself lacks
    */
-  public void finish(SavedState saved, Collection<Long> lacking, long atMillis)
+  public void finish(SavedState saved, boolean adopt, Collection<Long> lacking, long atMillis)
       throws InterruptedException {
-    check(saved);
+    check(saved, adopt);
     gatherResults(saved, lacking);
-    for (Entry part : Entry.Restore.partsOf(saved.snapshot(), atMillis)) {
-      context.log().submit(part);
+    String backup = saved.digest();
+    Optional<Roster> before =
+        context
+            .log()
+            .read(state -> Optional.of(state.roster()).filter(_ -> !state.wasRestoredFrom(backup)));
+    if (before.isPresent()) {
+      for (Entry entry :
+          new RestoreEntries(before.get(), founders, saved, atMillis)
+              .inOrder(!saved.cluster().equals(cluster))) {
+        context.log().submit(entry);
+      }
     }
     new Replication(context, Waits.briefly(context.timing()))
         .spread(SECURE, context.log().applied());

@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.log.Attempt;
@@ -34,6 +36,7 @@ final class CutoffRound {
   private final ProgressBoard board;
   private final Map<String, Position> unlogged = new ConcurrentHashMap<>();
   private final Map<String, InputReport> inputs = new ConcurrentHashMap<>();
+  private final Lock skipping = new ReentrantLock();
 
   CutoffRound(VoterContext context, Attempt attempt, ProgressBoard board) {
     this.context = context;
@@ -115,16 +118,9 @@ final class CutoffRound {
   }
 
   private Position ask(String office) throws InterruptedException {
-    CutoffRequest request = context.log().read(state -> request(state, office));
-    Cutoff cutoff =
-        OfficeCalls.CUTOFF.ask(context.transport(), office, request, context.timing().patience());
+    Cutoff cutoff = cutoffOf(office);
     if (cutoff.position() == null) {
-      String reason =
-          "The run log has gone back: %s has seen run %d already. Run again, for a higher number."
-              .formatted(office, cutoff.lastRun());
-      Entry.Fail failure = new Entry.Fail(attempt.run(), reason, context.clock().millis());
-      context.log().append(new Entry.SkipNumbers(cutoff.lastRun(), failure));
-      throw new NearjoinException(ErrorCode.SUPERSEDED, reason);
+      throw skipSeenNumbers(office, cutoff.lastRun());
     }
     Roster roster = context.log().read(LogState::roster);
     if (cutoff.rosterVersion() != roster.version() && roster.version() > 0) {
@@ -134,6 +130,31 @@ final class CutoffRound {
       inputs.put(office, cutoff.input());
     }
     return cutoff.position();
+  }
+
+  private Cutoff cutoffOf(String office) throws InterruptedException {
+    CutoffRequest request = context.log().read(state -> request(state, office));
+    return OfficeCalls.CUTOFF.ask(
+        context.transport(), office, request, context.timing().patience());
+  }
+
+  /** Hears the other offices first, or each higher number among them would cost another run. */
+  private NearjoinException skipSeenNumbers(String office, long seen) throws InterruptedException {
+    skipping.lockInterruptibly();
+    try {
+      long highest =
+          Parallel.askEach(missing(), this::cutoffOf).answers().values().stream()
+              .mapToLong(Cutoff::lastRun)
+              .reduce(seen, Math::max);
+      String reason =
+          "The run log has gone back: %s has seen run %d already. Run again, for a higher number."
+              .formatted(office, seen);
+      Entry.Fail failure = new Entry.Fail(attempt.run(), reason, context.clock().millis());
+      context.log().append(new Entry.SkipNumbers(highest, failure));
+      return new NearjoinException(ErrorCode.SUPERSEDED, reason);
+    } finally {
+      skipping.unlock();
+    }
   }
 
   private CutoffRequest request(LogState state, String office) {

@@ -243,8 +243,7 @@ public final class LogState {
       }
       case Entry.PutMember(Member member) ->
           put(member.withVoter(roster.hasVoter(member.office())));
-      case Entry.SetVoter(String office, boolean voter) ->
-          roster = roster.with(roster.member(office).withVoter(voter));
+      case Entry.SetVoter(String office, boolean voter) -> setVoter(office, voter);
       case Entry.Retire(String office, long at) -> retire(office, at);
       case Entry.Revoke(String serial) -> announce(roster.revoking(serial));
       case Entry.NoteRelease(String office, Release release) -> noteRelease(office, release);
@@ -300,7 +299,7 @@ public final class LogState {
 
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */
   public boolean isUnbrokenSince(LogState earlier) {
-    return epochEnds.equals(earlier.epochEnds)
+    return lastEndedEpoch() == earlier.lastEndedEpoch()
         && restoration.endsLike(earlier.restoration)
         && reconciliation.lastAdopted() == earlier.reconciliation.lastAdopted();
   }
@@ -426,6 +425,14 @@ public final class LogState {
     } else {
       roster = roster.with(member);
     }
+  }
+
+  private void setVoter(String office, boolean voter) {
+    Member member = roster.member(office);
+    if (member.voter() != voter && roster.clusterVersion() >= Release.SECOND_VERSION) {
+      members.noteVoterChange(office, voter);
+    }
+    roster = roster.with(member.withVoter(voter));
   }
 
   /** For a change that must not wait for the next run. */

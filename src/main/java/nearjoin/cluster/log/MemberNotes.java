@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the voters keep about each member that the other members need not be sent. */
 public final class MemberNotes {
@@ -24,6 +25,15 @@ public final class MemberNotes {
   @JsonProperty("retiredAtMillis")
   private final SortedMap<String, Long> retiredAtMillis = new TreeMap<>();
 
+  /** Since cluster version 2. */
+  @JsonProperty("newcomer")
+  private @Nullable String newcomer;
+
+  /** The voter that a half-done replacement has added. */
+  public Optional<String> newcomer() {
+    return Optional.ofNullable(newcomer);
+  }
+
   public Optional<Long> retiredAtMillis(String office) {
     return Optional.ofNullable(retiredAtMillis.get(office));
   }
@@ -36,6 +46,10 @@ public final class MemberNotes {
   /** The members that may not know yet of a revocation, a retirement or a voter's new address. */
   public Set<String> notTold() {
     return new TreeSet<>(notTold);
+  }
+
+  void noteVoterChange(String office, boolean added) {
+    newcomer = added ? office : null;
   }
 
   void noteRetired(String office, long atMillis) {

@@ -22,7 +22,7 @@ record VoterBackupEndpoints(Control control) {
     router
         .post("/v1/voters/restore", Access.ADMIN, this::restore)
         .withFile()
-        .takes("check", "lacking");
+        .takes("check", "adopt", "lacking");
   }
 
   private Response backup(Request request) throws InterruptedException {
@@ -38,10 +38,11 @@ record VoterBackupEndpoints(Control control) {
   private Response restore(Request request) throws IOException, InterruptedException {
     SavedState saved = SavedState.decode(BackupEntry.STATE.check(request.body(MAX_FILE_BYTES)));
     boolean onlyCheck = request.query("check").isPresent();
+    boolean adopt = request.query("adopt").filter("true"::equals).isPresent();
     if (onlyCheck) {
-      control.restoreVoters().check(saved);
+      control.restoreVoters().check(saved, adopt);
     } else {
-      control.restoreVoters().finish(saved, lacking(request), System.currentTimeMillis());
+      control.restoreVoters().finish(saved, adopt, lacking(request), System.currentTimeMillis());
     }
     return Response.json(Map.of("restored", !onlyCheck));
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The addresses that an operator has changed in the founding file. When most voters move at once,
  * no quorum is left to log where they went. So an edited address outranks the roster's until the
  * roster has caught up. An address that is merely old does not. Nothing shows for sure which is the
- * newer, so the other is tried when one does not answer.
+ * newer, so the other is tried when one does not answer. A new disk cannot even tell an edit from
+ * an old address, so there a voter's is unproven until {@link MovedVoters} has reached it.
  */
 final class AddressEdits {
   private static final System.Logger LOG = System.getLogger(AddressEdits.class.getName());
@@ -30,6 +31,7 @@ final class AddressEdits {
   private final SealedFile file;
   private final Map<String, String> settled;
   private final Map<String, Set<String>> left = new TreeMap<>();
+  private final Set<String> unproven = new TreeSet<>();
 
   /**
    * The file's addresses as they were when last accounted for.
@@ -38,7 +40,8 @@ final class AddressEdits {
    */
   private record Settled(
       @JsonProperty("addresses") Map<String, String> addresses,
-      @JsonProperty("left") @Nullable Map<String, Set<String>> left) {}
+      @JsonProperty("left") @Nullable Map<String, Set<String>> left,
+      @JsonProperty("unproven") @Nullable Set<String> unproven) {}
 
   /**
    * @param saved the roster on this node's disk. If unchanged since the founding, it shows the file
@@ -51,7 +54,12 @@ final class AddressEdits {
     Optional<Settled> earlier = read();
     settled = new TreeMap<>(earlier.map(Settled::addresses).orElse(Map.of()));
     earlier.map(Settled::left).ifPresent(left::putAll);
+    earlier.map(Settled::unproven).ifPresent(unproven::addAll);
+    unproven.retainAll(inFile.members().keySet());
     if (earlier.isEmpty()) {
+      if (saved.isEmpty()) {
+        unproven.addAll(inFile.members().keySet());
+      }
       saved
           .filter(roster -> roster.version() == 0)
           .orElse(inFile)
@@ -64,7 +72,9 @@ final class AddressEdits {
   /** Where the member may be, the likelier first. */
   synchronized List<String> addressesOf(Member logged) {
     Optional<String> changed = changeOf(logged).map(Member::address);
-    if (changed.isEmpty()) {
+    if (isUnproven(logged)) {
+      return List.of(logged.address(), inFile.member(logged.office()).address());
+    } else if (changed.isEmpty()) {
       return List.of(logged.address());
     }
     List<String> both = List.of(changed.get(), logged.address());
@@ -90,6 +100,25 @@ final class AddressEdits {
                     logged.ownerFit()));
   }
 
+  synchronized boolean isUnproven(Member logged) {
+    return logged.voter()
+        && unproven.contains(logged.office())
+        && !inFile.member(logged.office()).address().equals(logged.address())
+        && changeOf(logged).isEmpty();
+  }
+
+  /**
+   * @param moved whether the member is at the file's address, which so becomes an edit
+   */
+  synchronized void prove(Member logged, boolean moved) {
+    if (unproven.remove(logged.office())) {
+      if (moved) {
+        settled.put(logged.office(), logged.address());
+      }
+      save();
+    }
+  }
+
   /** Ends each edit that the run log has taken over, or has overtaken by a later move. */
   synchronized void settle(Roster before, Roster now) {
     boolean changed = false;
@@ -104,6 +133,9 @@ final class AddressEdits {
       } else if (earlier != null && moved && inFile.hasMember(logged.office())) {
         left.computeIfAbsent(logged.office(), _ -> new TreeSet<>()).add(earlier.address());
         changed = true;
+      }
+      if (moved || logged.address().equals(settled.get(logged.office()))) {
+        changed |= unproven.remove(logged.office());
       }
     }
     if (changed) {
@@ -125,7 +157,7 @@ final class AddressEdits {
   /** A node must start on a full disk too. */
   private void save() {
     try {
-      file.write(ControlCodec.encode(new Settled(settled, left)));
+      file.write(ControlCodec.encode(new Settled(settled, left, unproven)));
     } catch (NearjoinException e) {
       LOG.log(Level.WARNING, "{0} The next start tries again.", e.getMessage());
     }

@@ -263,7 +263,7 @@ final class KnownRoster implements Supplier<Roster> {
     }
   }
 
-  private void tellTransport() {
+  synchronized void tellTransport() {
     for (Member member : roster.members().values()) {
       List<Address> addresses = edits.addressesOf(member).stream().map(Address::parse).toList();
       context.peers().put(member.office(), addresses.getFirst(), addresses.getLast());

@@ -92,7 +92,7 @@ public final class Node implements AutoCloseable {
       close();
       throw e;
     }
-    voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins, strays));
+    voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins, strays, knownDisk));
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
     gate =
         own(new WriteGate(context, store, roster, voters, duplicates, credentialCopy, knownDisk));

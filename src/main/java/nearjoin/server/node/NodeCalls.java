@@ -65,7 +65,11 @@ final class NodeCalls {
       @JsonProperty("credentials") @Nullable Integer credentials,
       @JsonProperty("strays") @Nullable Map<String, String> strays) {}
 
-  /** The runs as one voter sees them, unconfirmed. */
+  /**
+   * The runs as one voter sees them, unconfirmed.
+   *
+   * @param caughtUp whether it holds the log and all its files; null from release 0.4.0
+   */
   record Overview(
       @JsonProperty("leads") boolean leads,
       @JsonProperty("applied") long applied,
@@ -73,7 +77,8 @@ final class NodeCalls {
       @JsonProperty("newestRun") @Nullable RunReport newestRun,
       @JsonProperty("progress") @Nullable Progress progress,
       @JsonProperty("owners") List<String> owners,
-      @JsonProperty("notTold") Set<String> notTold) {}
+      @JsonProperty("notTold") Set<String> notTold,
+      @JsonProperty("caughtUp") @Nullable Boolean caughtUp) {}
 
   /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
   record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}

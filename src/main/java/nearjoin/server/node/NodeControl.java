@@ -115,7 +115,7 @@ record NodeControl(
 
   @Override
   public void replaceVoter(String leaving, String joining) throws InterruptedException {
-    voterRole.require().membership().replaceVoter(leaving, joining);
+    voterRole.require().replacement().replace(leaving, joining);
   }
 
   @Override
@@ -142,7 +142,7 @@ record NodeControl(
 
   @Override
   public void trustThisVoter() {
-    voterRole.require().log().trustDisk();
+    voterRole.trust();
   }
 
   @Override

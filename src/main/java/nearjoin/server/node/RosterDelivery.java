@@ -4,7 +4,6 @@ import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.VoterContext;
@@ -12,7 +11,6 @@ import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
@@ -26,12 +24,10 @@ final class RosterDelivery implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(RosterDelivery.class.getName());
 
   private final VoterContext voter;
-  private final AddressEdits edits;
   private final BackgroundTask task;
 
-  RosterDelivery(VoterContext voter, AddressEdits edits) {
+  RosterDelivery(VoterContext voter) {
     this.voter = voter;
-    this.edits = edits;
     task = new BackgroundTask(voter.self() + " delivers the roster", voter.timing(), this::step);
     task.start();
   }
@@ -71,22 +67,11 @@ final class RosterDelivery implements AutoCloseable {
   }
 
   private boolean step() throws InterruptedException {
-    if (voter.log().obstacle().isEmpty()) {
-      logOwnMove();
-      if (voter.log().leads() && !notTold().isEmpty()) {
-        // The voter that took the change is telling them, and an absent one needs time.
-        Thread.sleep(voter.timing().briefPatience());
-        send(notTold());
-      }
+    if (voter.log().obstacle().isEmpty() && voter.log().leads() && !notTold().isEmpty()) {
+      // The voter that took the change is telling them, and an absent one needs time.
+      Thread.sleep(voter.timing().briefPatience());
+      send(notTold());
     }
     return false;
-  }
-
-  private void logOwnMove() throws InterruptedException {
-    Member logged = voter.log().read(state -> state.roster().member(voter.self()));
-    Optional<Member> moved = edits.editOf(logged).filter(edit -> !edit.equals(logged));
-    if (moved.isPresent()) {
-      voter.log().submit(new Entry.PutMember(moved.get()));
-    }
   }
 }

@@ -12,6 +12,7 @@ import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
@@ -39,8 +40,9 @@ final class Voter implements AutoCloseable {
   private final Eraser eraser;
   private final RosterDelivery delivery;
   private final Membership membership;
+  private final VoterReplacement replacement;
 
-  Voter(NodeContext parts, VoterContext context, Joins joins, AddressEdits edits) {
+  Voter(NodeContext parts, VoterContext context, Joins joins) {
     this.context = context;
     StoreContext stores = new StoreContext(context.transport(), context.log(), context.timing());
     results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
@@ -49,13 +51,20 @@ final class Voter implements AutoCloseable {
     verdicts = new VerdictStore(stores, parts.disk(), verdictsFolder);
     verdictKeeper = new VerdictKeeper(verdicts, results);
     cluster = parts.cluster();
-    restore = new VoterRestore(cluster, stores, results, verdicts);
+    restore =
+        new VoterRestore(
+            cluster,
+            parts.founders().stream().map(Member::office).toList(),
+            stores,
+            results,
+            verdicts);
     coordinator = new Coordinator(context, results, joins);
     eraser =
         new Eraser(
             stores, results, verdicts, coordinator, parts.clock(), parts.foldersWithOldFiles());
-    delivery = new RosterDelivery(context, edits);
+    delivery = new RosterDelivery(context);
     membership = new Membership(context, delivery);
+    replacement = new VoterReplacement(context, delivery);
     NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
   }
 
@@ -83,6 +92,10 @@ final class Voter implements AutoCloseable {
     return membership;
   }
 
+  VoterReplacement replacement() {
+    return replacement;
+  }
+
   /** Why this voter has not caught up, if it has not. */
   Optional<String> obstacle() {
     return log().obstacle().or(repairer::obstacle).or(verdictKeeper::obstacle);
@@ -91,6 +104,7 @@ final class Voter implements AutoCloseable {
   Overview overview() {
     Progress progress = coordinator.progress().orElse(null);
     boolean leads = log().leads();
+    boolean caughtUp = obstacle().isEmpty();
     return log()
         .read(
             state ->
@@ -103,7 +117,8 @@ final class Voter implements AutoCloseable {
                     progress == null || progress.owners().isEmpty()
                         ? state.runs().joinState().owners()
                         : progress.owners(),
-                    state.members().notTold()));
+                    state.members().notTold(),
+                    caughtUp));
   }
 
   PinnedResult openResult(OptionalLong run) throws InterruptedException {

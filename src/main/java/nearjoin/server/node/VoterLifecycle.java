@@ -1,6 +1,8 @@
 package nearjoin.server.node;
 
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -8,11 +10,8 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
-import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.log.ratis.LogSetup;
 import nearjoin.cluster.log.ratis.RatisRunLog;
 import nearjoin.common.disk.Disk;
@@ -35,7 +34,10 @@ final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport amongVoters;
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
+  private final Founding founding;
   private final BackgroundTask task;
+  private final BackgroundTask search;
+  private List<String> openedWith = List.of();
   private volatile @Nullable Voter voter;
   private volatile @Nullable String whyHalted;
 
@@ -45,7 +47,8 @@ final class VoterLifecycle implements AutoCloseable {
       KnownRoster roster,
       TrafficMeter meter,
       Joins joins,
-      Strays strays) {
+      Strays strays,
+      boolean knownDisk) {
     this.strays = strays;
     this.parts = parts;
     this.roster = roster;
@@ -55,8 +58,16 @@ final class VoterLifecycle implements AutoCloseable {
     forMembers = new AuthorizingTransport(transport, roster::requireMember);
     forAnyone = new AuthorizingTransport(transport, _ -> {});
     task = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::step);
-    roster.onChange(task::wake);
+    founding = new Founding(parts, roster, knownDisk);
+    search =
+        new BackgroundTask(parts.office() + " looks for the voters", parts.timing(), this::search);
+    roster.onChange(
+        () -> {
+          task.wake();
+          search.wake();
+        });
     task.start();
+    search.start();
   }
 
   Optional<Voter> current() {
@@ -81,8 +92,18 @@ final class VoterLifecycle implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** The operator lets this voter go on without the nodes that it cannot reach. */
+  void trust() {
+    if (isVoter() && voter == null && whyHalted == null && hasNoLog()) {
+      founding.trust();
+    } else {
+      require().log().trustDisk();
+    }
+  }
+
   @Override
   public void close() {
+    search.close();
     task.close();
     undisturbed(this::stop);
   }
@@ -91,6 +112,9 @@ final class VoterLifecycle implements AutoCloseable {
     Voter running = voter;
     if (running == null) {
       whyHalted = roster.whyOutdated().orElse(whyHalted);
+      if (isVoter() && hasNoLog()) {
+        founding.askBeforeOpening();
+      }
       if (isVoter() && whyHalted == null) {
         undisturbed(this::start);
       }
@@ -105,13 +129,33 @@ final class VoterLifecycle implements AutoCloseable {
         roster.adopt(running.log().read(LogState::roster));
       }
     } else if (running.log().leads()) {
-      running.log().append(founding());
+      running.log().append(founding.firstEntry());
+    } else if (!openedWith.equals(roster.get().voters())) {
+      // An empty log has no voters but those that it was opened with.
+      undisturbed(this::stop);
     }
     if (whyHalted != null) {
       // As the task's trouble, it is logged once.
       throw new NearjoinException(ErrorCode.NOT_READY, whyHalted);
     }
     return voter == null && !isVoter();
+  }
+
+  /** Apart from {@link #step}, which must not wait for silent nodes. */
+  private boolean search() throws InterruptedException {
+    if (!isVoter()) {
+      return true;
+    }
+    boolean founded = current().filter(it -> it.log().read(LogState::founded)).isPresent();
+    if (!founded) {
+      founding.askWhileWaiting();
+    }
+    boolean settled = new MovedVoters(parts, roster).look(current().map(Voter::log));
+    if (founded && settled) {
+      return true;
+    }
+    Thread.sleep(parts.timing().election());
+    return false;
   }
 
   /**
@@ -129,18 +173,19 @@ final class VoterLifecycle implements AutoCloseable {
   private void start() {
     // Any voter's copy of the log will do, so the stamp names no office.
     new FolderStamp(Disk.REAL, parts.runLogFolder()).claim(new Stamp(parts.cluster(), "a voter"));
+    openedWith = roster.get().voters();
     LogSetup setup =
         new LogSetup(
             parts.runLogFolder(),
-            Roster.founding(parts.founders()).voters(),
-            roster.get().voters().size() > 1,
+            openedWith,
+            openedWith.size() > 1,
             parts.timing(),
             parts.logSizes(),
             parts.clock().millis(),
             roster.isSaved());
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
-    voter = new Voter(parts, context, joins, roster.edits());
+    voter = new Voter(parts, context, joins);
     new VoterRpcHandlers(context, strays).serve(forMembers, forAnyone);
   }
 
@@ -155,16 +200,8 @@ final class VoterLifecycle implements AutoCloseable {
     }
   }
 
-  private Entry founding() {
-    Settings settings =
-        new Settings(
-            parts.founding().matchSettings(),
-            Settings.DEFAULT.nightly(),
-            Settings.DEFAULT.keepRuns(),
-            Settings.DEFAULT.deadlineSeconds(),
-            parts.founding().protocol());
-    Roster known = roster.get().version() > 0 ? roster.get() : null;
-    return new Entry.Found(parts.founders(), known, settings, parts.clock().millis());
+  private boolean hasNoLog() {
+    return Files.notExists(parts.runLogFolder());
   }
 
   private boolean isVoter() {

@@ -28,6 +28,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
 
   void serve(Transport offices, Transport anyone) {
     NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
+    KnownLosses.serve(context.log(), offices);
     new PositionRegister(context).serve(offices);
     NodeCalls.START.serve(offices, (_, start) -> start(start));
     NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));

@@ -32,6 +32,7 @@ final class WriteGate implements AutoCloseable {
   private final AnyVoter voters;
   private final DuplicateGuard duplicates;
   private final CredentialCopy credentials;
+  private final KnownLosses losses;
   private final BackgroundTask checkingIn;
   private final CountDownLatch unchecked = new CountDownLatch(1);
   private final boolean knownDisk;
@@ -59,6 +60,7 @@ final class WriteGate implements AutoCloseable {
     this.roster = roster;
     this.voters = voters;
     this.knownDisk = knownDisk;
+    losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     checkingIn.start();
@@ -137,6 +139,9 @@ final class WriteGate implements AutoCloseable {
       reconsider();
     } else {
       refusal = loss;
+      if (losses.explain(logged, store.position())) {
+        checkingIn.wake();
+      }
       throw loss;
     }
   }
@@ -153,6 +158,11 @@ final class WriteGate implements AutoCloseable {
     Long written = dismissed ? null : store.position().sequence();
     NodeCalls.Hello hello = roster.hello(written);
     CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
+    Position now = store.position();
+    if (answer.member() && losses.explain(answer.logged(), now)) {
+      losses.logAgain(now);
+      answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
+    }
     roster.adoptConfirmed(answer.news(), hello.rosterVersion());
     checkedRosterVersion = roster.get().version();
     if (answer.member()) {
@@ -165,6 +175,9 @@ final class WriteGate implements AutoCloseable {
     unchecked.countDown();
     if (refusal == null && !roster.isSaved()) {
       roster.save();
+    }
+    if (refusal == null) {
+      losses.learn(answer.logged());
     }
   }
 

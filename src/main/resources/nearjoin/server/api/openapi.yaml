@@ -673,6 +673,7 @@ paths:
       x-access: ADMIN
       parameters:
         - {name: check, in: query, description: Only say whether it would be refused., schema: {type: boolean}}
+        - {name: adopt, in: query, description: Take the backup although it is another cluster's., schema: {type: boolean}}
         - {name: lacking, in: query, description: "The runs, with commas between them, whose results the archive lacks. Any other result must be whole on the voters.", schema: {type: string}}
       requestBody:
         content:

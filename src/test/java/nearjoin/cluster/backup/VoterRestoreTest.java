@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
@@ -132,7 +133,7 @@ class VoterRestoreTest {
 
     LoneVoter restarted = new LoneVoter(first.log, Disk.REAL, folder.resolve("empty"));
     restarted.sweep();
-    restoreInto(restarted, CLUSTER).finish(archive.state(), List.of(), 1);
+    restoreInto(restarted, CLUSTER).finish(archive.state(), false, List.of(), 1);
 
     assertThat(restarted.keptPairs()).isEqualTo(lost.keptPairs());
     assertThat(VerdictFilesTest.reader(restarted).all()).hasSize(310);
@@ -151,7 +152,8 @@ class VoterRestoreTest {
           }
         });
 
-    assertFails(ErrorCode.NOT_READY, "Repeat", () -> restore.finish(archive.state(), List.of(), 1));
+    assertFails(
+        ErrorCode.NOT_READY, "Repeat", () -> restore.finish(archive.state(), false, List.of(), 1));
     assertThat(empty.keptPairs()).isEmpty();
   }
 
@@ -189,6 +191,23 @@ class VoterRestoreTest {
     assertThat(partial.compareWith(whole)).isEqualTo(Containment.UNKNOWN);
   }
 
+  @Test
+  void anotherClustersBackupIsAdoptedWithThisOnesAddresses() throws Exception {
+    LoneVoter lost = filled();
+    BackupArchive archive = saveOf(lost);
+    LoneVoter empty = empty();
+    Member moved = new Member(Deltas.offices().getFirst(), "localhost:2", "", false, true);
+    empty.log.submit(new Entry.PutMember(moved));
+    VoterRestore restore = restoreInto(empty, new ClusterId(8));
+
+    archive.forEachFile(restore::take);
+    restore.finish(archive.state(), true, List.of(), 1);
+
+    assertThat(empty.keptPairs()).isEqualTo(lost.keptPairs());
+    assertThat(VerdictFilesTest.reader(empty).all()).hasSize(310);
+    assertThat(empty.log.read(LogState::roster).member(moved.office())).isEqualTo(moved);
+  }
+
   private LoneVoter empty() {
     return new LoneVoter(LoneVoter.founded(List.of()), Disk.REAL, folder.resolve("empty"));
   }
@@ -224,13 +243,13 @@ class VoterRestoreTest {
   }
 
   private static VoterRestore restoreInto(LoneVoter voter, ClusterId cluster) {
-    return new VoterRestore(cluster, voter.context, voter.results, voter.verdicts);
+    return new VoterRestore(cluster, List.of(), voter.context, voter.results, voter.verdicts);
   }
 
   private static boolean restore(BackupArchive archive, VoterRestore voter) throws Exception {
-    voter.check(archive.state());
+    voter.check(archive.state(), false);
     archive.forEachFile(voter::take);
-    voter.finish(archive.state(), List.of(), System.currentTimeMillis());
+    voter.finish(archive.state(), false, List.of(), System.currentTimeMillis());
     return true;
   }
 }

@@ -108,6 +108,22 @@ public final class TestCluster implements AutoCloseable {
             .with(founding.protocol());
   }
 
+  /** For the nodes that start from now on. */
+  public void editFoundingFile(String office, Address address) {
+    founding =
+        BootstrapConfig.of(
+                founding.matchSettings(),
+                founding.members().stream()
+                    .map(
+                        it ->
+                            it.office().equals(office)
+                                ? new BootstrapConfig.Member(
+                                    office, address, it.api(), it.voter(), it.ownerFit())
+                                : it)
+                    .toList())
+            .with(founding.protocol());
+  }
+
   public TestCluster withTiming(Timing timing) {
     this.timing = timing;
     return this;

@@ -1,0 +1,11 @@
+# 163. `voter restore` could not send a large file over a thin link
+
+Found by: the tester of the operator's tools.
+
+How it showed: each try timed out after 60 s, while the upload flowed.
+
+Cause and fix: those of [102](102.md). The client's timeout counted the whole request, and now counts silence.
+
+Test: those of 102. Script: exits 0, as the fixer of 102 saw.
+
+Status: fixed

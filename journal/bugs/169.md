@@ -1,0 +1,15 @@
+# 169. A half-done replacement of a lost voter could not be given up
+
+Found by: the tester of the operator's tools.
+
+How it showed: the swapped command said that the lost voter was unreachable, and four offices stayed voters.
+
+Cause: the swap was treated as a new replacement, which waits for the joining office.
+
+Fix: the log notes the newcomer, and `VoterReplacement` removes it without waiting for anyone. At cluster version 1 it does so for a voter that Raft has not yet added.
+
+Wrong guess: skipping the wait whenever both vote. A repeat would then remove a live voter for a dead newcomer.
+
+Test: `LostVotersTest.aHalfDoneReplacementOfALostVoterIsGivenUp`. Script: exits 0.
+
+Status: fixed

@@ -1,0 +1,49 @@
+package nearjoin.cluster.backup;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
+
+/**
+ * The entries that restore a backup. Logging its state keeps the new log's voters and the members
+ * that the backup does not know, and takes all other members from the backup. Where that would be
+ * wrong, ordinary entries put it right, so that voters of every release apply them alike.
+ *
+ * @param now the new log's roster
+ */
+record RestoreEntries(Roster now, Collection<String> founders, SavedState saved, long atMillis) {
+  /**
+   * @param foreign whether the backup is another cluster's, whose addresses may no longer hold
+   */
+  List<Entry> inOrder(boolean foreign) {
+    Roster then = saved.state().roster();
+    List<Entry> entries = new ArrayList<>();
+    if (!foreign && now.version() <= then.version()) {
+      entries.addAll(changesSinceFounding(then));
+    }
+    entries.addAll(Entry.Restore.partsOf(saved.snapshot(), atMillis));
+    if (foreign) {
+      now.members().values().forEach(member -> entries.add(new Entry.PutMember(member)));
+    }
+    return entries;
+  }
+
+  /** The new log has begun from the founding file, which is older than the backup. */
+  private List<Entry> changesSinceFounding(Roster then) {
+    List<Entry> entries = new ArrayList<>();
+    for (Member member : now.members().values()) {
+      String office = member.office();
+      if (member.voter() && then.hasMember(office)) {
+        boolean fit = then.member(office).ownerFit();
+        entries.add(
+            new Entry.PutMember(new Member(office, member.address(), member.api(), true, fit)));
+      } else if (!member.voter() && !then.hasMember(office) && founders.contains(office)) {
+        entries.add(new Entry.Retire(office, atMillis));
+      }
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,89 @@
+package nearjoin.server.node;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.Settings;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * What a voter without a run log begins one from. The founding file names the voters of the first
+ * day, and a lost disk takes the later roster with it. So the node asks who votes now. Otherwise it
+ * might wait for a former voter, or begin a second log beside the real one.
+ */
+final class Founding {
+  private final NodeContext context;
+  private final KnownRoster roster;
+  private final boolean knownDisk;
+  private volatile boolean trusted;
+
+  /**
+   * @param knownDisk whether the node has records or a roster, so that this is not its first day
+   */
+  Founding(NodeContext context, KnownRoster roster, boolean knownDisk) {
+    this.context = context;
+    this.roster = roster;
+    this.knownDisk = knownDisk;
+  }
+
+  /**
+   * For a node that has no log. Several voters wait for each other, but an only one would found at
+   * once, so this throws {@code NOT_READY} while it may be one no longer.
+   */
+  void askBeforeOpening() throws InterruptedException {
+    Roster known = roster.get();
+    Set<String> members = others(known.members().keySet());
+    if (!known.voters().equals(List.of(context.office())) || members.isEmpty()) {
+      return;
+    }
+    if (!roster.refreshFrom(members) && knownDisk && !roster.isSaved() && !trusted) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          ("%s has records, but neither a run log nor a roster, and no other office answers. Another"
+                  + " may be the voter by now. Start one; if all are lost for good, trust this voter.")
+              .formatted(context.office()));
+    }
+  }
+
+  /**
+   * For a voter whose log is still empty. A member's key must not make voters, so members are asked
+   * only once the voters have lost their rosters and cannot begin as the file lists them.
+   */
+  void askWhileWaiting() throws InterruptedException {
+    boolean allAnswer = true;
+    for (String voter : others(roster.get().voters())) {
+      allAnswer &= roster.refreshFrom(List.of(voter));
+    }
+    if (!allAnswer && knownDisk && roster.get().version() == 0) {
+      roster.refreshFrom(others(roster.get().members().keySet()));
+    }
+  }
+
+  /** The operator gives up on the offices that do not answer. */
+  void trust() {
+    trusted = true;
+  }
+
+  Entry firstEntry() {
+    Settings settings =
+        new Settings(
+            context.founding().matchSettings(),
+            Settings.DEFAULT.nightly(),
+            Settings.DEFAULT.keepRuns(),
+            Settings.DEFAULT.deadlineSeconds(),
+            context.founding().protocol());
+    Roster known = roster.get();
+    return new Entry.Found(
+        context.founders(), known.version() > 0 ? known : null, settings, context.clock().millis());
+  }
+
+  private Set<String> others(Collection<String> offices) {
+    Set<String> others = new TreeSet<>(offices);
+    others.remove(context.office());
+    return others;
+  }
+}

@@ -1,0 +1,274 @@
+package nearjoin.server.node;
+
+import static nearjoin.common.disk.Failures.assertFails;
+import static nearjoin.net.transport.MemoryNetwork.Verdict.DELIVER;
+import static nearjoin.net.transport.MemoryNetwork.Verdict.LOSE_REQUEST;
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.net.transport.Address;
+import nearjoin.net.transport.Dials;
+import nearjoin.records.sources.PassUnderWay;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The runbook's procedures for lost voters, on clusters that have a past. */
+@SideBySide
+class LostVotersTest {
+  private static final List<String> FOUNDERS = List.of("a", "b", "c");
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private Operator operator;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void allVotersAreRestoredAfterOneWasReplacedAndRetired() throws Exception {
+    found(5, 3);
+    operator.replace("a", "c", "d");
+    cluster.control("a").retire("c");
+    cluster.stop("c");
+    cluster.completeRun("a");
+    operator.backUp("a");
+
+    operator.swapDataDisks(List.of("a", "b", "d"));
+    operator.restore("d");
+
+    assertThat(operator.voters("d")).containsExactly("a", "b", "d");
+    cluster.stop("a");
+    assertThat(
+            persistently(() -> cluster.node("d").openResult(OptionalLong.empty())).report().run())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aFormerLoneVoterOnANewDiskFoundsNoSecondLog() throws Exception {
+    found(3, 1);
+    operator.replace("a", "a", "b");
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").data());
+    cluster.isolate("a");
+    cluster.start("a");
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("no other office"));
+
+    cluster.network.heal();
+    operator.awaitReady(List.of("a"));
+    assertThat(operator.voters("a")).containsExactly("b");
+    assertThat(cluster.completeRun("a").run()).isEqualTo(2);
+  }
+
+  @Test
+  void aLoneVoterWhoseOfficesAreAllLostGoesOnOnceItIsTrusted() throws Exception {
+    found(2, 1);
+    cluster.stop("b");
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").data());
+    cluster.start("a");
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("no other office"));
+
+    cluster.control("a").trustThisVoter();
+
+    assertThat(operator.voters("a")).containsExactly("a");
+  }
+
+  @Test
+  void aFounderThatIsHandedItsRoleBackWaitsForTheLog() throws Exception {
+    found(3, 1);
+    operator.replace("a", "a", "b");
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").runLogFolder());
+    cluster.start("a");
+    stall("b", "b", "a");
+    cluster.stop("b");
+    cluster.network.intercept((_, _, _) -> DELIVER);
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("not heard from b"));
+
+    cluster.start("b");
+    operator.replace("b", "b", "a");
+    assertThat(persistently(() -> cluster.control("a").latestComplete())).isPresent();
+  }
+
+  @Test
+  void aHalfDoneReplacementOfALostVoterIsGivenUp() throws Exception {
+    found(5, 3);
+    cluster.stop("c");
+    stall("a", "c", "d");
+    cluster.stop("d");
+
+    operator.replace("a", "d", "c");
+    assertThat(operator.voters("a")).containsExactly("a", "b", "c");
+    operator.replace("a", "c", "e");
+    assertThat(operator.voters("a")).containsExactly("a", "b", "e");
+  }
+
+  @Test
+  void anOfficeWhoseSourceFailsCanBecomeAVoter() throws Exception {
+    found(2, 1);
+    cluster.node("b").sources().underWay("deeds", new PassUnderWay("", null, null, false, null));
+    cluster.node("b").sources().markFailing("deeds");
+    assertThat(cluster.node("b").sources().problem()).isPresent();
+
+    operator.replace("a", "a", "b");
+
+    assertThat(operator.voters("b")).containsExactly("b");
+  }
+
+  @Test
+  void lossesThatWereAcceptedAfterTheBackupAreLoggedAgain() throws Exception {
+    found(3, 1);
+    operator.backUp("a");
+    List<AcceptedLoss> losses = List.of();
+    for (int time = 0; time < 2; time++) {
+      operator.loseRecords("a", "c");
+      cluster.write("c", "again", 1);
+      losses = cluster.completeRun("a").facts().losses();
+    }
+
+    operator.swapDataDisks(List.of("a", "c"));
+    operator.restore("a");
+
+    assertThat(operator.runAtMostTwice("a").facts().losses()).hasSize(2).isEqualTo(losses);
+    cluster.write("c", "more", 2);
+  }
+
+  @Test
+  void onlyOneRunFailsThoughOfficesHaveSeenDifferentNumbers() throws Exception {
+    found(3, 1);
+    operator.backUp("a");
+    cluster.completeRun("a");
+    cluster.stop("c");
+    for (int time = 0; time < 2; time++) {
+      long run = cluster.startRun("a", Duration.ofMinutes(1));
+      await("b has seen the run", () -> seen("b") == run);
+      cluster.control("a").cancelRun(run);
+    }
+    cluster.start("c");
+    operator.swapDataDisks(List.of("a"));
+    operator.restore("a");
+    AtomicBoolean first = new AtomicBoolean(true);
+    cluster.network.intercept(
+        (_, callee, route) ->
+            callee.equals("b") && route.equals(OfficeCalls.CUTOFF.route()) && first.getAndSet(false)
+                ? LOSE_REQUEST
+                : DELIVER);
+
+    assertThat(operator.runAtMostTwice("a").run()).isEqualTo(5);
+  }
+
+  @Test
+  void whatChangedSinceTheFoundingFileComesFromTheBackup() throws Exception {
+    cluster = new TestCluster(folder, 4, 3);
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    FOUNDERS.forEach(cluster::start);
+    operator.awaitReady(FOUNDERS);
+    cluster.control("a").retire("d");
+    cluster
+        .control("a")
+        .putMember(new Member("b", "localhost:1", "http://localhost:1", true, false));
+    List<Member> before = operator.members("a");
+    operator.backUp("a");
+
+    operator.swapDataDisks(FOUNDERS);
+    operator.restore("a");
+
+    assertThat(operator.members("a")).isEqualTo(before);
+  }
+
+  @Test
+  void votersThatReturnOnNewMachinesAreFoundAtTheirNewAddresses() throws Exception {
+    found(4, 3);
+    moveLost(FOUNDERS, List.of("a", "b"));
+
+    assertThat(cluster.completeRun("c").facts().pairs()).isEqualTo(1);
+  }
+
+  @Test
+  void soIsALoneVoter() throws Exception {
+    found(3, 1);
+    moveLost(List.of("a"), List.of("a"));
+
+    assertThat(operator.runAtMostTwice("a").facts().pairs()).isEqualTo(3);
+  }
+
+  @Test
+  void anOldFoundingFileDoesNotMoveAVoterBack() throws Exception {
+    found(4, 3);
+    cluster.control("a").putMember(new Member("b", "localhost:2", "", true, true));
+
+    operator.swapDataDisks(List.of("a"));
+    cluster.completeRun("a");
+
+    assertThat(cluster.parts("a").peers().address("b")).contains(new Address("localhost", 2));
+  }
+
+  /** The last two offices share a deed, and so does a lone voter. */
+  private void found(int offices, int voters) throws Exception {
+    cluster = new TestCluster(folder, offices, voters).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    for (int office = 0; office < offices; office++) {
+      int deed = voters == 1 || office >= offices - 2 ? 1 : 10 + office;
+      cluster.write(Character.toString('a' + office), "1", deed);
+    }
+    cluster.completeRun("a");
+  }
+
+  private void moveLost(List<String> voters, List<String> lost) throws Exception {
+    Address moved = new Address("localhost", 2);
+    voters.forEach(cluster::stop);
+    cluster.network.intercept(
+        (caller, callee, route) ->
+            lost.contains(callee)
+                    && !caller.equals(callee)
+                    && !Dials.reach(cluster.parts(caller).peers(), callee, moved)
+                ? LOSE_REQUEST
+                : DELIVER);
+    for (String voter : lost) {
+      Folders.delete(cluster.parts(voter).data());
+      cluster.editFoundingFile(voter, moved);
+    }
+    voters.forEach(cluster::start);
+    await(
+        "the new addresses are logged",
+        () ->
+            operator.members(voters.getLast()).stream()
+                .filter(member -> lost.contains(member.office()))
+                .allMatch(member -> member.address().equals(moved.toString())));
+  }
+
+  private long seen(String office) {
+    return new CutoffMemory(cluster.parts(office)).lastRun();
+  }
+
+  private void stall(String via, String leaving, String joining) throws Exception {
+    cluster.network.intercept(
+        (caller, callee, route) ->
+            (caller.equals(joining) || callee.equals(joining))
+                    && !caller.equals(callee)
+                    && route.phase().equals("run-log")
+                ? LOSE_REQUEST
+                : DELIVER);
+    await(
+        joining + " has a seat that it cannot take",
+        () -> {
+          assertFails(
+              ErrorCode.NOT_READY, "", () -> cluster.control(via).replaceVoter(leaving, joining));
+          return operator.voters(via).contains(joining);
+        });
+  }
+}

@@ -1,0 +1,82 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import nearjoin.cluster.backup.BackupArchive;
+import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.Folders;
+
+/** Carries out the runbook's procedures on a {@link TestCluster}, repeating what breaks off. */
+record Operator(TestCluster cluster, Path backupFile) {
+  List<Member> members(String via) throws Exception {
+    return persistently(() -> cluster.control(via).members());
+  }
+
+  List<String> voters(String via) throws Exception {
+    return members(via).stream().filter(Member::voter).map(Member::office).toList();
+  }
+
+  void replace(String via, String leaving, String joining) throws Exception {
+    persistently(
+        () -> {
+          cluster.control(via).replaceVoter(leaving, joining);
+          return null;
+        });
+  }
+
+  void backUp(String via) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    persistently(() -> cluster.control(via).backUpVoters()).writeTo(bytes);
+    new BackupArchive(backupFile).save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL);
+  }
+
+  /** Their records come back from their mirrors. */
+  void swapDataDisks(List<String> offices) throws Exception {
+    offices.forEach(cluster::stop);
+    for (String office : offices) {
+      Folders.delete(cluster.parts(office).data());
+    }
+    offices.forEach(cluster::start);
+    awaitReady(offices);
+  }
+
+  void restore(String via) throws Exception {
+    BackupArchive archive = new BackupArchive(backupFile);
+    persistently(
+        () -> {
+          VoterRestore voter = cluster.control(via).restoreVoters();
+          archive.forEachFile(voter::take);
+          voter.finish(archive.state(), false, List.of(), System.currentTimeMillis());
+          return null;
+        });
+  }
+
+  /** After a restore, the first run may fail. */
+  RunReport runAtMostTwice(String via) throws Exception {
+    RunReport first = cluster.awaitEnd(via, cluster.startRun(via, Duration.ofMinutes(1)));
+    return first.state() == RunReport.State.COMPLETE ? first : cluster.completeRun(via);
+  }
+
+  /** Empties both disks of an office that is no voter, and accepts that. */
+  void loseRecords(String via, String office) throws Exception {
+    cluster.stop(office);
+    cluster.wipe(office);
+    cluster.start(office);
+    persistently(() -> cluster.control(via).acceptLoss(office, "Flood"));
+    awaitReady(List.of(office));
+  }
+
+  void awaitReady(List<String> offices) throws Exception {
+    await(
+        offices + " are ready", () -> offices.stream().allMatch(it -> cluster.node(it).isReady()));
+  }
+}
