@@ -3,6 +3,7 @@ package nearjoin.server.review;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import nearjoin.config.access.Role;
 import nearjoin.records.store.Position;
@@ -41,7 +42,17 @@ record ComparedRecord(
       boolean inVisiblePair,
       boolean inGonePair)
       throws InterruptedException {
-    HeldRecords found = HeldRecords.fetch(review, office, cutoff, List.of(id), null);
+    OptionalInt paired =
+        review
+            .records()
+            .versionsOf(office, id)
+            .filter(it -> review.sees(it) && review.clusters().partnerCount(it) > 0)
+            .findFirst();
+    Position asOf =
+        inVisiblePair || paired.isEmpty() || review.interim() == null
+            ? cutoff
+            : cutoffInAPair(review, paired.getAsInt());
+    HeldRecords found = HeldRecords.fetch(review, office, asOf, List.of(id), null);
     boolean held = found.versions().containsKey(id);
     if (found.failure() != null) {
       return new ComparedRecord(
@@ -62,16 +73,18 @@ record ComparedRecord(
     }
     // A record that the run did not hold may have the id of one that it paired.
     boolean readable =
-        inVisiblePair
-            || review.user().role() == Role.ADMIN
-            || (held
-                && review
-                    .records()
-                    .versionsOf(office, id)
-                    .anyMatch(it -> review.sees(it) && review.clusters().partnerCount(it) > 0));
+        inVisiblePair || review.user().role() == Role.ADMIN || (held && paired.isPresent());
     String withheld =
         "%s %s is in no pair of yours, so only an admin may see its text.".formatted(office, id);
     return new ComparedRecord(office, id, held, version, readable ? null : withheld);
+  }
+
+  /**
+   * By an interim result's newest cutoff, the id may have passed to a record that is in no pair.
+   */
+  private static @Nullable Position cutoffInAPair(Review review, int record) {
+    int partner = review.result().partners(record).getFirst().record();
+    return review.verdicts().cutoffs(record, partner).get(review.records().office(record));
   }
 
   /** Also true if it could not be fetched. */

@@ -115,6 +115,38 @@ class VerdictKeepingTest {
   }
 
   @Test
+  void anInterimResultShowsNoUnpairedRecordThatHasTakenAPairedOnesId() throws Exception {
+    cluster.put("a", "p0", "parcel", "A private matter");
+    cluster.put("a", "new", "parcel", "The sign that a has been heard");
+    cluster.put("c", "new", "parcel", "The sign that a has been heard");
+    cluster.awaitInterimWithout("b", 6);
+
+    assertThat(
+            cluster.get("comparison?interim=true&office_a=a&id_a=p0&office_b=c&id_b=d3").toString())
+        .contains("w0x0")
+        .doesNotContain("private");
+  }
+
+  @Test
+  void anAcceptedLossEndsVerdictsAndFixesNothing() throws Exception {
+    cluster.nodes.stop("b");
+    Path early = cluster.nodes.copy("b");
+    cluster.nodes.up();
+    cluster.putPairs(3);
+    cluster.nodes.completeRun("a");
+    call("POST verdicts?run=2&kind=parcel", DUPLICATE);
+    cluster.nodes.stop("b");
+    cluster.nodes.putBack("b", early);
+    cluster.nodes.start("b");
+    TestCluster.persistently(() -> cluster.nodes.control("a").acceptLoss("b", "fire"));
+    cluster.nodes.up();
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("progress").at("/offices/b"))
+        .hasToString("{\"open\":2,\"pending\":0,\"confirmed\":0,\"reopened\":1,\"fixed\":0}");
+  }
+
+  @Test
   void anErasureReachesTheNoteOnALargeClusterThatNoKeptRunHas() throws Exception {
     putCopies(10);
     cluster.put("c", "last", "copy", "all the same words");

@@ -103,6 +103,11 @@ final class VerdictModel {
     return word(subject, night).map(Word::finding).orElse("");
   }
 
+  /** Not even a withdrawal is about these tokens. Under fewer fields, an earlier one may be. */
+  boolean isUntouched(Set<String> subject, Night night) {
+    return words.stream().noneMatch(it -> it.isAbout(subject, night));
+  }
+
   /** The pairs of a night on which anything was ever said. */
   List<Set<String>> judgedPairs(Night night) {
     return words.stream()

@@ -303,13 +303,11 @@ class VerdictModelTest {
             return;
           } else if (partners.stream().anyMatch(it -> now.match(name, it))) {
             assertThat(fixed).as("%s still matches", name).doesNotContain(name);
-            String whole = model.finding(now.cluster(name), now);
-            if (whole.isEmpty()
+
+            if (model.isUntouched(now.cluster(name), now)
                 && partners.stream()
                     .anyMatch(
-                        it ->
-                            now.match(name, it)
-                                && model.finding(Set.of(name, it), now).isEmpty())) {
+                        it -> now.match(name, it) && model.isUntouched(Set.of(name, it), now))) {
               assertThat(reopened).containsKey(name);
             }
           } else if (!stricter && now.partners(name).isEmpty()) {
