@@ -86,12 +86,15 @@ final class VerdictModel {
   }
 
   void say(Set<String> subject, Night night, String finding, String note) {
-    words.removeIf(it -> it.isAbout(subject, night));
-    words.add(
-        new Word(
-            subject.stream().collect(Collectors.toMap(it -> it, night.texts()::get)),
-            finding,
-            note));
+    Map<String, Text> texts =
+        subject.stream().collect(Collectors.toMap(it -> it, night.texts()::get));
+    // It replaces the word on show. One on another text may count again under other fields.
+    words.reversed().stream()
+        .filter(it -> it.isAbout(subject, night))
+        .findFirst()
+        .ifPresent(words::remove);
+    words.removeIf(it -> it.texts().equals(texts));
+    words.add(new Word(texts, finding, note));
   }
 
   /** The finding and the note, or nothing. */
