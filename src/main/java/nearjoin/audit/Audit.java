@@ -11,6 +11,8 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import nearjoin.audit.Sample.Drawn;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
@@ -31,14 +33,14 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
     int rescored = 0;
     int sampled = size;
     for (PublishedRun rule : run.byRule()) {
-      var sample = new Sample(rule, size, seed, offices);
-      Map<String, ScanAnswer> scans = scan(sample.records(), rule.settings());
-      Comparison found = offices.compute(() -> new Comparison(rule, sample, scans));
+      Choice choice = offices.compute(() -> Choice.of(rule, size, seed));
+      Comparison found = new Comparison(rule);
+      check(rule, choice, found);
       disagreements.addAll(found.disagreements());
       withPartners.addAll(found.withPartners());
       pairsFound += found.pairsFound();
-      rescored += sample.pairs().size();
-      sampled = Math.min(sampled, sample.records().size());
+      rescored += choice.pairs().size();
+      sampled = Math.min(sampled, found.sampled());
     }
     boolean drewAll = sampled == total(Position::records);
     return new AuditReport(
@@ -57,6 +59,28 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
         bytes.getAsLong() - bytesBefore,
         total(Position::dataBytes),
         (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  /** Long records take several parts, so that no message or heap has to hold them all. */
+  private void check(PublishedRun rule, Choice choice, Comparison found)
+      throws InterruptedException {
+    Sample sample;
+    try {
+      sample = new Sample(rule, choice, seed, offices);
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.OVER_LIMIT || !choice.canBeHalved()) {
+        throw e;
+      }
+      for (Choice half : choice.halves()) {
+        check(rule, half, found);
+      }
+      return;
+    }
+    for (List<Drawn> probes : sample.scans()) {
+      Map<String, ScanAnswer> scans = scan(probes, rule.settings());
+      offices.pool().run(() -> found.add(probes, scans));
+    }
+    offices.pool().run(() -> found.rescorePairsOf(sample));
   }
 
   private Map<String, ScanAnswer> scan(List<Drawn> drawn, MatchSettings rule)

@@ -18,23 +18,37 @@ final class Comparison {
   private final PublishedRun run;
   private final List<String> disagreements = new ArrayList<>();
   private final Set<List<String>> withPartners = new HashSet<>();
+  private final Set<String> miscounted = new HashSet<>();
   private long pairsFound;
+  private int sampled;
 
-  Comparison(PublishedRun run, Sample sample, Map<String, ScanAnswer> scans) {
+  Comparison(PublishedRun run) {
     this.run = run;
+  }
+
+  void add(List<Drawn> probes, Map<String, ScanAnswer> scans) {
     run.cutoffs()
         .forEach(
             (office, cutoff) -> {
               ScanAnswer scan = scans.get(office);
-              if (scan == null || scan.recordsScanned() != cutoff.records()) {
+              if ((scan == null || scan.recordsScanned() != cutoff.records())
+                  && miscounted.add(office)) {
                 disagreements.add(
                     "count: " + office + " did not scan as many records as the run had");
               }
             });
-    for (int probe = 0; probe < sample.records().size(); probe++) {
-      compare(sample.records().get(probe), partnersOf(probe, scans));
+    for (int probe = 0; probe < probes.size(); probe++) {
+      compare(probes.get(probe), partnersOf(probe, scans));
     }
+    sampled += probes.size();
+  }
+
+  void rescorePairsOf(Sample sample) {
     sample.pairs().forEach(pair -> rescore(pair, sample));
+  }
+
+  int sampled() {
+    return sampled;
   }
 
   List<String> disagreements() {

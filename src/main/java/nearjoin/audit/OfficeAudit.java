@@ -15,8 +15,11 @@ record OfficeAudit(Snapshots store) {
   DrawAnswer draw(DrawRequest request) {
     Snapshot snapshot = store.at(request.scope().position());
     var tokeniser = new Tokeniser(request.scope().settings());
+    var allowance = new TokenAllowance(request.mostTokens());
     Function<Version, HashedRecord> hashed =
-        one -> new HashedRecord(one.id(), request.scope().hashes(tokeniser.tokenise(one.fields())));
+        one ->
+            new HashedRecord(
+                one.id(), allowance.take(request.scope().hashes(tokeniser.tokenise(one.fields()))));
     List<HashedRecord> byPlace = new ArrayList<>();
     if (request.places().length > 0) {
       long[] next = {0};

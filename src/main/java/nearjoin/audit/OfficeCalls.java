@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.common.concurrent.Parallel;
@@ -25,14 +26,34 @@ public record OfficeCalls(Transport transport, Timing timing, ComputePool pool, 
   /** Outlasts an office's restart. */
   private static final int PATIENCES_TO_WAIT = 6;
 
+  /** Each office has its own copy of a request, and there may be thousands of them. */
+  private static final int BYTES_UNDER_WAY =
+      (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 4);
+
   public SortedMap<String, byte[]> askEach(
       Collection<String> offices, Route route, Function<String, byte[]> request)
       throws InterruptedException {
     List<String> names = List.copyOf(offices);
+    Semaphore turn = new Semaphore(1);
+    Semaphore room = new Semaphore(BYTES_UNDER_WAY);
     List<byte[]> answers =
         Parallel.map(
             names.size(),
-            at -> ask(names.get(at), route, compute(() -> request.apply(names.get(at)))));
+            at -> {
+              byte[] bytes;
+              turn.acquire();
+              try {
+                bytes = compute(() -> request.apply(names.get(at)));
+                room.acquire(Math.min(bytes.length, BYTES_UNDER_WAY));
+              } finally {
+                turn.release();
+              }
+              try {
+                return ask(names.get(at), route, bytes);
+              } finally {
+                room.release(Math.min(bytes.length, BYTES_UNDER_WAY));
+              }
+            });
     SortedMap<String, byte[]> byOffice = new TreeMap<>();
     for (int at = 0; at < names.size(); at++) {
       byOffice.put(names.get(at), answers.get(at));

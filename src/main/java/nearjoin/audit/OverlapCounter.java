@@ -1,10 +1,7 @@
 package nearjoin.audit;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** Counts the tokens that a record shares with each probe. It skips nothing. For one thread. */
 final class OverlapCounter {
@@ -24,16 +21,21 @@ final class OverlapCounter {
     overlaps = new int[probes.records().size()];
     holders = new int[probes.tokens().length][];
     isRow = new boolean[holders.length];
-    List<IntArrayList> lists = Stream.generate(IntArrayList::new).limit(holders.length).toList();
-    for (int probe = 0; probe < overlaps.length; probe++) {
-      for (long token : probes.records().get(probe)) {
-        lists.get((int) token).add(probe);
-      }
-    }
+    int[] unplaced = new int[holders.length];
+    probes.records().stream().flatMapToLong(Arrays::stream).forEach(it -> unplaced[(int) it]++);
     for (int token = 0; token < holders.length; token++) {
-      int[] list = lists.get(token).toArray();
-      isRow[token] = list.length * PROBES_PER_HOLDER_IN_A_ROW > overlaps.length;
-      holders[token] = isRow[token] ? raise(new int[overlaps.length], list) : list;
+      isRow[token] = unplaced[token] * PROBES_PER_HOLDER_IN_A_ROW > overlaps.length;
+      holders[token] = new int[isRow[token] ? overlaps.length : unplaced[token]];
+    }
+    for (int probe = 0; probe < overlaps.length; probe++) {
+      for (long place : probes.records().get(probe)) {
+        int token = (int) place;
+        if (isRow[token]) {
+          holders[token][probe] = 1;
+        } else {
+          holders[token][--unplaced[token]] = probe;
+        }
+      }
     }
   }
 
@@ -57,10 +59,9 @@ final class OverlapCounter {
     }
   }
 
-  private static int[] raise(int[] counts, int[] probes) {
+  private static void raise(int[] counts, int[] probes) {
     for (int probe : probes) {
       counts[probe]++;
     }
-    return counts;
   }
 }

@@ -42,7 +42,7 @@ public record Probes(long[] tokens, List<long[]> records) {
     return places;
   }
 
-  ByteWriter write(ByteWriter out) {
+  public ByteWriter write(ByteWriter out) {
     out.number(tokens.length);
     Arrays.stream(tokens).forEach(hash -> out.fixed(hash, Scope.HASH_BYTES));
     return out.list(records, out::ascending);

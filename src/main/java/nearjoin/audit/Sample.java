@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import nearjoin.audit.DrawAnswer.HashedRecord;
 
-/** What an audit looks at: records drawn evenly from all offices, and some published pairs. */
+/** The tokens of the records of a {@link Choice}. */
 final class Sample {
+  /** The voter holds up to twice as many at once, at 8 bytes each. */
+  private static final long TOKEN_BUDGET = 1_500_000;
+
+  /** An office needs about 70 bytes for each. */
+  private static final long TOKENS_IN_A_SCAN = 500_000;
+
   record Drawn(String office, HashedRecord record) {}
 
   private record Name(String office, String id) {}
@@ -22,20 +25,22 @@ final class Sample {
   private final List<AuditedPair> pairs;
   private final Map<Name, long[]> tokensOfPairs = new HashMap<>();
 
-  Sample(PublishedRun run, int size, long seed, OfficeCalls offices) throws InterruptedException {
-    var random = new SplittableRandom(seed);
-    NavigableMap<String, Long> sizes = new TreeMap<>();
-    run.cutoffs().forEach((office, cutoff) -> sizes.put(office, cutoff.records()));
-    Map<String, long[]> places = EvenDraw.places(sizes, size, random);
-    pairs = offices.compute(() -> run.pairs().draw(size, random));
+  /** Throws {@code OVER_LIMIT} if the choice must be halved. */
+  Sample(PublishedRun run, Choice choice, long seed, OfficeCalls offices)
+      throws InterruptedException {
+    pairs = choice.pairs();
     Map<String, byte[]> requests = new TreeMap<>();
-
     for (var cutoff : run.cutoffs().entrySet()) {
-      long[] own = Objects.requireNonNull(places.get(cutoff.getKey()));
-      List<String> ids = idsIn(cutoff.getKey());
+      long[] own = choice.placesIn(cutoff.getKey());
+      List<String> ids = choice.idsIn(cutoff.getKey());
       if (own.length > 0 || !ids.isEmpty()) {
         var scope = new Scope(cutoff.getValue(), run.settings(), seed);
-        requests.put(cutoff.getKey(), new DrawRequest(scope, own, ids).encode());
+        long mostTokens =
+            choice.canBeHalved()
+                ? TokenAllowance.shareOf(
+                    TOKEN_BUDGET, own.length + ids.size(), choice.records(), run.cutoffs().size())
+                : TokenAllowance.UNLIMITED;
+        requests.put(cutoff.getKey(), new DrawRequest(scope, own, ids, mostTokens).encode());
       }
     }
     offices
@@ -43,8 +48,19 @@ final class Sample {
         .forEach((office, answer) -> add(office, DrawAnswer.decode(answer)));
   }
 
-  List<Drawn> records() {
-    return records;
+  /** The drawn records, in one or more groups whose tokens an office can hold for one scan. */
+  List<List<Drawn>> scans() {
+    List<List<Drawn>> scans = new ArrayList<>(List.of(new ArrayList<>()));
+    long tokens = 0;
+    for (Drawn drawn : records) {
+      if (tokens >= TOKENS_IN_A_SCAN) {
+        scans.add(new ArrayList<>());
+        tokens = 0;
+      }
+      scans.getLast().add(drawn);
+      tokens += drawn.record().tokens().length;
+    }
+    return scans;
   }
 
   List<AuditedPair> pairs() {
@@ -59,15 +75,5 @@ final class Sample {
   private void add(String office, DrawAnswer answer) {
     answer.byPlace().forEach(record -> records.add(new Drawn(office, record)));
     answer.byId().forEach(one -> tokensOfPairs.put(new Name(office, one.id()), one.tokens()));
-  }
-
-  private List<String> idsIn(String office) {
-    return Stream.concat(
-            pairs.stream().filter(pair -> pair.office().equals(office)).map(AuditedPair::id),
-            pairs.stream()
-                .filter(pair -> pair.otherOffice().equals(office))
-                .map(AuditedPair::otherId))
-        .distinct()
-        .toList();
   }
 }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
@@ -19,6 +20,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns what a command threw into a message and an exit code. Only a bug gets a stack trace. */
 final class Failures {
+  private static final int MOST_CAUSES = 20;
+
   private final Terminal terminal;
 
   Failures(Terminal terminal) {
@@ -64,7 +67,19 @@ final class Failures {
     return ExitCode.of(failure.code());
   }
 
+  /** The system's own words are the only sign, and any layer may have wrapped them. */
+  static boolean isShortOfDescriptors(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(MOST_CAUSES)
+        .anyMatch(cause -> String.valueOf(cause.getMessage()).contains("Too many open files"));
+  }
+
   private NearjoinException explain(Throwable thrown) {
+    if (isShortOfDescriptors(thrown)) {
+      return new NearjoinException(
+          ErrorCode.DISK_FAILED,
+          "Too many open files. Raise the limit, or try again. (" + thrown.getMessage() + ")");
+    }
     return switch (thrown) {
       case NearjoinException known -> known;
       case UncheckedIOException _, ExecutionException _ when thrown.getCause() != null ->

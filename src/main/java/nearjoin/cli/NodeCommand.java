@@ -2,6 +2,7 @@ package nearjoin.cli;
 
 import java.nio.file.Path;
 import nearjoin.common.disk.PrivateFiles;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.config.NodeConfig;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.ApiServer;
@@ -24,6 +25,7 @@ final class NodeCommand extends Subcommand {
   @Override
   void execute(Terminal terminal) throws InterruptedException {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::onUncaught);
     NodeConfig config = NodeConfig.read(file);
     // Results, verdicts and working files all tell of records.
     PrivateFiles.protectFolder(config.data());
@@ -40,6 +42,22 @@ final class NodeCommand extends Subcommand {
         HeapTrimmer.run();
       } else {
         Thread.sleep(Long.MAX_VALUE);
+      }
+    }
+  }
+
+  /**
+   * A class that could not be loaded, as in a shortage of descriptors, stays broken. The node would
+   * live on without the threads that need it, so it ends, to be started again.
+   */
+  private static void onUncaught(Thread thread, Throwable failure) {
+    try {
+      System.err.print("Exception in thread \"" + thread.getName() + "\" ");
+      failure.printStackTrace(System.err);
+    } finally {
+      if (failure instanceof LinkageError
+          || (failure instanceof Error && Failures.isShortOfDescriptors(failure))) {
+        Runtime.getRuntime().halt(ExitCode.of(ErrorCode.DISK_FAILED));
       }
     }
   }

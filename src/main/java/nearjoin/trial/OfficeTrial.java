@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import nearjoin.audit.DrawAnswer;
 import nearjoin.audit.PartnerScan;
 import nearjoin.audit.Scope;
+import nearjoin.audit.TokenAllowance;
 import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.plan.Sampler;
 import nearjoin.join.signatures.plan.Signer;
@@ -40,6 +41,7 @@ record OfficeTrial(RecordStore store) {
     var tokeniser = new Tokeniser(scope.settings());
     Signer signer = request.plan().signer();
     var answer = new ProbeAnswer(new ArrayList<>(), StepSignatures.none(request.plan()));
+    var allowance = new TokenAllowance(request.mostTokens());
     long[] next = {0};
     forEachRecord(
         scope.position(),
@@ -47,7 +49,10 @@ record OfficeTrial(RecordStore store) {
           long place = tokeniser.hasTokens(record.fields()) ? next[0]++ : -1;
           if (Arrays.binarySearch(request.places(), place) >= 0) {
             TokenSet tokens = tokeniser.tokenise(record.fields());
-            answer.records().add(new DrawAnswer.HashedRecord(record.id(), scope.hashes(tokens)));
+            answer
+                .records()
+                .add(
+                    new DrawAnswer.HashedRecord(record.id(), allowance.take(scope.hashes(tokens))));
             if (Arrays.binarySearch(request.signedPlaces(), place) >= 0) {
               answer.signatures().sign(tokens, signer);
             }

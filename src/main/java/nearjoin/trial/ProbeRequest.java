@@ -1,6 +1,7 @@
 package nearjoin.trial;
 
 import nearjoin.audit.Scope;
+import nearjoin.audit.TokenAllowance;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.plan.Plan;
@@ -13,17 +14,21 @@ import nearjoin.net.transport.Route;
  * @param signedPlaces those of them whose signatures are wanted too
  */
 @SuppressWarnings("ArrayRecordComponent")
-record ProbeRequest(Scope scope, Plan plan, long[] places, long[] signedPlaces) {
+record ProbeRequest(Scope scope, Plan plan, long[] places, long[] signedPlaces, long mostTokens) {
   static final Route ROUTE = new Route(124, Trials.PHASE);
 
   byte[] encode() {
     ByteWriter out = scope.write(new ByteWriter()).bytes(plan.encode());
-    return out.ascending(places).ascending(signedPlaces).toBytes();
+    return out.ascending(places).ascending(signedPlaces).number(mostTokens).toBytes();
   }
 
   static ProbeRequest decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new ProbeRequest(
-        Scope.read(in), Plan.decode(in.bytes()), in.ascending(), in.ascending());
+        Scope.read(in),
+        Plan.decode(in.bytes()),
+        in.ascending(),
+        in.ascending(),
+        TokenAllowance.read(in));
   }
 }

@@ -16,6 +16,10 @@ import nearjoin.audit.OfficeCalls;
 import nearjoin.audit.Probes;
 import nearjoin.audit.ScanRequest;
 import nearjoin.audit.Scope;
+import nearjoin.audit.TokenAllowance;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.plan.Plan;
 
 /** One rule's probes, numbered in the order of their offices' names. */
@@ -23,8 +27,15 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
   /** Signatures cost an office far more to compare than tokens, and only shares are needed. */
   private static final int MOST_SIGNED = 300;
 
+  /** What each office is sent for the usual sample. A larger one gets as much more. */
+  private static final int BYTES_FOR_A_PROBE = 200;
+
+  /** Fewer would say nothing, so these are drawn however long they are. */
+  private static final int FEWEST = 16;
+
   record Probe(String office, DrawAnswer.HashedRecord record) {}
 
+  /** Draws fewer than the sample if their records are long. */
   static ProbeSet draw(
       Plan plan,
       NavigableMap<String, Long> covered,
@@ -32,8 +43,39 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
       Census census,
       OfficeCalls calls)
       throws InterruptedException {
+    long budget = (long) BYTES_FOR_A_PROBE * Math.max(spec.sample(), TrialSpec.USUAL_SAMPLE);
+    long all = covered.values().stream().mapToLong(Long::longValue).sum();
+    int count = Math.clamp(all, 1, spec.sample());
+    while (count > FEWEST) {
+      try {
+        // No token takes less than a byte.
+        ProbeSet drawn = draw(count, budget, plan, covered, spec, census, calls);
+        long bytes = calls.compute(drawn::bytesForAnOffice);
+        if (bytes <= budget) {
+          return drawn;
+        }
+        count = (int) Math.max(FEWEST, count * budget / bytes * 9 / 10);
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.OVER_LIMIT) {
+          throw e;
+        }
+        count = Math.max(FEWEST, count / 3);
+      }
+    }
+    return draw(count, TokenAllowance.UNLIMITED, plan, covered, spec, census, calls);
+  }
+
+  private static ProbeSet draw(
+      int count,
+      long mostTokens,
+      Plan plan,
+      NavigableMap<String, Long> covered,
+      TrialSpec spec,
+      Census census,
+      OfficeCalls calls)
+      throws InterruptedException {
     NavigableMap<String, long[]> places =
-        EvenDraw.places(covered, spec.sample(), new SplittableRandom(spec.seed()));
+        EvenDraw.places(covered, count, new SplittableRandom(spec.seed()));
     int signEvery =
         Math.ceilDiv(places.values().stream().mapToInt(own -> own.length).sum(), MOST_SIGNED);
     Map<String, ProbeRequest> requests = new TreeMap<>();
@@ -42,7 +84,11 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
         (office, own) -> {
           long[] signed = Arrays.stream(own).filter(_ -> next[0]++ % signEvery == 0).toArray();
           var scope = new Scope(census.position(office), plan.settings(), spec.seed());
-          requests.put(office, new ProbeRequest(scope, plan, own, signed));
+          long share =
+              mostTokens == TokenAllowance.UNLIMITED
+                  ? mostTokens
+                  : TokenAllowance.shareOf(mostTokens, own.length, count, places.size());
+          requests.put(office, new ProbeRequest(scope, plan, own, signed, share));
         });
     requests.values().removeIf(request -> request.places().length == 0);
     NavigableMap<String, ProbeAnswer> answers = new TreeMap<>();
@@ -74,10 +120,8 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
       Collection<String> offices, long seed, Census census, OfficeCalls calls)
       throws InterruptedException {
     List<Probe> all = all();
-    Probes hashed =
-        calls.compute(() -> Probes.of(all.stream().map(it -> it.record().tokens()).toList()));
-    StepSignatures signed = StepSignatures.none(plan);
-    byOffice.values().forEach(own -> signed.addAll(own.signatures()));
+    Probes hashed = calls.compute(this::hashed);
+    StepSignatures signed = signed();
     NavigableMap<String, MeasureAnswer> answers = new TreeMap<>();
     calls
         .askEach(
@@ -93,5 +137,19 @@ record ProbeSet(Plan plan, NavigableMap<String, ProbeAnswer> byOffice) {
             })
         .forEach((office, answer) -> answers.put(office, MeasureAnswer.decode(answer)));
     return answers;
+  }
+
+  private Probes hashed() {
+    return Probes.of(all().stream().map(it -> it.record().tokens()).toList());
+  }
+
+  private StepSignatures signed() {
+    StepSignatures signed = StepSignatures.none(plan);
+    byOffice.values().forEach(own -> signed.addAll(own.signatures()));
+    return signed;
+  }
+
+  private long bytesForAnOffice() {
+    return signed().write(hashed().write(new ByteWriter())).size();
   }
 }

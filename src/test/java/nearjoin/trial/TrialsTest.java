@@ -174,7 +174,7 @@ class TrialsTest {
             List.of(new OwnerCapacity("a", 1, 1, 1, 1)),
             Duration.ofHours(1),
             _ -> Map.of());
-    var draw = new ProbeRequest(scope, plan, new long[] {1, 2}, new long[] {2});
+    var draw = new ProbeRequest(scope, plan, new long[] {1, 2}, new long[] {2}, 1000);
     ProbeAnswer drawn = office.draw(draw);
     Probes probes = Probes.of(drawn.records().stream().map(it -> it.tokens()).toList());
     var measure =

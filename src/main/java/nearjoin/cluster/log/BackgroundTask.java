@@ -82,7 +82,10 @@ public final class BackgroundTask implements AutoCloseable {
       boolean done = step.take();
       lastError = null;
       return done;
-    } catch (RuntimeException e) {
+    } catch (LinkageError e) {
+      // A class that has failed to load never will. A node ends on this, and is started again.
+      throw e;
+    } catch (RuntimeException | Error e) {
       String message = e instanceof NearjoinException ? e.getMessage() : e.toString();
       if (message != null && !message.equals(lastError)) {
         Throwable unexpected = e instanceof NearjoinException ? null : e;

@@ -148,16 +148,19 @@ public final class VerdictStore {
       VerdictView read, long run, List<VerdictEvent> events, @Nullable JudgedResult judged)
       throws InterruptedException {
     int done = 0;
+    EntrySize size = new EntrySize(context.timing().election());
     while (done < events.size()) {
       List<byte[]> batch = new ArrayList<>();
-      for (int bytes = 0; done + batch.size() < events.size() && bytes < MOST_BATCH_BYTES; ) {
+      for (int bytes = 0; done + batch.size() < events.size() && bytes < size.bytes(); ) {
         batch.add(events.get(done + batch.size()).encode());
         bytes += batch.getLast().length;
       }
+      long startNanos = System.nanoTime();
       if (!submit(
           new Entry.AppendVerdicts(read.serial(), carriedAs(run), batch, List.of(), judged))) {
         break;
       }
+      size.noteCommit(Duration.ofNanos(System.nanoTime() - startNanos));
       done += batch.size();
     }
     return done;

@@ -1,6 +1,5 @@
 package nearjoin.records.store;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Map;
@@ -25,7 +24,7 @@ final class LogIndex {
   private final NavigableMap<Long, byte[]> dictionaries = new TreeMap<>();
   private final IdTable liveIds = new IdTable();
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
-  private final IntArrayList deadIdHashes = new IntArrayList();
+  private final DeathsById deathsById = new DeathsById();
   private final LongLongHashMap diedAt = new LongLongHashMap();
   private final Provenance provenance = new Provenance();
   private Position position = Positions.START;
@@ -135,9 +134,8 @@ final class LogIndex {
   }
 
   private LongStream diedAfter(long sequence, String id) {
-    int idHash = IdTable.hash(id);
-    return IntStream.range(deathsUpTo(sequence), deadIdHashes.size())
-        .filter(death -> deadIdHashes.get(death) == idHash)
+    return deathsById
+        .from(deathsUpTo(sequence), IdTable.hash(id))
         .mapToLong(deadInOrderOfDeath::get);
   }
 
@@ -168,7 +166,7 @@ final class LogIndex {
         throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
       }
       deadInOrderOfDeath.add(entry.target());
-      deadIdHashes.add(entry.idHash());
+      deathsById.add(entry.idHash());
       diedAt.put(entry.target(), entry.sequence());
     }
     if (entry.makesVersion()) {

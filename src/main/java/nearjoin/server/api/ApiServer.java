@@ -35,10 +35,12 @@ public final class ApiServer implements AutoCloseable {
   private static final int POOLED_BYTES = 256 << 10;
 
   /**
-   * How long a client may take to show a credential, and to stall a download that others wait for.
+   * How long a client may take to show a credential, to stall a download that others wait for, and
+   * to stall any request.
    */
-  record Waits(Duration withoutCredential, Duration stalledDownload) {
-    static final Waits USUAL = new Waits(Duration.ofSeconds(10), Duration.ofSeconds(30));
+  record Waits(Duration withoutCredential, Duration stalledDownload, Duration stall) {
+    static final Waits USUAL =
+        new Waits(Duration.ofSeconds(10), Duration.ofSeconds(30), LONGEST_STALL);
   }
 
   private final Server server;
@@ -68,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
             null,
             new ArrayByteBufferPool(0, -1, -1, -1, POOLED_BYTES, POOLED_BYTES));
     connections = new ClientConnections(server, address, waits.withoutCredential, protocols(tls));
-    connections.setIdleTimeout(LONGEST_STALL.toMillis());
+    connections.setIdleTimeout(waits.stall.toMillis());
     server.addConnector(connections);
     server.setHandler(
         new RequestHandler(

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
@@ -20,12 +22,20 @@ final class Exchange implements AutoCloseable {
   private final RequestSlots slots;
   private final InputStream body;
   private boolean admitted;
+  private boolean silent;
 
   Exchange(org.eclipse.jetty.server.Request request, RequestSlots slots) {
     this.request = request;
     this.slots = slots;
     client = ClientConnections.clientOf(request);
-    body = Content.Source.asInputStream(request);
+    body =
+        new ProxyInputStream(Content.Source.asInputStream(request)) {
+          @Override
+          protected void handleIOException(IOException failure) throws IOException {
+            silent |= failure.getCause() instanceof TimeoutException;
+            throw failure;
+          }
+        };
   }
 
   String method() {
@@ -55,6 +65,13 @@ final class Exchange implements AutoCloseable {
 
   InputStream body() {
     return body;
+  }
+
+  /**
+   * Whether the body has stalled for too long. Jetty would let the next read wait as long again.
+   */
+  boolean hasFallenSilent() {
+    return silent;
   }
 
   boolean clientHasLeft() {

@@ -78,7 +78,7 @@ final class RequestHandler extends Handler.Abstract {
     try {
       ResponseStream.send(dispatch.answer(exchange), exchange, response);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
-      if (response.isCommitted()) {
+      if (response.isCommitted() || exchange.hasFallenSilent()) {
         throw e;
       }
       response.reset();

@@ -107,4 +107,8 @@ public interface Control {
    * office no longer keeps that cutoff.
    */
   List<Version> fetchRecords(String office, RecordsAtCutoff request) throws InterruptedException;
+
+  /** The same for as many of the first ids as one answer holds. */
+  RecordsAtCutoff.Found fetchFirstRecords(String office, RecordsAtCutoff request)
+      throws InterruptedException;
 }

@@ -15,6 +15,7 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -54,7 +55,12 @@ record NodeControl(
 
   @Override
   public List<RunReport> runs(int limit) throws InterruptedException {
-    return ask(NodeCalls.RUNS, limit).reports();
+    if (roster.get().clusterVersion() < Release.SECOND_VERSION) {
+      return ask(NodeCalls.RUNS, limit).reports();
+    }
+    List<RunReport> reports = RunPages.ask(voters, limit);
+    copy.checkUnlessJustDone();
+    return reports;
   }
 
   @Override
@@ -149,6 +155,12 @@ record NodeControl(
   public List<Version> fetchRecords(String office, RecordsAtCutoff request)
       throws InterruptedException {
     return request.ask(context.transport(), office, context.timing().briefPatience());
+  }
+
+  @Override
+  public RecordsAtCutoff.Found fetchFirstRecords(String office, RecordsAtCutoff request)
+      throws InterruptedException {
+    return request.askOnce(context.transport(), office, context.timing().briefPatience());
   }
 
   @Override

@@ -40,20 +40,26 @@ public record RecordsAtCutoff(
   private static final int IDS_IN_A_REQUEST = 2000;
 
   /** The records that existed, of the first {@code answered} ids. */
-  record Found(
+  public record Found(
       @JsonProperty("answered") int answered, @JsonProperty("versions") List<Version> versions) {}
 
   List<Version> ask(Transport transport, String office, Duration patience)
       throws InterruptedException {
     List<Version> versions = new ArrayList<>();
     for (int from = 0; from < ids.size(); ) {
-      List<String> next = ids.subList(from, Math.min(ids.size(), from + IDS_IN_A_REQUEST));
-      Found found =
-          CALL.ask(transport, office, new RecordsAtCutoff(next, cutoff, onlyFields), patience);
+      Found found = part(from, ids.size()).askOnce(transport, office, patience);
       versions.addAll(found.versions);
       from += found.answered;
     }
     return versions;
+  }
+
+  Found askOnce(Transport transport, String office, Duration patience) throws InterruptedException {
+    return CALL.ask(transport, office, part(0, Math.min(ids.size(), IDS_IN_A_REQUEST)), patience);
+  }
+
+  private RecordsAtCutoff part(int from, int to) {
+    return new RecordsAtCutoff(ids.subList(from, to), cutoff, onlyFields);
   }
 
   Found answer(String office, RecordStore store) {

@@ -34,6 +34,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
     NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));
     NodeCalls.RUNS.serve(offices, (_, limit) -> newest(limit));
+    RunPages.CALL.serve(offices, (_, wanted) -> RunPages.answer(context.log(), wanted));
     NodeCalls.SETTINGS.serve(offices, (_, _) -> context.log().readConfirmed(LogState::settings));
     NodeCalls.LATEST.serve(
         offices,

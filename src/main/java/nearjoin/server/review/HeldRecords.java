@@ -51,11 +51,13 @@ record HeldRecords(Map<String, Version> versions, @Nullable String failure) {
       List<Version> found = review.control().fetchRecords(office, request);
       return new HeldRecords(found.stream().collect(Collectors.toMap(Version::id, it -> it)), null);
     } catch (NearjoinException e) {
-      return new HeldRecords(
-          Map.of(),
-          e.code() == ErrorCode.UNREACHABLE
-              ? office + " is down or cut off, so its records cannot be shown now."
-              : office + " cannot show its records of this run: " + e.getMessage());
+      return new HeldRecords(Map.of(), explain(office, e));
     }
+  }
+
+  static String explain(String office, NearjoinException failure) {
+    return failure.code() == ErrorCode.UNREACHABLE
+        ? office + " is down or cut off, so its records cannot be shown now."
+        : office + " cannot show its records of this run: " + failure.getMessage();
   }
 }

@@ -1,14 +1,13 @@
 package nearjoin.server.review;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -25,9 +24,8 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
   /** What a spreadsheet holds under its header. Fields cross thin links, so there is a limit. */
   static final int MAX_PAIRS = 1_048_575;
 
-  private static final int PAIRS_IN_A_BATCH = 10_000;
+  private static final int REMEMBERED_CLUSTERS = 1000;
   private static final int PAIRS_IN_A_SAMPLE = 500;
-  private static final int NUMBERS_IN_A_PAIR = 4;
   private static final List<String> COLUMNS =
       List.of(
           "cluster",
@@ -44,17 +42,33 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
           "by",
           "assignee");
 
+  record Pair(int a, int b, Score score) {}
+
+  /** Carries a checked exception out of a {@code PairSink}. */
+  private static final class Interrupted extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Throws before a download is offered, since a browser would not show why one failed. */
   public Worklist checked() throws InterruptedException {
-    IntArrayList pairs = collect();
-    int count = pairs.size() / NUMBERS_IN_A_PAIR;
-    int step = Math.max(1, count / PAIRS_IN_A_SAMPLE);
-    fields.requireKnown(recordsOf(pairs, IntStream.iterate(0, at -> at < count, at -> at + step)));
+    int[] count = {0};
+    listing
+        .pairs()
+        .accept(
+            (_, _, _, _) -> {
+              if (++count[0] > MAX_PAIRS) {
+                throw new NearjoinException(
+                    ErrorCode.OVER_LIMIT,
+                    "A worklist has at most 1,048,575 pairs. Narrow it, for instance to small clusters.");
+              }
+            });
+    if (!fields.columns().isEmpty()) {
+      fields.requireKnown(everyNth(Math.max(1, count[0] / PAIRS_IN_A_SAMPLE)));
+    }
     return this;
   }
 
   void writeTo(OutputStream out, PairFormat format) throws IOException, InterruptedException {
-    IntArrayList pairs = collect();
     List<String> columns = new ArrayList<>(COLUMNS);
     columns.addAll(fields.columns());
     columns.addAll(List.of("run", "threshold"));
@@ -64,21 +78,32 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
     Map<String, List<Object>> origins = originsByRule();
     TableWriter table = new TableWriter(columns, format, out);
     Map<Integer, VerdictState> ofClusters = new HashMap<>();
-    int count = pairs.size() / NUMBERS_IN_A_PAIR;
-    for (int from = 0; from < count; from += PAIRS_IN_A_BATCH) {
-      int to = Math.min(count, from + PAIRS_IN_A_BATCH);
-      WorklistFields.Batch batch = fields.fetchToShow(recordsOf(pairs, IntStream.range(from, to)));
-      for (int at = from * NUMBERS_IN_A_PAIR;
-          at < to * NUMBERS_IN_A_PAIR;
-          at += NUMBERS_IN_A_PAIR) {
-        int[] pair = {pairs.get(at), pairs.get(at + 1)};
-        List<Object> cells =
-            cells(pair, new Score(pairs.get(at + 2), pairs.get(at + 3)), ofClusters);
-        cells.addAll(batch.cells(pair[0], pair[1]));
-        cells.addAll(Objects.requireNonNull(origins.get(review.records().rule(pair[0]))));
-        table.row(cells);
-      }
+    WorklistRounds rounds =
+        new WorklistRounds(
+            fields,
+            (pairs, batch) -> {
+              for (Pair pair : pairs) {
+                List<Object> cells =
+                    cells(new int[] {pair.a(), pair.b()}, pair.score(), ofClusters);
+                cells.addAll(batch.cells(pair));
+                cells.addAll(Objects.requireNonNull(origins.get(review.records().rule(pair.a()))));
+                table.row(cells);
+              }
+              out.flush();
+              if (ofClusters.size() > REMEMBERED_CLUSTERS) {
+                ofClusters.clear();
+              }
+            });
+    try {
+      listing
+          .pairs()
+          .accept((a, b, overlap, union) -> add(new Pair(a, b, new Score(overlap, union)), rounds));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (Interrupted _) {
+      throw new InterruptedException();
     }
+    rounds.finish();
   }
 
   /** Each row says what made it, so that it stands alone when a spreadsheet is sorted or split. */
@@ -126,25 +151,27 @@ public record Worklist(Review review, PairListing listing, WorklistFields fields
                 own.assignee() != null ? own.assignee() : whole.assignee(), "")));
   }
 
-  private IntArrayList collect() {
-    IntArrayList pairs = new IntArrayList();
+  private List<Pair> everyNth(int step) {
+    List<Pair> sample = new ArrayList<>();
+    int[] next = {0};
     listing
         .pairs()
         .accept(
             (a, b, overlap, union) -> {
-              if (pairs.size() == MAX_PAIRS * NUMBERS_IN_A_PAIR) {
-                throw new NearjoinException(
-                    ErrorCode.OVER_LIMIT,
-                    "A worklist has at most 1,048,575 pairs. Narrow it, for instance to small clusters.");
+              if (next[0]++ % step == 0) {
+                sample.add(new Pair(a, b, new Score(overlap, union)));
               }
-              pairs.add(a, b, overlap, union);
             });
-    return pairs;
+    return sample;
   }
 
-  private static IntStream recordsOf(IntArrayList pairs, IntStream places) {
-    return places.flatMap(
-        at ->
-            IntStream.of(pairs.get(at * NUMBERS_IN_A_PAIR), pairs.get(at * NUMBERS_IN_A_PAIR + 1)));
+  private static void add(Pair pair, WorklistRounds rounds) {
+    try {
+      rounds.add(pair);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      throw new Interrupted();
+    }
   }
 }

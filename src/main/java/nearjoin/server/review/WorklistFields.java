@@ -1,5 +1,6 @@
 package nearjoin.server.review;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
@@ -19,61 +19,65 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
+import nearjoin.server.node.RecordsAtCutoff;
 import org.jspecify.annotations.Nullable;
 
 /** The chosen fields of a worklist's records. An office that fails once is not waited for again. */
 public final class WorklistFields {
   private static final int MAX_FIELDS = 50;
+  private static final int SAMPLED_PAIRS_AT_ONCE = 32;
+
+  /** The client hears nothing while the names are checked. */
+  private static final Duration LONGEST_CHECK = Duration.ofSeconds(15);
 
   private final Review review;
   private final List<String> names;
   private final ReadListener trail;
-  private final Map<String, HeldRecords> failed = new ConcurrentHashMap<>();
+  private final Map<String, String> failed = new ConcurrentHashMap<>();
 
   /** An office, as of the cutoff at which the result has a pair. */
   private record Home(String office, Position cutoff) {}
 
+  private record Wanted(Home home, String id) {}
+
+  /** A record's fields, or why they are missing. */
+  private record Held(@Nullable Version version, String whyMissing) {}
+
   /** The fields of some records. */
   final class Batch {
-    private final Map<Home, HeldRecords> byHome;
+    private final Map<Wanted, Held> held = new ConcurrentHashMap<>();
 
-    private Batch(Map<Home, HeldRecords> byHome) {
-      this.byHome = byHome;
+    boolean has(Worklist.Pair pair) {
+      return endsOf(pair).stream().allMatch(held::containsKey);
+    }
+
+    long bytes() {
+      return versions().mapToLong(version -> version.fields().length).sum();
     }
 
     /** In the order of {@link #columns}. */
-    List<String> cells(int a, int b) {
+    List<String> cells(Worklist.Pair pair) {
       if (names.isEmpty()) {
         return List.of();
       }
-      List<Map<String, List<String>>> sides = List.of(values(a, b), values(b, a));
+      List<Held> ends =
+          endsOf(pair).stream().map(it -> Objects.requireNonNull(held.get(it))).toList();
+      List<Map<String, List<String>>> sides = ends.stream().map(WorklistFields::values).toList();
       List<String> cells = new ArrayList<>();
       names.forEach(
           name ->
               sides.forEach(
                   side -> cells.add(String.join("\n", side.getOrDefault(name, List.of())))));
       cells.add(
-          Stream.of(whyMissing(a, b), whyMissing(b, a))
-              .filter(Objects::nonNull)
+          ends.stream()
+              .map(Held::whyMissing)
+              .filter(why -> !why.isEmpty())
               .collect(Collectors.joining(" ")));
       return cells;
     }
 
-    private @Nullable String whyMissing(int record, int partner) {
-      HeldRecords home = held(record, partner);
-      String id = review.records().id(record);
-      return home.failure() != null || home.versions().containsKey(id)
-          ? home.failure()
-          : "%s no longer has its record '%s'.".formatted(review.records().office(record), id);
-    }
-
-    private Map<String, List<String>> values(int record, int partner) {
-      Version version = held(record, partner).versions().get(review.records().id(record));
-      return version == null ? Map.of() : Fields.valuesByField(version.fields());
-    }
-
-    private HeldRecords held(int record, int partner) {
-      return Objects.requireNonNull(byHome.get(homeOf(record, partner)));
+    private Stream<Version> versions() {
+      return held.values().stream().flatMap(it -> Stream.ofNullable(it.version()));
     }
   }
 
@@ -93,65 +97,110 @@ public final class WorklistFields {
     return names.isEmpty() ? List.of() : Stream.concat(sides, Stream.of("missing")).toList();
   }
 
-  /** Throws for a field that none of these records has, which is most likely mistyped. */
-  void requireKnown(IntStream sample) throws InterruptedException {
+  Batch none() {
+    return new Batch();
+  }
+
+  /** Throws for a field that none of these pairs' records has, which is most likely mistyped. */
+  void requireKnown(List<Worklist.Pair> sample) throws InterruptedException {
     Set<String> unseen = new TreeSet<>(names);
-    List<Version> versions =
-        fetch(sample).values().stream().flatMap(it -> it.versions().values().stream()).toList();
-    versions.forEach(version -> unseen.removeAll(Fields.valuesByField(version.fields()).keySet()));
-    if (!unseen.isEmpty() && !versions.isEmpty() && failed.isEmpty()) {
+    Set<Wanted> seen = new HashSet<>();
+    long endNanos = System.nanoTime() + LONGEST_CHECK.toNanos();
+    Batch batch = none();
+    for (int from = 0; from < sample.size() && !unseen.isEmpty(); ) {
+      List<Worklist.Pair> some =
+          sample.subList(from, Math.min(sample.size(), from + SAMPLED_PAIRS_AT_ONCE));
+      batch = fetch(some, batch);
+      batch.held.forEach(
+          (record, held) -> {
+            if (held.version() != null && seen.add(record)) {
+              unseen.removeAll(values(held).keySet());
+            }
+          });
+      from += (int) some.stream().takeWhile(batch::has).count();
+      if (!failed.isEmpty() || (from < sample.size() && System.nanoTime() - endNanos > 0)) {
+        return;
+      }
+    }
+    if (!unseen.isEmpty() && !seen.isEmpty()) {
       throw Review.notFound(
           "None of %d records from across the list has a field named '%s'."
-              .formatted(versions.size(), String.join("' or '", unseen)));
+              .formatted(seen.size(), String.join("' or '", unseen)));
     }
   }
 
-  /** Takes the records pair by pair, as {@link #requireKnown} does. */
-  Batch fetchToShow(IntStream records) throws InterruptedException {
-    Map<Home, HeldRecords> byHome = fetch(records);
+  /** Like {@link #fetch}, and notes the new records in the audit trail. */
+  Batch fetchToShow(List<Worklist.Pair> pairs, Batch before) throws InterruptedException {
+    Batch batch = fetch(pairs, before);
     Map<String, List<String>> shown = new TreeMap<>();
-    byHome.forEach(
-        (home, held) ->
-            shown
-                .computeIfAbsent(home.office(), _ -> new ArrayList<>())
-                .addAll(held.versions().keySet()));
-    shown.values().removeIf(List::isEmpty);
+    batch.held.forEach(
+        (record, held) -> {
+          if (held.version() != null && !before.held.containsKey(record)) {
+            shown.computeIfAbsent(record.home().office(), _ -> new ArrayList<>()).add(record.id());
+          }
+        });
     if (!shown.isEmpty()) {
       trail.reading(shown);
     }
-    return new Batch(byHome);
+    return batch;
   }
 
-  private Map<Home, HeldRecords> fetch(IntStream wanted) throws InterruptedException {
-    if (names.isEmpty()) {
-      return Map.of();
+  /**
+   * Asks each office once for what the batch before lacks of these pairs. An answer is limited in
+   * bytes, so only the first pair is sure to be whole.
+   */
+  private Batch fetch(List<Worklist.Pair> pairs, Batch before) throws InterruptedException {
+    Batch batch = new Batch();
+    Map<Home, List<String>> ids = new HashMap<>();
+    for (Wanted record :
+        pairs.stream().map(this::endsOf).flatMap(List::stream).distinct().toList()) {
+      Held known = before.held.get(record);
+      if (known != null) {
+        batch.held.put(record, known);
+      } else {
+        ids.computeIfAbsent(record.home(), _ -> new ArrayList<>()).add(record.id());
+      }
     }
-    int[] records = wanted.toArray();
-    Map<Home, Set<String>> ids = new HashMap<>();
-    for (int at = 0; at < records.length; at++) {
-      ids.computeIfAbsent(homeOf(records[at], records[at ^ 1]), _ -> new HashSet<>())
-          .add(review.records().id(records[at]));
-    }
-    List<Home> homes = List.copyOf(ids.keySet());
-    Map<Home, HeldRecords> held = new ConcurrentHashMap<>();
+    List<Map.Entry<Home, List<String>>> homes = List.copyOf(ids.entrySet());
     Parallel.forEach(
-        homes.size(),
-        at ->
-            held.put(
-                homes.get(at),
-                fetch(homes.get(at), List.copyOf(Objects.requireNonNull(ids.get(homes.get(at)))))));
-    return held;
+        homes.size(), at -> ask(homes.get(at).getKey(), homes.get(at).getValue(), batch));
+    return batch;
   }
 
-  private HeldRecords fetch(Home home, List<String> ids) throws InterruptedException {
-    HeldRecords held = failed.get(home.office());
-    if (held == null) {
-      held = HeldRecords.fetch(review, home.office(), home.cutoff(), ids, names);
+  private void ask(Home home, List<String> ids, Batch into) throws InterruptedException {
+    String office = home.office();
+    try {
+      if (!failed.containsKey(office)) {
+        RecordsAtCutoff.Found found =
+            review
+                .control()
+                .fetchFirstRecords(office, new RecordsAtCutoff(ids, home.cutoff(), names));
+        found.versions().forEach(it -> into.held.put(new Wanted(home, it.id()), new Held(it, "")));
+        for (String id : ids.subList(0, found.answered())) {
+          into.held.computeIfAbsent(
+              new Wanted(home, id),
+              _ -> new Held(null, "%s no longer has its record '%s'.".formatted(office, id)));
+        }
+        return;
+      }
+    } catch (NearjoinException e) {
+      failed.put(office, HeldRecords.explain(office, e));
     }
-    if (held.failure() != null) {
-      failed.put(home.office(), held);
-    }
-    return held;
+    Held missing = new Held(null, Objects.requireNonNull(failed.get(office)));
+    ids.forEach(id -> into.held.put(new Wanted(home, id), missing));
+  }
+
+  private static Map<String, List<String>> values(Held held) {
+    return held.version() == null ? Map.of() : Fields.valuesByField(held.version().fields());
+  }
+
+  /** Without fields, nothing is wanted of any record. */
+  private List<Wanted> endsOf(Worklist.Pair pair) {
+    return names.isEmpty()
+        ? List.of()
+        : List.of(
+            new Wanted(homeOf(pair.a(), pair.b()), review.records().id(pair.a())),
+            new Wanted(homeOf(pair.b(), pair.a()), review.records().id(pair.b())));
   }
 
   private Home homeOf(int record, int partner) {

@@ -79,7 +79,7 @@ class DownloadStreamsTest {
             null,
             new CredentialFile(credentials),
             router,
-            new ApiServer.Waits(Duration.ofHours(1), stalledDownload));
+            new ApiServer.Waits(Duration.ofHours(1), stalledDownload, Duration.ofHours(1)));
   }
 
   @AfterEach

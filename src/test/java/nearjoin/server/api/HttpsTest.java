@@ -63,7 +63,7 @@ class HttpsTest {
             TlsContexts.server(KeyFiles.in(folder.resolve("north"), KeyFiles.HTTPS)),
             new CredentialFile(credentials),
             router,
-            new ApiServer.Waits(Duration.ofHours(1), Duration.ofHours(1)));
+            new ApiServer.Waits(Duration.ofHours(1), Duration.ofHours(1), Duration.ofHours(1)));
   }
 
   @AfterEach

@@ -98,7 +98,7 @@ class SlowStrangersTest {
             null,
             new CredentialFile(credentials),
             router,
-            new ApiServer.Waits(longestStay, longestStay));
+            new ApiServer.Waits(longestStay, longestStay, Duration.ofHours(1)));
   }
 
   private Response slowDownload() {

@@ -1,0 +1,38 @@
+package nearjoin.cluster.verdicts;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * How large the next of many entries may be. The leader hears nothing from a follower while an
+ * entry crosses their link, and steps down if that takes an election's timeout. So entries start
+ * small, and grow only as far as the one before shows the links to allow.
+ */
+final class EntrySize {
+  /** About a second for each follower at 128 kbit/s. */
+  private static final int FIRST_BYTES = 16 << 10;
+
+  private static final int LEAST_BYTES = 4 << 10;
+  private static final int MOST_GROWTH = 4;
+
+  /** A busy disk may take this long over an entry of any size. */
+  private static final Duration LEAST_AIM = Duration.ofSeconds(1);
+
+  private final Duration aim;
+  private int bytes = FIRST_BYTES;
+
+  EntrySize(Duration electionTimeout) {
+    aim = Collections.max(List.of(LEAST_AIM, electionTimeout.dividedBy(3)));
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  void noteCommit(Duration took) {
+    double growth =
+        Math.min(MOST_GROWTH, (double) aim.toNanos() / (double) Math.max(1, took.toNanos()));
+    bytes = Math.clamp((long) (bytes * growth), LEAST_BYTES, VerdictStore.MOST_BATCH_BYTES);
+  }
+}

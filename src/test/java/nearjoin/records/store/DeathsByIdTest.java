@@ -1,0 +1,37 @@
+package nearjoin.records.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class DeathsByIdTest {
+  @Test
+  void itFindsWhatAScanFindsAtEverySize() {
+    Random random = new Random(1);
+    int[] hashes = random.ints(3000, 0, 500).toArray();
+    DeathsById deaths = new DeathsById();
+    for (int count = 1; count <= hashes.length; count++) {
+      deaths.add(hashes[count - 1]);
+      int first = random.nextInt(count + 1);
+      int hash = random.nextInt(500);
+      assertThat(deaths.from(first, hash).toArray())
+          .isEqualTo(IntStream.range(first, count).filter(at -> hashes[at] == hash).toArray());
+    }
+  }
+
+  /** A scan for each id would take a million million steps. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aMillionIdsAreFoundAmongAMillionDeaths() {
+    DeathsById deaths = new DeathsById();
+    int[] hashes = IntStream.range(0, 1_000_000).map(id -> IdTable.hash("id" + id)).toArray();
+    IntStream.of(hashes).forEach(deaths::add);
+    assertThat(
+            IntStream.range(0, hashes.length)
+                .allMatch(at -> deaths.from(0, hashes[at]).anyMatch(it -> it == at)))
+        .isTrue();
+  }
+}
