@@ -49,9 +49,8 @@ used level 3 and 16 KB; level 1 and 8 KB took the log from 140 to 152 bytes a re
 
 ## Torn or damaged?
 
-Both look like an unreadable end. Syncing a length after each commit would tell them apart exactly,
-at two syncs a write. Writing that mark without a sync costs almost nothing and can only lag. What is
-left open takes a power cut and damage to the same recent frame on both disks.
+Both look like an unreadable end. A mark beside each log, synced after it, tells them apart exactly, at two
+syncs a write. Up to 0.4.0 the mark was not synced, so it could lag after a power cut ([bug 26](bugs/26.md)).
 
 ## Retention: one file, rewritten
 
