@@ -79,7 +79,7 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 |---|---|
 | [Record store](record-store.md) | A mirrored log, not SQLite |
 | [Whose a file is](whose-files.md) | Stamps on folders and backups; calls go only to an office's own address |
-| [Lodging positions](lodging-positions.md) | An office tells the voters of its writes within a minute |
+| [Lodging positions](lodging-positions.md) | An office tells the voters of its writes before it acknowledges them |
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |

@@ -73,6 +73,7 @@ final class DirectService implements Service {
           node.requireWritable();
           node.store().write(changes);
           saved = true;
+          node.awaitReported();
           return node.store().position().sequence();
         });
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
@@ -266,10 +267,35 @@ public sealed interface Entry {
     }
   }
 
-  /** Points that offices' histories have passed since their last cutoffs. */
+  /**
+   * Points that offices' histories have passed since their last cutoffs.
+   *
+   * @param follows by office, the {@link #tag} of the logged position that it has found in its
+   *     history. From the second cluster version on, a report that follows another is left out
+   */
   @JsonTypeName("LodgePositions")
-  record ReportPositions(@JsonProperty("positions") Map<String, Position> positions)
-      implements Entry {}
+  record ReportPositions(
+      @JsonProperty("positions") Map<String, Position> positions,
+      @JsonProperty("follows") @Nullable Map<String, Integer> follows)
+      implements Entry {
+    public static int tag(@Nullable Position logged) {
+      return logged == null ? 0 : (int) logged.runningHash();
+    }
+
+    /** Without those that would overwrite the evidence of a loss. */
+    public Map<String, Position> following(LogState state) {
+      Map<String, Position> kept = new TreeMap<>(positions);
+      if (follows != null) {
+        follows.forEach(
+            (office, tag) -> {
+              if (tag != tag(state.position(office).orElse(null))) {
+                kept.remove(office);
+              }
+            });
+      }
+      return kept;
+    }
+  }
 
   @JsonTypeName("Decide")
   record Decide(

@@ -271,7 +271,7 @@ public final class LogState {
       }
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings);
       case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::advance);
-      case Entry.ReportPositions reported -> reported.positions().forEach(this::advance);
+      case Entry.ReportPositions reported -> reportPositions(reported);
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);
@@ -465,6 +465,11 @@ public final class LogState {
     roster = roster.at(members.clusterVersion(roster));
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
     runs.leaveOut(office);
+  }
+
+  private void reportPositions(Entry.ReportPositions reported) {
+    boolean checked = roster.clusterVersion() >= Release.SECOND_VERSION;
+    (checked ? reported.following(this) : reported.positions()).forEach(this::advance);
   }
 
   /** Only an accepted loss takes a position back, or into another incarnation. */

@@ -1,7 +1,5 @@
 package nearjoin.cluster.log;
 
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -44,11 +42,6 @@ public interface RunLog extends AutoCloseable {
    * Throws {@code NOT_READY} if it cannot do so now.
    */
   void dropEntriesUpTo(long index) throws InterruptedException;
-
-  /**
-   * Old logs and parts of logs that this voter could not use, and that only an operator deletes.
-   */
-  List<Path> setAside();
 
   /** Whether this voter believes that it leads. Only an append proves it. */
   boolean leads();

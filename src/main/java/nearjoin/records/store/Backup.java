@@ -31,6 +31,11 @@ public record Backup(
     String office, long generation, Position position, long logBytes, @Nullable ClusterId cluster) {
   private static final FileFormat FORMAT = new FileFormat("record backup", 2, 1);
 
+  /** Writes the same bytes each time, so that a first pass can measure them. */
+  public interface Source {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
   /**
    * Saves what {@link RecordStore#backup} streamed, readable by its owner only. A stream that
    * breaks off leaves any earlier file as it was.
@@ -50,10 +55,13 @@ public record Backup(
     }
   }
 
-  static void stream(LogReader reader, OutputStream out) throws IOException {
-    Backup backup = describe(reader.log());
-    backup.write(out);
-    for (long offset = 0; offset < backup.logBytes; ) {
+  void stream(LogReader reader, OutputStream out) throws IOException {
+    if (reader.log().generation() != generation) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, "The records were compacted as the backup began. Try again.");
+    }
+    write(out);
+    for (long offset = 0; offset < logBytes; ) {
       Frame frame = reader.frameAt(offset);
       out.write(frame.bytes());
       offset += frame.length();
@@ -75,7 +83,7 @@ public record Backup(
         in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)));
   }
 
-  private static Backup describe(Log log) {
+  static Backup describe(Log log) {
     LogIndex index = log.index();
     synchronized (index) {
       return new Backup(

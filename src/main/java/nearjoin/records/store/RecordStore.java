@@ -2,8 +2,6 @@ package nearjoin.records.store;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -206,11 +204,14 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return retention.erase(new Erasure(id, deletedBy));
   }
 
-  /** Streams all that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
-  public void backup(OutputStream out) throws IOException {
-    try (LogReader reader = writer.openReader()) {
-      Backup.stream(reader, out);
-    }
+  /** All that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
+  public Backup.Source backup() {
+    Backup backup = Backup.describe(writer.log());
+    return out -> {
+      try (LogReader reader = writer.openReader()) {
+        backup.stream(reader, out);
+      }
+    };
   }
 
   /** Finishes the writes that are waiting. */

@@ -47,6 +47,7 @@ public final class Api {
     new RecordEndpoints(
             node.office(),
             () -> checkedStore(node),
+            node::awaitReported,
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);

@@ -41,6 +41,11 @@ final class RecordEndpoints {
     RecordStore get() throws InterruptedException;
   }
 
+  /** Returns once the writes that are saved may be acknowledged. */
+  interface Reporter {
+    void awaitReported() throws InterruptedException;
+  }
+
   /** Asks the voters for a run's report. */
   interface Runs {
     RunReport report(long run) throws InterruptedException;
@@ -49,13 +54,20 @@ final class RecordEndpoints {
   private final String office;
   private final Runs runs;
   private final CheckedStore checkedStore;
+  private final Reporter reporter;
   private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
   private final int maxLargeWrites =
       Math.clamp(Runtime.getRuntime().maxMemory() / 2 / HEAP_PER_LARGE_WRITE, 2, 16);
   private final Semaphore largeWrites = new Semaphore(maxLargeWrites, true);
 
-  RecordEndpoints(String office, CheckedStore checkedStore, SourceRegister sources, Runs runs) {
+  RecordEndpoints(
+      String office,
+      CheckedStore checkedStore,
+      Reporter reporter,
+      SourceRegister sources,
+      Runs runs) {
+    this.reporter = reporter;
     this.sources = sources;
     this.runs = runs;
     this.office = office;
@@ -71,22 +83,23 @@ final class RecordEndpoints {
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).takes("run");
     router.post(OFFICE + "/fencing-tokens", Access.WRITE_RECORDS, this::fencingToken);
     router
-        .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, withinHeap(this::put))
+        .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(withinHeap(this::put)))
         .takes(GuardedWrite.PARAMETERS);
     router
-        .delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, this::delete)
+        .delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(this::delete))
         .takes(GuardedWrite.PARAMETERS);
     router
         .post(
             OFFICE + "/records",
             Access.WRITE_RECORDS,
-            withinHeap(request -> bulk(request, line -> Change.put(ValidRecord.parse(line)))))
+            reported(
+                withinHeap(request -> bulk(request, line -> Change.put(ValidRecord.parse(line))))))
         .takes(GuardedWrite.PARAMETERS);
     router
         .post(
             OFFICE + "/deletions",
             Access.WRITE_RECORDS,
-            withinHeap(request -> bulk(request, RecordEndpoints::deletion)))
+            reported(withinHeap(request -> bulk(request, RecordEndpoints::deletion))))
         .takes(GuardedWrite.PARAMETERS);
   }
 
@@ -140,7 +153,7 @@ final class RecordEndpoints {
   private Response backup(Request request) throws InterruptedException {
     RecordStore store = storeFor(request);
     request.noteRead(Map.of(office, List.of()));
-    return Response.stream("application/octet-stream", store::backup);
+    return Response.stream("application/octet-stream", store.backup()::writeTo);
   }
 
   private Response get(Request request) throws InterruptedException {
@@ -206,6 +219,15 @@ final class RecordEndpoints {
   private RecordStore storeFor(Request request) throws InterruptedException {
     request.requireOffice(office);
     return checkedStore.get();
+  }
+
+  /** Once for a whole request, whose answer acknowledges lines even if it is an error. */
+  private Router.Handler reported(Router.Handler write) {
+    return request -> {
+      Response answer = write.handle(request);
+      reporter.awaitReported();
+      return answer;
+    };
   }
 
   /** Only a few large bodies are in memory at once. Small ones never wait behind them. */

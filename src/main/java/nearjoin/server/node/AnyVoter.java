@@ -1,10 +1,21 @@
 package nearjoin.server.node;
 
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Retry;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +60,37 @@ final class AnyVoter {
     }
     roster.refresh();
     throw new NearjoinException(ErrorCode.NOT_READY, String.join(" ", reasons));
+  }
+
+  /**
+   * For a question that is safe to put twice. It goes to the next voter as well whenever those
+   * asked have failed or been silent for the delay, so that a paused voter costs only that.
+   */
+  <A> A askHedged(Question<A> question, Duration delay) throws InterruptedException {
+    Deque<String> unasked = new ArrayDeque<>(inTurn());
+    NearjoinException failure = new NearjoinException(ErrorCode.NOT_READY, "No voter is known.");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletionService<Map.Entry<String, A>> calls = new ExecutorCompletionService<>(threads);
+      try {
+        for (int unanswered = unasked.size(); unanswered > 0; ) {
+          String voter = unasked.poll();
+          if (voter != null) {
+            var _ = calls.submit(() -> Map.entry(voter, question.putTo(voter)));
+          }
+          Future<Map.Entry<String, A>> ended = calls.poll(delay.toNanos(), TimeUnit.NANOSECONDS);
+          if (ended != null && ended.state() == Future.State.SUCCESS) {
+            lastHelpful = ended.resultNow().getKey();
+            return ended.resultNow().getValue();
+          } else if (ended != null) {
+            failure = Parallel.explain(ended.exceptionNow());
+            unanswered--;
+          }
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+    throw failure;
   }
 
   /** A voter asks only itself. Other offices start at different voters, to spread the load. */

@@ -48,7 +48,6 @@ final class CutoffMemory {
       Given given = new Given(request.run(), request.identity(), now);
       file.write(ControlCodec.encode(given));
       last = given;
-      gate.noteLogged(now);
     }
     return Optional.of(last.position());
   }

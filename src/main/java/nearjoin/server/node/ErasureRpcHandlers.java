@@ -22,7 +22,12 @@ import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.WriteGuard;
 
 /** What a node does for an erasure as the record's office, and as an owner. */
-record ErasureRpcHandlers(NodeContext context, RecordStore store, WriteGate gate, Joins joins) {
+record ErasureRpcHandlers(
+    NodeContext context,
+    RecordStore store,
+    WriteGate gate,
+    PositionReporter positions,
+    Joins joins) {
   void serve(Transport voters) {
     ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id, Long.MAX_VALUE));
     ErasureCalls.LAST_WRITE.serve(voters, (_, _) -> lastWrite());
@@ -48,6 +53,7 @@ record ErasureRpcHandlers(NodeContext context, RecordStore store, WriteGate gate
           "The id was written after this erasure was first asked for, and that record is kept."
               + " A new erasure, under a new key, erases it too.");
     }
+    positions.awaitReported();
     return new Deletion(id, receipt.sequence(), store.deadVersionsOf(id));
   }
 

@@ -44,6 +44,7 @@ public final class Node implements AutoCloseable {
   private final TrafficMeter meter;
   private final DuplicateGuard duplicates;
   private final WriteGate gate;
+  private final PositionReporter positions;
   private final VoterLifecycle voterRole;
   private final Control control;
   private final Audits audits;
@@ -97,7 +98,7 @@ public final class Node implements AutoCloseable {
     gate =
         own(new WriteGate(context, store, roster, voters, duplicates, credentialCopy, knownDisk));
     CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
-    own(new PositionReporter(context, store, gate, voters, copies));
+    positions = own(new PositionReporter(context, store, gate, voters, copies));
     credentials =
         new ClusterCredentials(
             context,
@@ -108,7 +109,7 @@ public final class Node implements AutoCloseable {
     control = new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy);
     new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
-    new ErasureRpcHandlers(context, store, gate, joins)
+    new ErasureRpcHandlers(context, store, gate, positions, joins)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
     vitals = new MachineProbe(context);
     Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);
@@ -212,6 +213,11 @@ public final class Node implements AutoCloseable {
   /** Throws if the office has lost records, is no member, or has yet to check its records. */
   public void requireWritable() throws InterruptedException {
     gate.requireOpen();
+  }
+
+  /** Call this between a write and its acknowledgement, so that its loss would be noticed. */
+  public void awaitReported() throws InterruptedException {
+    positions.awaitReported();
   }
 
   /** Why this node cannot do its part now, and what to do about it. */

@@ -1,11 +1,13 @@
 package nearjoin.server.node;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
@@ -14,14 +16,19 @@ import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs the positions that offices report to this voter. An entry costs the voters far more bytes
- * than a position, so the first office to come waits for others, and all share one.
+ * Logs the positions that offices report to this voter. Writes wait for that, so an entry goes at
+ * once, and the reports that arrive while it is under way share the next.
  */
 final class PositionRegister {
   private final VoterContext voter;
-  private @Nullable Batch open;
+  private Batch open = new Batch();
+  private boolean logging;
 
-  private record Batch(Map<String, Position> positions, CompletableFuture<Void> logged) {}
+  private record Batch(Map<String, PositionReport> reports, CompletableFuture<Void> logged) {
+    Batch() {
+      this(new TreeMap<>(), new CompletableFuture<>());
+    }
+  }
 
   PositionRegister(VoterContext voter) {
     this.voter = voter;
@@ -37,38 +44,54 @@ final class PositionRegister {
   }
 
   private boolean submit(String office, PositionReport report) throws InterruptedException {
-    Position logged = voter.log().read(state -> state.position(office)).orElse(null);
-    if (PositionReport.tag(logged) != report.follows()) {
-      return false;
-    }
     try {
-      add(office, report.position()).get();
-      return true;
+      add(office, report).get();
     } catch (ExecutionException e) {
       throw Parallel.explain(e);
     }
+    return voter.log().read(state -> state.position(office)).equals(Optional.of(report.position()));
   }
 
-  private synchronized CompletableFuture<Void> add(String office, Position position) {
-    if (open == null) {
-      Batch batch = new Batch(new TreeMap<>(), new CompletableFuture<>());
-      open = batch;
-      Thread.startVirtualThread(() -> logLater(batch));
+  private synchronized CompletableFuture<Void> add(String office, PositionReport report) {
+    open.reports().put(office, report);
+    if (!logging) {
+      logging = true;
+      Thread.startVirtualThread(this::logAll);
     }
-    open.positions().put(office, position);
     return open.logged();
   }
 
-  private void logLater(Batch batch) {
-    try {
-      Thread.sleep(voter.timing().patience().dividedBy(3));
-      synchronized (this) {
-        open = null;
+  private synchronized @Nullable Batch take() {
+    Batch batch = open;
+    open = new Batch();
+    logging = !batch.reports().isEmpty();
+    return logging ? batch : null;
+  }
+
+  private void logAll() {
+    for (Batch batch = take(); batch != null; batch = take()) {
+      try {
+        log(batch.reports());
+        batch.logged().complete(null);
+      } catch (InterruptedException | RuntimeException e) {
+        batch.logged().completeExceptionally(e);
       }
-      voter.log().submit(new Entry.ReportPositions(batch.positions()));
-      batch.logged().complete(null);
-    } catch (InterruptedException | RuntimeException e) {
-      batch.logged().completeExceptionally(e);
     }
+  }
+
+  private void log(Map<String, PositionReport> reports) throws InterruptedException {
+    Map<String, Position> positions = new TreeMap<>();
+    Map<String, Integer> follows = new TreeMap<>();
+    reports.forEach(
+        (office, report) -> {
+          positions.put(office, report.position());
+          follows.put(office, report.follows());
+        });
+    Entry.ReportPositions entry = new Entry.ReportPositions(positions, follows);
+    if (voter.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
+      // Release 0.4.0 applies the entry unchecked, so a confirmed read must do instead.
+      entry = new Entry.ReportPositions(voter.log().readConfirmed(entry::following), null);
+    }
+    voter.log().submit(entry);
   }
 }

@@ -4,7 +4,6 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.net.transport.Route;
 import nearjoin.records.store.Position;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An office's request that the run log hold a later position for it.
@@ -16,17 +15,14 @@ import org.jspecify.annotations.Nullable;
  * The answer is a flag, whether the position was logged, and then the office's {@link
  * nearjoin.cluster.log.Standing}, which a voter of release 0.4.0 leaves out.
  *
- * @param follows the {@link #tag} of the logged position that the office has found in its history.
- *     If another is logged by now, the office must check that one first
+ * @param follows the {@link nearjoin.cluster.log.Entry.ReportPositions#tag} of the logged position
+ *     that the office has found in its history. If another is logged by now, the office must check
+ *     that one first
  */
 record PositionReport(Position position, int follows) {
   static final Route ROUTE = Route.toAnyProcess(48, "positions");
 
   private static final int VERSION = 1;
-
-  static int tag(@Nullable Position logged) {
-    return logged == null ? 0 : (int) logged.runningHash();
-  }
 
   byte[] encode() {
     return position

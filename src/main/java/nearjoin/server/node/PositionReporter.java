@@ -1,6 +1,10 @@
 package nearjoin.server.node;
 
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.NearjoinException;
@@ -8,17 +12,28 @@ import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 
 /**
- * Tells the voters how far this office has written, so that its next start notices if store and
- * mirror have both gone back. It waits first: one message then covers a burst of writes, and none
- * is needed if a run takes its cutoff meanwhile. An office that does not write sends nothing.
+ * Tells the voters how far this office has written, before the writes are acknowledged, so that it
+ * is noticed if store and mirror both go back. The writes that arrive during one call share the
+ * next. An office that does not write sends nothing.
+ *
+ * <p>An office that is cut off must go on working. So once a write has waited in vain, none waits
+ * until the voters have caught up.
  */
 final class PositionReporter implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(PositionReporter.class.getName());
+
   private final NodeContext context;
   private final RecordStore store;
   private final WriteGate gate;
   private final AnyVoter voters;
   private final CopyKeeper copies;
   private final BackgroundTask task;
+  private final Semaphore writes = new Semaphore(0);
+  private final Duration longestWait;
+  private boolean cutOff;
+
+  /** A voter of release 0.4.0 gathers reports for longer than a write can wait. */
+  private volatile boolean voterGathers;
 
   PositionReporter(
       NodeContext context, RecordStore store, WriteGate gate, AnyVoter voters, CopyKeeper copies) {
@@ -27,10 +42,22 @@ final class PositionReporter implements AutoCloseable {
     this.store = store;
     this.gate = gate;
     this.voters = voters;
+    longestWait = context.timing().patience().dividedBy(10);
     task =
         new BackgroundTask(
-            context.office() + " reports its position", context.timing(), this::step);
+            context.office() + " reports its position", context.timing(), this::reportForEver);
     task.start();
+  }
+
+  /**
+   * Returns once the run log covers all that is saved by now, or the voters are out of reach.
+   * Throws if they have shown meanwhile that this office must acknowledge nothing.
+   */
+  void awaitReported() throws InterruptedException {
+    long written = store.position().sequence();
+    writes.release();
+    awaitLogged(written);
+    gate.requireOpen();
   }
 
   @Override
@@ -38,48 +65,80 @@ final class PositionReporter implements AutoCloseable {
     task.close();
   }
 
-  private boolean step() throws InterruptedException {
-    if (!isAhead()) {
-      Thread.sleep(context.timing().patience().dividedBy(10));
-      return false;
+  private synchronized void awaitLogged(long written) throws InterruptedException {
+    long end = System.nanoTime() + longestWait.toNanos();
+    while (!cutOff && !voterGathers && isUnreported(written)) {
+      TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
+      if (end - System.nanoTime() <= 0 && !cutOff && isUnreported(written)) {
+        LOG.log(
+            System.Logger.Level.WARNING,
+            "No voter confirms the writes of {0}. Until one does, their loss would go unseen.",
+            context.office());
+        cutOff = true;
+        notifyAll();
+      }
     }
-    Thread.sleep(context.timing().patience().multipliedBy(3).dividedBy(2));
-    if (isAhead() && !trySubmit()) {
-      gate.checkIn();
-      var _ = isAhead() && submit();
-    }
-    return false;
   }
 
-  private boolean isAhead() {
+  /** It does not return between reports, since the task would then rest while writes wait. */
+  private boolean reportForEver() throws InterruptedException {
+    int failures = 0;
+    while (!Thread.interrupted()) {
+      writes.drainPermits();
+      if (!isUnreported(store.position().sequence())) {
+        noteCaughtUp();
+        var _ = writes.tryAcquire(longestWait.toNanos(), TimeUnit.NANOSECONDS);
+      } else if (tryToReport()) {
+        failures = 0;
+        noteCaughtUp();
+      } else {
+        Thread.sleep(context.timing().retries().pause(failures++));
+      }
+    }
+    throw new InterruptedException();
+  }
+
+  private synchronized void noteCaughtUp() {
+    cutOff = false;
+    notifyAll();
+  }
+
+  private boolean isUnreported(long written) {
     Position logged = gate.logged();
-    return gate.obstacle().isEmpty()
-        && store.position().sequence() > (logged == null ? 0 : logged.sequence());
+    return gate.obstacle().isEmpty() && written > (logged == null ? 0 : logged.sequence());
   }
 
-  /** The voters may refuse because the office is no member, which only a check-in shows. */
-  private boolean trySubmit() throws InterruptedException {
+  private boolean tryToReport() throws InterruptedException {
     try {
-      return submit();
+      if (report()) {
+        return true;
+      }
+      gate.checkIn();
+      return !isUnreported(store.position().sequence()) || report();
     } catch (NearjoinException _) {
+      // The voters may refuse because the office is no member, which only a check-in shows.
+      gate.checkInSoon();
       return false;
     }
   }
 
-  private boolean submit() throws InterruptedException {
-    PositionReport report = new PositionReport(store.position(), PositionReport.tag(gate.logged()));
-    byte[] answer =
-        voters.askEachOnce(
-            voter ->
-                context
-                    .transport()
-                    .call(
-                        voter, PositionReport.ROUTE, report.encode(), context.timing().patience()));
-    ByteReader in = new ByteReader(answer);
+  private boolean report() throws InterruptedException {
+    int follows = Entry.ReportPositions.tag(gate.logged());
+    PositionReport report = new PositionReport(store.position(), follows);
+    Duration patience = context.timing().briefPatience();
+    ByteReader in =
+        new ByteReader(
+            voters.askHedged(
+                voter ->
+                    context
+                        .transport()
+                        .call(voter, PositionReport.ROUTE, report.encode(), patience),
+                longestWait.dividedBy(3)));
     boolean logged = in.flag();
+    voterGathers = in.remaining() == 0;
     if (logged) {
       gate.noteLogged(report.position());
-      copies.compare(in.remaining() > 0 ? Standing.read(in) : null);
+      copies.compare(voterGathers ? null : Standing.read(in));
     }
     return logged;
   }

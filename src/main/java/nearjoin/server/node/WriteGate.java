@@ -128,6 +128,10 @@ final class WriteGate implements AutoCloseable {
     }
   }
 
+  void checkInSoon() {
+    checkingIn.wake();
+  }
+
   boolean hasRefused() {
     return refusal != null;
   }

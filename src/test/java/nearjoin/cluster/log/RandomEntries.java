@@ -71,7 +71,7 @@ final class RandomEntries {
       case 3 -> new Entry.Revoke(Long.toHexString(random.nextLong()));
       case 4 -> new Entry.NoteRelease(office(), Release.THIS);
       case 5 -> new Entry.RosterDelivered(Set.of(office()), state.roster().version());
-      case 6 -> new Entry.ReportPositions(Map.of(office(), position()));
+      case 6 -> new Entry.ReportPositions(Map.of(office(), position()), Map.of(office(), 0));
       case 7 -> new Entry.BeginErasure(office(), "id", now);
       case 8 -> new Entry.EndErasure(office(), "id");
       case 9 ->

@@ -1,7 +1,5 @@
 package nearjoin.cluster.resultstore;
 
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -49,11 +47,6 @@ public final class MemoryLog implements RunLog {
 
   @Override
   public void dropEntriesUpTo(long index) {}
-
-  @Override
-  public List<Path> setAside() {
-    return List.of();
-  }
 
   @Override
   public boolean leads() {

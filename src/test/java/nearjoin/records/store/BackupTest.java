@@ -18,7 +18,7 @@ class BackupTest {
   void aMangledDescriptionIsReadOrRefused(@TempDir Path folder) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
     try (RecordStore store = RecordStore.open(Disk.REAL, Stamps.of("north"), List.of(folder))) {
-      store.backup(stream);
+      store.backup().writeTo(stream);
     }
     assertThat(Backup.read(new ByteArrayInputStream(stream.toByteArray())).office())
         .isEqualTo("north");

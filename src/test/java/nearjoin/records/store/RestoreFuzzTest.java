@@ -33,7 +33,7 @@ class RestoreFuzzTest {
       store.write(puts(0, 4, "first"));
       store.write(puts(2, 6, "second"));
       end = store.position();
-      store.backup(backup);
+      store.backup().writeTo(backup);
     }
   }
 

@@ -142,6 +142,22 @@ class RestoreTest {
   }
 
   @Test
+  void aBackupIsTheSameBytesEachTimeItIsWrittenOrIsRefused() throws IOException {
+    try (RecordStore store = fixture.open()) {
+      Backup.Source backup = store.backup();
+      ByteArrayOutputStream measured = new ByteArrayOutputStream();
+      backup.writeTo(measured);
+      store.write(puts(0, 10, "meanwhile"));
+      ByteArrayOutputStream sent = new ByteArrayOutputStream();
+      backup.writeTo(sent);
+      assertThat(sent.toByteArray()).isEqualTo(measured.toByteArray());
+
+      assertThat(store.retainFrom(latest)).isTrue();
+      assertFails(ErrorCode.NOT_READY, "compacted", () -> backup.writeTo(sent));
+    }
+  }
+
+  @Test
   void aRunningStoreCannotBeRestored() {
     try (RecordStore _ = fixture.open()) {
       assertFails(ErrorCode.NOT_ALLOWED, "in use", () -> fixture.restore().from(file, Mode.MERGE));
@@ -152,7 +168,7 @@ class RestoreTest {
   void aStreamThatBreaksOffKeepsTheEarlierBackup() throws IOException {
     ByteArrayOutputStream whole = new ByteArrayOutputStream();
     try (RecordStore store = fixture.open()) {
-      store.backup(whole);
+      store.backup().writeTo(whole);
     }
     byte[] earlier = Files.readAllBytes(file);
     InputStream cut =

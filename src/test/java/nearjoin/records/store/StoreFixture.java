@@ -70,7 +70,7 @@ record StoreFixture(Path store, Path mirror) {
 
   static Backup backUp(RecordStore store, Path file) throws IOException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    store.backup(stream);
+    store.backup().writeTo(stream);
     return Backup.save(new ByteArrayInputStream(stream.toByteArray()), Disk.REAL, file);
   }
 

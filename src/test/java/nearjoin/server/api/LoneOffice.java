@@ -38,6 +38,7 @@ public final class LoneOffice implements AutoCloseable {
   public final SourceRegister sources;
   private final Stamp stamp;
   private final FaultyDisk disk = new FaultyDisk(1);
+  private volatile long reported;
   private volatile Path storeFolder;
   private final Path secretFile;
   private volatile RecordStore store;
@@ -76,6 +77,7 @@ public final class LoneOffice implements AutoCloseable {
     new RecordEndpoints(
             name,
             this::storeOnceAwake,
+            () -> reported = store.position().sequence(),
             sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");
@@ -180,6 +182,11 @@ public final class LoneOffice implements AutoCloseable {
 
   void revokeWriter() throws IOException {
     CredentialFile.revoke(secretFile.resolveSibling("credentials.json"), "clerk");
+  }
+
+  /** The last write that the voters would have been told of. */
+  long reported() {
+    return reported;
   }
 
   public long sequence() {

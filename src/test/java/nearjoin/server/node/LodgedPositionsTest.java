@@ -9,11 +9,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @SideBySide
 class LodgedPositionsTest {
+  /** A write then waits for half a minute, however busy the machine is. */
+  private static final Timing PATIENT = Timing.of(Duration.ofSeconds(1), Duration.ofMinutes(5));
+
   @TempDir Path folder;
 
   @Test
@@ -43,6 +49,59 @@ class LodgedPositionsTest {
       cluster.write("b", "1", 1);
       awaitLodged(cluster, "b");
       assertThat(cluster.completeRun("a").facts().pairs()).isOne();
+    }
+  }
+
+  @Test
+  void theLossOfAWriteIsNoticedFromItsAcknowledgementOnThoughOneVoterIsAway() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).withTiming(PATIENT).up()) {
+      cluster.stop("d");
+      Path beforeTheWrite = cluster.copy("d");
+      cluster.up().stop(cluster.leader().equals("a") ? "b" : "a");
+      cluster.write("d", "1", 1);
+      cluster.node("d").awaitReported();
+      cluster.stop("d");
+      cluster.putBack("d", beforeTheWrite);
+      cluster.start("d");
+      assertFails(ErrorCode.RECORDS_LOST, "before write 1", () -> cluster.write("d", "2", 2));
+    }
+  }
+
+  @Test
+  void aCutOffOfficeGoesOnAndIsReportedLaterEvenIfItGaveACutoffThatWasNotLogged() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.network.intercept(
+          (_, callee, route) -> {
+            if (route.equals(OfficeCalls.CUTOFF.route()) && callee.equals("b")) {
+              return MemoryNetwork.Verdict.LOSE_ANSWER;
+            }
+            return route.equals(PositionReport.ROUTE) || route.equals(NodeCalls.CHECK_IN.route())
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER;
+          });
+      cluster.write("b", "1", 1);
+      cluster.node("b").awaitReported();
+      long run = cluster.startRun("a", Duration.ofSeconds(1));
+      assertThat(cluster.awaitEnd("a", run).failure()).isNotNull();
+
+      cluster.network.intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
+      awaitLodged(cluster, "b");
+    }
+  }
+
+  @Test
+  void aReportThatFollowsAnotherPositionIsLeftOutOnceEveryNodeCanCheckThat() {
+    Position logged = new Position(0, 2, 22, 2, 20);
+    Position forked = new Position(0, 3, 99, 3, 30);
+    for (int version : List.of(Release.FIRST_VERSION, Release.SECOND_VERSION)) {
+      LogState state = new LogState();
+      Member member = new Member("b", "127.0.0.1:1", "http://127.0.0.1:2", true, true);
+      state.apply(new Entry.PutMember(member));
+      state.apply(new Entry.NoteRelease("b", new Release("any", version)));
+      for (Position reported : List.of(logged, forked)) {
+        state.apply(new Entry.ReportPositions(Map.of("b", reported), Map.of("b", 0)));
+      }
+      assertThat(state.position("b")).contains(version == Release.FIRST_VERSION ? forked : logged);
     }
   }
 
@@ -79,7 +138,7 @@ class LodgedPositionsTest {
             latest,
             new Position(1, 4, 44, 4, 40),
             new Position(0, 9, 99, 9, 90))) {
-      state.apply(new Entry.ReportPositions(Map.of("b", lodged)));
+      state.apply(new Entry.ReportPositions(Map.of("b", lodged), null));
     }
     assertThat(state.position("b")).contains(latest);
   }

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 
@@ -42,19 +40,6 @@ record LogFolder(Path path) {
     Path copy = unused("cut");
     Files.copy(file, copy);
     LOG.log(Level.WARNING, "The end of {0} cannot be read. It is kept in {1}.", file, copy);
-  }
-
-  /** All that has been moved or copied beside the folder. */
-  List<Path> setAside() {
-    String start = path.getFileName() + ".";
-    try (Stream<Path> beside = Files.list(path.resolveSibling("."))) {
-      return beside
-          .filter(it -> it.getFileName().toString().startsWith(start))
-          .map(Path::normalize)
-          .toList();
-    } catch (IOException e) {
-      throw DiskErrors.cannotRead(path, e);
-    }
   }
 
   boolean wasDamaged() {

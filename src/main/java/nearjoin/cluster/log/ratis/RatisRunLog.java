@@ -1,8 +1,6 @@
 package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -127,11 +125,6 @@ public final class RatisRunLog implements RunLog {
   @Override
   public void dropEntriesUpTo(long index) throws InterruptedException {
     new LogTrimmer(this, server, setup).dropUpTo(index);
-  }
-
-  @Override
-  public List<Path> setAside() {
-    return folder.setAside();
   }
 
   @Override
