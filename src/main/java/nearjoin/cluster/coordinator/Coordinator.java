@@ -94,6 +94,9 @@ public final class Coordinator implements AutoCloseable {
     if (current == null || current.run() != run || !current.thread().isAlive()) {
       stopDriving();
       RunDriver driver = new RunDriver(context, results, joins, run);
+      if (current != null) {
+        driver.board().goOnFrom(current.driver().board());
+      }
       // A platform thread: building a result computes for long, and must not hold a carrier.
       driving =
           new Driving(run, driver, Thread.ofPlatform().daemon().name("run " + run).start(driver));

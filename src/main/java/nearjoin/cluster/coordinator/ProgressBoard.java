@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,6 +30,11 @@ final class ProgressBoard implements Waits {
 
   private final Set<String> everAwaited = new TreeSet<>();
 
+  /**
+   * Since when those were awaited whom the last attempt left waiting, and this one has yet to ask.
+   */
+  private final Map<String, Long> inheritedSince = new TreeMap<>();
+
   private String detail = "";
   private String phase = CUTOFF;
   private List<String> owners = List.of();
@@ -36,6 +42,20 @@ final class ProgressBoard implements Waits {
   ProgressBoard(VoterContext context, long run) {
     this.context = context;
     this.run = run;
+  }
+
+  /** For an attempt that takes over open runs, so that a long wait does not look new. */
+  void goOnFrom(ProgressBoard earlier) {
+    Map<String, Long> since = earlier.waitingSince();
+    synchronized (this) {
+      inheritedSince.putAll(since);
+    }
+  }
+
+  private synchronized Map<String, Long> waitingSince() {
+    Map<String, Long> since = new TreeMap<>(inheritedSince);
+    allAwaited().forEach(it -> since.put(it.office(), it.sinceMillis()));
+    return since;
   }
 
   /** Those that are awaited now, and all that have been during this attempt. */
@@ -114,12 +134,13 @@ final class ProgressBoard implements Waits {
 
   /** Names a node that has neither answered nor failed yet. */
   synchronized void awaitSilent(String node, long sinceMillis) {
-    awaited.putIfAbsent(node, new Awaited(node, "It has not answered.", sinceMillis));
+    awaited.putIfAbsent(node, new Awaited(node, "It has not answered.", since(node, sinceMillis)));
   }
 
   @Override
   public synchronized void arrived(String node) {
     awaited.remove(node);
+    inheritedSince.remove(node);
   }
 
   /** The end of a sentence that says where the run stopped. */
@@ -148,6 +169,10 @@ final class ProgressBoard implements Waits {
     note(awaited, node, reason, sinceMillis);
   }
 
+  private long since(String node, long seenMillis) {
+    return Objects.requireNonNullElse(inheritedSince.remove(node), seenMillis);
+  }
+
   private List<Awaited> allAwaited() {
     Map<String, Awaited> all = new TreeMap<>(awaitedByJoin);
     all.putAll(awaited);
@@ -158,7 +183,7 @@ final class ProgressBoard implements Waits {
     everAwaited.add(node);
     awaited.merge(
         node,
-        new Awaited(node, reason, sinceMillis),
+        new Awaited(node, reason, since(node, sinceMillis)),
         (earlier, _) -> new Awaited(node, reason, earlier.sinceMillis()));
   }
 }

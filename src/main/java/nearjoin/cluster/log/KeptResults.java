@@ -38,7 +38,8 @@ final class KeptResults {
     return Set.copyOf(formerDigests.getOrDefault(run, new TreeSet<>()));
   }
 
-  boolean isRerun(RunReport run, Schedule nightly, Instant covered, RunTable table) {
+  boolean isRerun(
+      RunReport run, boolean scheduled, Schedule nightly, Instant covered, RunTable table) {
     if (kept.isEmpty()) {
       return false;
     }
@@ -48,7 +49,9 @@ final class KeptResults {
     // A start that was already past when the schedule was set began no night.
     boolean neverScheduled =
         own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
+    // A voter with a slow clock dates a request before the night that it follows.
     return own.equals(nights)
+        || (!scheduled && own.isBefore(nights))
         || (neverScheduled && nightly.latestStart(own.minusMillis(1)).toInstant().equals(nights));
   }
 

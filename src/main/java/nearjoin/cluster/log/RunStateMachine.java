@@ -138,7 +138,7 @@ public final class RunStateMachine {
   }
 
   boolean isRerun(RunReport run, @Nullable Schedule nightly, Instant covered) {
-    return nightly != null && results.isRerun(run, nightly, covered, table);
+    return nightly != null && results.isRerun(run, isScheduled(run.run()), nightly, covered, table);
   }
 
   /** The run against which the next one to complete counts its pairs as new or gone. */

@@ -187,6 +187,16 @@ public final class Result {
 
   /** A record's partners, the most similar first. */
   public List<Partner> partners(int record) {
+    List<Partner> partners = listedPartners(record);
+    if (blockOf(record) != Blocks.NONE) {
+      block(blockOf(record)).addPartners(record, partners);
+    }
+    partners.sort(Comparator.comparing(Partner::score).reversed());
+    return partners;
+  }
+
+  /** Those outside its block, in no order. */
+  public List<Partner> listedPartners(int record) {
     List<Partner> partners = new ArrayList<>();
     forEachListedAround(
         record,
@@ -195,10 +205,6 @@ public final class Result {
             partners.add(new Partner(a == record ? b : a, new Score(overlap, union)));
           }
         });
-    if (blockOf(record) != Blocks.NONE) {
-      block(blockOf(record)).addPartners(record, partners);
-    }
-    partners.sort(Comparator.comparing(Partner::score).reversed());
     return partners;
   }
 

@@ -44,6 +44,16 @@ class RetentionTest {
   }
 
   @Test
+  void aRunThatASlowClockDatesBeforeTheLastNightIsARerun() {
+    found(AT_TWO);
+    runAtHour(2);
+    runAtHour(26);
+
+    assertThat(runAtHour(25).base()).isEqualTo(1);
+    assertThat(kept()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void theOldestRerunsGoWhateverTheirNumbers() {
     found(AT_TWO);
     runAtHour(2);

@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.simulation.InMemoryIfRoomy;
 import nearjoin.simulation.QuietLogs;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,35 @@ class ManyCandidatesTest {
         takeTurn(rig, turns % 2 == 1 ? "d" : "c", turns % 2 == 1 ? "c" : "d");
       }
       rig.awaitComplete(run);
+    }
+  }
+
+  /** Its calls have yet to fail, so records that take turns would go on waiting for it. */
+  @Test
+  void aSilentOfficeDelaysNoPairOfTwoOthers(@TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    try (SignatureRig rig = new SignatureRig(folder, OFFICES, 1, 1)) {
+      rig.owners = List.of("a");
+      List<List<String>> deeds = Stream.generate(() -> words(40)).limit(1000).toList();
+      deeds.forEach(deed -> List.of("c", "d").forEach(office -> put(rig, office, deed)));
+      rig.runExactly();
+      rig.away.add("c");
+      Semaphore hung = new Semaphore(0);
+      rig.network.intercept(
+          (_, to, _) -> {
+            if (to.equals("c")) {
+              hung.acquireUninterruptibly();
+              hung.release();
+            }
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+      deeds.forEach(deed -> put(rig, "b", deed));
+
+      try {
+        rig.requireSound(rig.awaitInterim(rig.begin(true), "c"));
+      } finally {
+        hung.release();
+        rig.away.remove("c");
+      }
     }
   }
 

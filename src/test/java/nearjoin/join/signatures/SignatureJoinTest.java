@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.faults.Folders;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.SignatureRoutes;
@@ -155,6 +156,48 @@ class SignatureJoinTest {
   }
 
   @Test
+  void aPairWithAnAbsentOfficeOutlastsTheOthersWorkingFiles() {
+    records.put("c", "x", DEED);
+    records.put("d", "y", DEED);
+    records.put("e", "z", DEED);
+    rig.runExactly();
+    // Afresh, it names the record by this write.
+    records.put("c", "x", DEED);
+    List<String> published = Registry.pairsOf(rig.runExactly().result());
+    rig.stop("d");
+    rig.restart("c", Folders::wipe);
+    records.put("c", "alone", Registry.words("alone", 60));
+
+    long run = rig.begin(true);
+
+    assertThat(Registry.pairsOf(rig.awaitInterim(run, "d").result()))
+        .containsExactlyInAnyOrderElementsOf(published);
+    rig.start("d");
+    rig.awaitComplete(run);
+  }
+
+  @Test
+  void aBlocksMemberThatIsCorrectedKeepsItsPairsWithAnAbsentOffice() {
+    for (int i = 0; i < 200; i++) {
+      records.put(OFFICES.get(i % 3), "copy" + i, DEED);
+    }
+    List<String> drift = new ArrayList<>(DEED);
+    drift.addAll(Registry.words("other", 12));
+    records.put("c", "x", drift.subList(6, 66));
+    records.put("d", "y", drift.subList(12, 72));
+    records.put("d", "member", DEED);
+    assertThat(Registry.pairsOf(rig.runExactly().result())).contains("c x, d y: 54/66");
+    rig.stop("d");
+    records.put("c", "x", drift.subList(5, 66));
+    records.put("c", "copy2", Registry.words("unlike", 60));
+
+    List<String> interim = Registry.pairsOf(rig.awaitInterim(rig.begin(true), "d").result());
+
+    assertThat(interim).containsOnlyOnce("c x, d y: 54/66", "c copy2, d member: 60/60");
+    assertThat(interim).filteredOn(pair -> pair.startsWith("c x, d member:")).hasSize(1);
+  }
+
+  @Test
   void aRecordThatIsCorrectedIntoItsPartnersBlockIsPairedWithItOnce() {
     for (int i = 0; i < 200; i++) {
       records.put(OFFICES.get(i % 4), "copy" + i, DEED);
@@ -170,6 +213,47 @@ class SignatureJoinTest {
     List<String> interim = Registry.pairsOf(rig.awaitInterim(rig.begin(true), "d").result());
 
     assertThat(interim).filteredOn(pair -> pair.startsWith("c x, d y:")).hasSize(1);
+  }
+
+  @Test
+  void aRunByHandIsWaitedForThoughALaterOneNeedsLess() {
+    rig.runExactly();
+    List.of("a", "b").forEach(rig::stop);
+    List.of("c", "d").forEach(office -> records.put(office, "x", DEED));
+    long first = rig.begin(false);
+    List.of("c", "d").forEach(office -> records.delete(office, "x"));
+    long second = rig.begin(false);
+    rig.awaitInterim(second, "a", "b");
+    rig.stop("d");
+    List.of("a", "b").forEach(rig::start);
+
+    for (int turn = 0; turn < 8 && rig.runs.isOpen(); turn++) {
+      String away = turn % 2 == 0 ? "d" : "c";
+      rig.await(
+          "all that can be done without " + away,
+          () ->
+              !rig.runs.isOpen()
+                  || rig.runs.offered.getLast().interim().lackingOffices().equals(List.of(away)));
+      rig.stop(turn % 2 == 0 ? "c" : "d");
+      rig.start(away);
+    }
+    List.copyOf(rig.away).forEach(rig::start);
+
+    rig.awaitComplete(second);
+    assertThat(rig.runs.published).extracting(it -> it.run().number()).contains(first);
+  }
+
+  @ExpectedToFail(bug = 215)
+  @Test
+  void aNewLeaderLeavesACellWithTheOwnerThatHoldsItsWork() throws InterruptedException {
+    rig.stop("d");
+    rig.awaitInterim(rig.begin(true), "d");
+    rig.stop("a");
+    rig.lead("c");
+
+    Thread.sleep(3000);
+
+    assertThat(rig.runs.offered.getLast().interim().lackingCells().values()).containsExactly("a");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Progress;
@@ -147,6 +148,28 @@ class RunsTest {
           "no longer kept",
           () -> cluster.node("a").openResult(OptionalLong.of(2)));
       assertThat(reading.result().summary().pairs()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aWaitGoesOnWhenAnotherRunBegins() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 1).up()) {
+      Control control = cluster.control("a");
+      cluster.stop("c");
+      cluster.startRun("a", Duration.ofHours(1));
+      await("c is awaited", () -> awaited(control).equals(List.of("c")));
+      long since = control.status().progress().awaited().getFirst().sinceMillis();
+      cluster.shiftClock(Duration.ofMinutes(5));
+
+      long second = cluster.startRun("a", Duration.ofHours(1));
+
+      await(
+          "the second run awaits c",
+          () ->
+              Optional.ofNullable(control.status().progress())
+                  .filter(it -> it.run() == second && !it.awaited().isEmpty())
+                  .isPresent());
+      assertThat(control.status().progress().awaited().getFirst().sinceMillis()).isEqualTo(since);
     }
   }
 

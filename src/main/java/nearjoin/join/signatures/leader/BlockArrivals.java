@@ -39,6 +39,13 @@ final class BlockArrivals {
                 changeByBaseBlock.get(base.blockOf(member.office(), member.sequence()))));
   }
 
+  /** Whether a version of one of the base's records joins the block that it was in. */
+  boolean rejoins(RecordRef record) {
+    Integer change = changeByRecord.get(keyOf(record));
+    return change != null
+        && change.equals(changeByBaseBlock.get(base.blockOf(record.office(), record.sequence())));
+  }
+
   private static Key keyOf(RecordRef record) {
     return new Key(record.office(), record.id());
   }

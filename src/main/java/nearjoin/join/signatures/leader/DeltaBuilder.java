@@ -15,14 +15,11 @@ import java.util.stream.IntStream;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.LoggedCutoff;
-import nearjoin.results.Blocks;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
-import nearjoin.results.query.Result;
-import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +34,18 @@ final class DeltaBuilder {
   private final Accounts accounts;
   private final Baseline base;
   private final List<List<LoggedCutoff>> cuts;
-  private final List<FindingsPage.Pairs> keptFromBase = new ArrayList<>();
-  private final LongObjectHashMap<RecordRef> fromBase = new LongObjectHashMap<>();
+  private final List<ResultDelta.BlockChange> blocks;
+  private final BlockArrivals arrivals;
+  private final BasePairs fromBase;
 
   /** Each office's cuts begin with that of the first open run. */
   DeltaBuilder(Accounts accounts, Baseline base, List<List<LoggedCutoff>> cuts) {
     this.accounts = accounts;
     this.base = base;
     this.cuts = cuts;
+    blocks = blocks();
+    arrivals = new BlockArrivals(blocks, base.result().blocks());
+    fromBase = new BasePairs(accounts, base.result(), arrivals);
   }
 
   ResultDelta build() {
@@ -66,8 +67,12 @@ final class DeltaBuilder {
         }
       }
     }
-    List<ResultDelta.BlockChange> blocks = blocks();
-    return new ResultDelta(base.run() == 0, dropped, dead, listed(blocks), blocks);
+    for (int office = 0; office < cuts.size() && fewestCuts == 0; office++) {
+      if (accounts.offices.get(office).isAfresh(base)) {
+        keepPairsWithOfficesAtBase(office, dropped);
+      }
+    }
+    return new ResultDelta(base.run() == 0, dropped, dead, listed(), blocks);
   }
 
   private ChosenPairs found() {
@@ -75,50 +80,50 @@ final class DeltaBuilder {
         .where((a, b) -> isAlive(a, reachedByBoth(a, b)) && isAlive(b, reachedByBoth(a, b)));
   }
 
-  /**
-   * A block's members need no such care: a corrected one is paired with the others by its tokens.
-   */
   private void keepPairsWithOfficesBehind(long version, Set<String> dropped) {
-    ResultRecords records = base.result().records();
-    String office = accounts.homeOf(version).office;
-    long name = VersionId.sequence(version);
-    int record = records.find(office, name);
-    if (record == RecordTable.ABSENT
-        || base.result().blocks().blockOf(office, name) != Blocks.NONE) {
-      return;
-    }
-    for (Result.Partner partner : base.result().partners(record)) {
-      RecordRef other = records.ref(partner.record());
-      if (!dropped.contains(other.office())) {
-        long otherVersion = VersionId.of(accounts.numberOf(other.office()), other.sequence());
-        long run = runAt(reachedByBoth(version, otherVersion));
-        if (!accounts.homeOf(version).isDeadBy(name, run)
-            && !accounts.homeOf(otherVersion).isDeadBy(other.sequence(), run)) {
-          fromBase.put(version, records.ref(record));
-          fromBase.put(otherVersion, other);
-          keptFromBase.add(
-              new FindingsPage.Pairs(
-                  new long[] {version},
-                  new long[] {otherVersion},
-                  new int[] {partner.score().overlap()},
-                  new int[] {partner.score().union()}));
-        }
-      }
+    int record =
+        base.result().records().find(accounts.homeOf(version).office, VersionId.sequence(version));
+    if (record != RecordTable.ABSENT) {
+      fromBase.keep(
+          record,
+          other -> {
+            long run = runAt(reachedByBoth(version, other));
+            return !dropped.contains(accounts.homeOf(other).office)
+                && !isDeadBy(version, run)
+                && !isDeadBy(other, run);
+          });
     }
   }
 
+  /**
+   * An office that starts afresh cannot say which of its records have changed, so only pairs that
+   * are as of the base can stay. After a loss, an old name may be another record's.
+   */
+  private void keepPairsWithOfficesAtBase(int office, Set<String> dropped) {
+    if (cuts.get(office).stream().allMatch(cut -> cut.position().incarnation() == 0)) {
+      LongPredicate isAtBase =
+          other ->
+              cuts.get(VersionId.office(other)).isEmpty()
+                  && !dropped.contains(accounts.homeOf(other).office);
+      base.result()
+          .records()
+          .ofOffice(accounts.offices.get(office).office)
+          .forEach(record -> fromBase.keep(record, isAtBase));
+    }
+  }
+
+  private boolean isDeadBy(long version, long run) {
+    return accounts.homeOf(version).isDeadBy(VersionId.sequence(version), run);
+  }
+
   /** Leaves out a pair whose id an absent office has yet to give, or that a block has anew. */
-  private ListedPairs listed(List<ResultDelta.BlockChange> blocks) {
+  private ListedPairs listed() {
     LongPredicate known =
         version ->
-            fromBase.containsKey(version)
+            fromBase.record(version) != null
                 || accounts.homeOf(version).named.hasId(VersionId.sequence(version));
-    ChosenPairs pairs =
-        withoutRepeats(
-            found()
-                .and(ChosenPairs.allOf(keptFromBase))
-                .where((a, b) -> known.test(a) && known.test(b)),
-            blocks);
+    ChosenPairs found = withoutRepeats(found().where((a, b) -> known.test(a) && known.test(b)));
+    ChosenPairs pairs = found.and(fromBase.all());
     RecordTable records = recordsIn(pairs);
     ListedPairs.Builder listed = new ListedPairs.Builder(records);
     pairs.forEach(
@@ -126,13 +131,12 @@ final class DeltaBuilder {
     return listed.build();
   }
 
-  private ChosenPairs withoutRepeats(ChosenPairs pairs, List<ResultDelta.BlockChange> blocks) {
+  private ChosenPairs withoutRepeats(ChosenPairs pairs) {
     ChosenPairs outdated = pairs.where((a, b) -> !isCurrent(a) || !isCurrent(b));
     if (outdated.count() == 0) {
       return pairs;
     }
     RecordTable records = recordsIn(outdated);
-    BlockArrivals arrivals = new BlockArrivals(blocks, base.result().blocks());
     Set<List<Long>> repeats = new HashSet<>();
     outdated.forEach(
         (a, b, _, _) -> {
@@ -170,7 +174,7 @@ final class DeltaBuilder {
     account.named.refs(account.office, names).forEach(ref -> asked.put(ref.sequence(), ref));
     OfficeRecords.Builder records = new OfficeRecords.Builder(account.office);
     for (long name : names) {
-      records.add(asked.getOrDefault(name, fromBase.get(VersionId.of(office, name))));
+      records.add(asked.getOrDefault(name, fromBase.record(VersionId.of(office, name))));
     }
     return records.build();
   }

@@ -110,16 +110,17 @@ final class LeaderSession implements AutoCloseable {
   }
 
   /**
-   * The index of the run to publish: the newest that is complete, or an older one asked by hand.
+   * The index of the run to publish: the newest that is complete. That fails those before it, so it
+   * never comes after one that was asked for by hand.
    */
   private OptionalInt completeRun() {
     OptionalInt newest = OptionalInt.empty();
     for (int i = 0; i < window.runs().size(); i++) {
       if (isComplete(i)) {
         newest = OptionalInt.of(i);
-        if (!window.runs().get(i).scheduled()) {
-          break;
-        }
+      }
+      if (!window.runs().get(i).scheduled()) {
+        break;
       }
     }
     return newest;

@@ -194,7 +194,8 @@ final class CellSession implements AutoCloseable {
             assignment.cell(),
             state,
             source,
-            office -> calls.isAway(state.sources.numbered(office).office));
+            office -> calls.isAway(state.sources.numbered(office).office),
+            office -> calls.isLate(state.sources.numbered(office).office));
     if (!round.isEmpty()) {
       calls.start(
           source.office,

@@ -36,11 +36,17 @@ final class QuestionRound {
   private long crowdedTokens;
   private boolean leftSome;
 
-  QuestionRound(Plan plan, int cell, CellState state, Source source, IntPredicate isAway) {
+  QuestionRound(
+      Plan plan,
+      int cell,
+      CellState state,
+      Source source,
+      IntPredicate isAway,
+      IntPredicate isLate) {
     this.plan = plan;
     this.source = source;
     state.steps.forEach(this::takeCrowded);
-    pairs = state.verifier.questions(source.number, isAway, MOST_TOKENS - crowdedTokens);
+    pairs = state.verifier.questions(source.number, isAway, isLate, MOST_TOKENS - crowdedTokens);
     leftSome |= crowdedTokens + pairs.tokensRead() >= MOST_TOKENS;
     List<long[]> places =
         crowded.stream().map(ids -> Arrays.stream(ids).map(SignatureId::place).toArray()).toList();

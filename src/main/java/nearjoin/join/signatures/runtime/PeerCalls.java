@@ -50,6 +50,11 @@ public final class PeerCalls implements AutoCloseable {
     return absences.containsKey(peer);
   }
 
+  /** Whether the peer is away, or had not answered when all others had. */
+  public boolean isLate(String peer) {
+    return isAway(peer) || silent.contains(peer);
+  }
+
   /** Whether all calls are answered, but for those to peers that are away or have fallen silent. */
   public boolean isQuiet() {
     if (isOld(lastNewsNanos)) {

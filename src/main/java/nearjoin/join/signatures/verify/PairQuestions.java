@@ -32,9 +32,15 @@ public final class PairQuestions {
    * Adds what the subject's pairs wait for. If a partner's home is away, that is the whole token
    * set: the pair can then be decided whenever that home is back, whoever else is up.
    *
+   * @param isLate also of an office that is only silent, for which no other office's pairs may wait
    * @param takesTurns see {@link SharedCheck#inTurn}
    */
-  void add(Subject subject, IntPredicate isAway, long mostTokens, boolean takesTurns) {
+  void add(
+      Subject subject,
+      IntPredicate isAway,
+      IntPredicate isLate,
+      long mostTokens,
+      boolean takesTurns) {
     if (subject.tokens == null
         && subject.candidates.stream().anyMatch(it -> needsTokens(it, subject, isAway))) {
       forTokens.add(subject);
@@ -43,7 +49,7 @@ public final class PairQuestions {
     }
     boolean lacksName = subject.name == Subject.NO_NAME;
     for (SharedCheck shared : SharedCheck.allOf(subject)) {
-      Check.Wanted wanted = takesTurns ? shared.inTurn(isAway) : shared.wanted();
+      Check.Wanted wanted = takesTurns ? shared.inTurn(isLate) : shared.wanted();
       if (wanted != null && tokensRead < mostTokens) {
         // A match always passes through a digest, and many false candidates never do.
         Check check = shared.check(wanted, lacksName && !(wanted instanceof Check.Sums));

@@ -51,14 +51,15 @@ public final class PairVerifier {
   }
 
   /** Stops once the office would have to read about so many tokens. */
-  public PairQuestions questions(int office, IntPredicate isAway, long mostTokens) {
+  public PairQuestions questions(
+      int office, IntPredicate isAway, IntPredicate isLate, long mostTokens) {
     PairQuestions questions = new PairQuestions();
     boolean takesTurns = ofOffice(office).stream().skip(MANY_SUBJECTS).findAny().isPresent();
     for (Subject subject : ofOffice(office)) {
       if (questions.tokensRead() >= mostTokens) {
         break;
       }
-      questions.add(subject, isAway, mostTokens, takesTurns);
+      questions.add(subject, isAway, isLate, mostTokens, takesTurns);
     }
     return questions;
   }

@@ -60,7 +60,7 @@ final class SharedCheck {
    * record waits, and this returns null, if a partner that comes earlier can be asked. The earliest
    * of all never waits.
    */
-  Check.@Nullable Wanted inTurn(IntPredicate isAway) {
+  Check.@Nullable Wanted inTurn(IntPredicate isLate) {
     if (!(wanted() instanceof Check.Digest(char[] locator))
         || askers.stream().anyMatch(it -> it.own().owesDigest)) {
       return wanted();
@@ -77,7 +77,7 @@ final class SharedCheck {
       waits |=
           Hashes.mix(partner.id) < Hashes.mix(subject.id)
               && partner.tokens == null
-              && !isAway.test(SignatureId.office(partner.id));
+              && !isLate.test(SignatureId.office(partner.id));
     }
     return waits ? null : wanted();
   }

@@ -113,7 +113,7 @@ class PairVerifierTest {
     PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
     Random random = new Random(1);
     IntStream.range(0, 20).forEach(i -> addCopies(plan, verifier, random, 5, i % plan.steps()));
-    Questions asked = Homes.questions(verifier.questions(0, _ -> false, 10_000));
+    Questions asked = Homes.questions(verifier.questions(0, _ -> false, _ -> false, 10_000));
     Homes anyPlace = new Homes(plan, id -> records.getOrDefault(id, records.get(0L)));
     Fuzz fuzz = Fuzz.DEFAULT.withTrials(500);
     fuzz.check(asked.encode(), bytes -> anyPlace.answer(0, bytes));

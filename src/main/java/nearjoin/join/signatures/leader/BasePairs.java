@@ -1,0 +1,74 @@
+package nearjoin.join.signatures.leader;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.messages.FindingsPage;
+import nearjoin.results.Blocks;
+import nearjoin.results.RecordRef;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Published pairs that an interim result lists again, since one end has a new name and the other
+ * end's office is not there to verify it.
+ */
+final class BasePairs {
+  /** A block holds its pairs at no cost. Listed, those of a large one would fill the heap. */
+  private static final long MOST_FROM_BLOCKS = 1_000_000;
+
+  private final Accounts accounts;
+  private final Result base;
+  private final BlockArrivals arrivals;
+  private final List<FindingsPage.Pairs> pairs = new ArrayList<>();
+  private final LongObjectHashMap<RecordRef> records = new LongObjectHashMap<>();
+  private long fromBlocks;
+
+  BasePairs(Accounts accounts, Result base, BlockArrivals arrivals) {
+    this.accounts = accounts;
+    this.base = base;
+    this.arrivals = arrivals;
+  }
+
+  /** Keeps the pairs that the base has for one of its records, with the partners that pass. */
+  void keep(int record, LongPredicate partnerPasses) {
+    ResultRecords all = base.records();
+    RecordRef own = all.ref(record);
+    // One that joins its block again is paired with the other members by its tokens.
+    boolean listedOnly = arrivals.rejoins(own) || fromBlocks > MOST_FROM_BLOCKS;
+    List<Result.Partner> partners =
+        listedOnly ? base.listedPartners(record) : base.partners(record);
+    fromBlocks += base.blockOf(record) == Blocks.NONE ? 0 : partners.size();
+    for (Result.Partner partner : partners) {
+      RecordRef other = all.ref(partner.record());
+      if (accounts.numberOf(other.office()) >= 0
+          && partnerPasses.test(versionOf(other))
+          && !arrivals.joins(own, other)) {
+        records.put(versionOf(own), own);
+        records.put(versionOf(other), other);
+        pairs.add(
+            new FindingsPage.Pairs(
+                new long[] {versionOf(own)},
+                new long[] {versionOf(other)},
+                new int[] {partner.score().overlap()},
+                new int[] {partner.score().union()}));
+      }
+    }
+  }
+
+  ChosenPairs all() {
+    return ChosenPairs.allOf(pairs);
+  }
+
+  /** Null unless a kept pair has this end. */
+  @Nullable RecordRef record(long version) {
+    return records.get(version);
+  }
+
+  private long versionOf(RecordRef record) {
+    return VersionId.of(accounts.numberOf(record.office()), record.sequence());
+  }
+}
