@@ -6,6 +6,6 @@ How it showed: each try timed out after 60 s, while the upload flowed.
 
 Cause and fix: those of [102](102.md). The client's timeout counted the whole request, and now counts silence.
 
-Test: those of 102. Script: exits 0, as the fixer of 102 saw.
+Test: those of 102. Script: exited 0 when 102 was fixed.
 
 Status: fixed

@@ -80,7 +80,7 @@ final class RestoreCommand extends Subcommand {
     Position position =
         file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
     if (adopt) {
-      ClusterCopies.delete(config.data());
+      ClusterCopies.delete(config.data(), config.mirror());
     }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));

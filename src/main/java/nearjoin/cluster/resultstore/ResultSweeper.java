@@ -33,6 +33,9 @@ final class ResultSweeper {
   private @Nullable String newestInterim;
   private boolean sweptBefore;
 
+  /** A folder that was empty needs no mark to show that all its files came from this log. */
+  private final boolean beganEmpty;
+
   private record Unpublished(Set<Long> runs, List<String> update) {}
 
   private record View(Holdings named, Sweeper.Mark mark, boolean passedMark) {}
@@ -41,6 +44,7 @@ final class ResultSweeper {
     this.log = log;
     this.files = files;
     this.results = results;
+    beganEmpty = files.sweeper().list().isEmpty();
   }
 
   String spareFile(String digest) {
@@ -119,7 +123,7 @@ final class ResultSweeper {
     wanted.addAll(named.files());
     wanted.addAll(sparedFiles.keySet());
     paged.forEach(digest -> wanted.add(PagedStore.fileName(digest)));
-    files.sweeper().sweep(wanted, view.mark(), view.passedMark());
+    files.sweeper().sweep(wanted, view.mark(), view.passedMark() || (beganEmpty && mark.isEmpty()));
     return true;
   }
 

@@ -14,7 +14,9 @@ public final class ClusterCopies {
   private ClusterCopies() {}
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
-  public static void delete(Path data) throws IOException {
+  public static void delete(Path data, Path mirror) throws IOException {
+    Disk.REAL.delete(mirror.resolve(ROSTER));
+    Disk.REAL.syncFolder(mirror);
     for (String name : List.of(CREDENTIALS, ADDRESSES, ROSTER)) {
       Disk.REAL.delete(data.resolve(name));
     }

@@ -12,8 +12,8 @@ import nearjoin.common.error.NearjoinException;
 
 /**
  * What a voter without a run log begins one from. The founding file names the voters of the first
- * day, and a lost disk takes the later roster with it. So the node asks who votes now. Otherwise it
- * might wait for a former voter, or begin a second log beside the real one.
+ * day, and the later roster may be lost with the disks. So the node asks who votes now. Otherwise
+ * it might wait for a former voter, or begin a second log beside the real one.
  */
 final class Founding {
   private final NodeContext context;
@@ -40,7 +40,8 @@ final class Founding {
     if (!known.voters().equals(List.of(context.office())) || members.isEmpty()) {
       return;
     }
-    if (!roster.refreshFrom(members) && knownDisk && !roster.isSaved() && !trusted) {
+    boolean hasRoster = roster.isSaved() || known.version() > 0;
+    if (!roster.refreshFrom(members) && knownDisk && !hasRoster && !trusted) {
       throw new NearjoinException(
           ErrorCode.NOT_READY,
           ("%s has records, but neither a run log nor a roster, and no other office answers. Another"

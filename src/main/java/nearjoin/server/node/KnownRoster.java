@@ -27,6 +27,7 @@ final class KnownRoster implements Supplier<Roster> {
 
   private final NodeContext context;
   private final SealedFile file;
+  private final SealedFile mirrored;
   private final AddressEdits edits;
   private final VoterSearch search;
   private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
@@ -38,11 +39,15 @@ final class KnownRoster implements Supplier<Roster> {
     this.context = context;
     search = new VoterSearch(context);
     file = new SealedFile(context.disk(), context.rosterFile(), new FileFormat("roster", 1));
+    mirrored =
+        new SealedFile(
+            context.disk(), context.mirror().resolve(ClusterCopies.ROSTER), file.format());
     roster = Roster.founding(context.founders());
-    Optional<Roster> saved = saved();
+    Optional<Roster> saved = read(file);
     edits = new AddressEdits(context, saved);
     tellTransport();
-    saved.ifPresent(this::use);
+    // The founding file may list none of the present members, so a new data disk needs the copy.
+    saved.or(() -> read(mirrored)).ifPresent(this::use);
     NodeCalls.NEWER_ROSTER.serve(context.transport(), this::tell);
   }
 
@@ -102,6 +107,18 @@ final class KnownRoster implements Supplier<Roster> {
   synchronized void save() {
     file.write(ControlCodec.encode(roster));
     unsaved = false;
+    mirror();
+  }
+
+  /** Also for a roster that an earlier release saved, or a mirror that was replaced. */
+  synchronized void mirror() {
+    try {
+      if (roster.version() > 0 && !read(mirrored).equals(Optional.of(roster))) {
+        mirrored.write(ControlCodec.encode(roster));
+      }
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} The next start tries again.", e.getMessage());
+    }
   }
 
   /** Throws unless the disk holds the newest roster. Only then does this node count as told. */
@@ -231,9 +248,9 @@ final class KnownRoster implements Supplier<Roster> {
     return news(known, asker, knownVersion);
   }
 
-  private Optional<Roster> saved() {
+  private static Optional<Roster> read(SealedFile file) {
     try {
-      return isSaved()
+      return file.exists()
           ? Optional.of(ControlCodec.decode(file.read(), Roster.class))
           : Optional.empty();
     } catch (NearjoinException e) {

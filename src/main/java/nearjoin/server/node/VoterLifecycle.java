@@ -58,6 +58,8 @@ final class VoterLifecycle implements AutoCloseable {
     forMembers = new AuthorizingTransport(transport, roster::requireMember);
     forAnyone = new AuthorizingTransport(transport, _ -> {});
     task = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::step);
+    // Only now has the store shown that the mirror is this node's.
+    roster.mirror();
     founding = new Founding(parts, roster, knownDisk);
     search =
         new BackgroundTask(parts.office() + " looks for the voters", parts.timing(), this::search);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.Disk;
@@ -53,6 +54,21 @@ class SweeperTest {
     new LoneVoter(older, Disk.REAL, folder).sweep();
 
     assertThat(folder.resolve("results").resolve(Sweeper.SET_ASIDE).resolve(digest)).exists();
+  }
+
+  /** A folder of set-aside files would keep every later erasure incomplete. */
+  @Test
+  void aNewVoterSetsNothingAsideOfARunThatEndsBeforeItsFirstSweep(@TempDir Path folder)
+      throws InterruptedException {
+    LoneVoter voter = new LoneVoter(LoneVoter.founded(List.of("north")), Disk.REAL, folder);
+    Attempt attempt = voter.begin();
+    String digest = voter.results.addFile(new byte[] {1, 2, 3});
+    voter.log.submit(new Entry.Fail(attempt.run(), "cancelled", 1));
+
+    voter.sweep();
+
+    assertThat(folder.resolve("results").resolve(digest)).doesNotExist();
+    assertThat(folder.resolve("results").resolve(Sweeper.SET_ASIDE)).doesNotExist();
   }
 
   @Test

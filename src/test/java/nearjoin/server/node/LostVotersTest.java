@@ -7,6 +7,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,7 @@ class LostVotersTest {
     cluster.completeRun("a");
     operator.backUp("a");
 
-    operator.swapDataDisks(List.of("a", "b", "d"));
+    restartWithoutRosters(List.of("a", "b", "d"));
     operator.restore("d");
 
     assertThat(operator.voters("d")).containsExactly("a", "b", "d");
@@ -62,7 +63,7 @@ class LostVotersTest {
     found(3, 1);
     operator.replace("a", "a", "b");
     cluster.stop("a");
-    Folders.delete(cluster.parts("a").data());
+    loseDataAndRoster("a");
     cluster.isolate("a");
     cluster.start("a");
     await("a waits", () -> cluster.node("a").problem().orElse("").contains("no other office"));
@@ -74,11 +75,26 @@ class LostVotersTest {
   }
 
   @Test
+  void norDoesOneWhoseFoundingFileListsNobodyElse() throws Exception {
+    found(1, 1);
+    cluster.control("a").putMember(new Member("b", "localhost:1", "", false, true));
+    cluster.start("b");
+    operator.awaitReady(List.of("b"));
+    operator.replace("a", "a", "b");
+    await(
+        "a knows", () -> cluster.node("a").peering().roster().get().voters().equals(List.of("b")));
+
+    operator.swapDataDisks(List.of("a"));
+
+    assertThat(operator.voters("a")).containsExactly("b");
+  }
+
+  @Test
   void aLoneVoterWhoseOfficesAreAllLostGoesOnOnceItIsTrusted() throws Exception {
     found(2, 1);
     cluster.stop("b");
     cluster.stop("a");
-    Folders.delete(cluster.parts("a").data());
+    loseDataAndRoster("a");
     cluster.start("a");
     await("a waits", () -> cluster.node("a").problem().orElse("").contains("no other office"));
 
@@ -184,7 +200,7 @@ class LostVotersTest {
     List<Member> before = operator.members("a");
     operator.backUp("a");
 
-    operator.swapDataDisks(FOUNDERS);
+    restartWithoutRosters(FOUNDERS);
     operator.restore("a");
 
     assertThat(operator.members("a")).isEqualTo(before);
@@ -228,6 +244,21 @@ class LostVotersTest {
     cluster.completeRun("a");
   }
 
+  /** As on a new machine, whose records were restored from a backup. */
+  private void loseDataAndRoster(String office) throws Exception {
+    Folders.delete(cluster.parts(office).data());
+    Files.deleteIfExists(cluster.parts(office).mirror().resolve(ClusterCopies.ROSTER));
+  }
+
+  private void restartWithoutRosters(List<String> voters) throws Exception {
+    voters.forEach(cluster::stop);
+    for (String voter : voters) {
+      loseDataAndRoster(voter);
+    }
+    voters.forEach(cluster::start);
+    operator.awaitReady(voters);
+  }
+
   private void moveLost(List<String> voters, List<String> lost) throws Exception {
     Address moved = new Address("localhost", 2);
     voters.forEach(cluster::stop);
@@ -239,7 +270,7 @@ class LostVotersTest {
                 ? LOSE_REQUEST
                 : DELIVER);
     for (String voter : lost) {
-      Folders.delete(cluster.parts(voter).data());
+      loseDataAndRoster(voter);
       cluster.editFoundingFile(voter, moved);
     }
     voters.forEach(cluster::start);
