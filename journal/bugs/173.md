@@ -5,7 +5,7 @@
 - **Cause:** Files were copied under the folder's final name.
 - **Fix:** They are copied into `set-aside.pending`, which is synced and then renamed. The next start or restore deletes an unfinished one, whose originals are untouched.
 - **Cost:** None.
-- **Test:** `RestoreTest.whereverARestoreBreaksOff…`. Not run without the fix.
+- **Test:** `RestoreTest.whereverARestoreBreaksOff…`. Seen to fail on the code from before both this fix and that of the other bug that it covers.
 - **Script:** None.
 
 Status: fixed
