@@ -24,13 +24,15 @@ final class NightlyRequest {
     ZonedDateTime start = settings.nightly().latestStart(now);
     long startMillis = start.toInstant().toEpochMilli();
     long covered = state.coveredUntilMillis();
-    // A wrong clock claimed nights that are yet to come. A run now also dates the result rightly.
+    // A wrong clock claimed nights that are yet to come.
     boolean coversFuture = covered > now.plus(CLOCK_TOLERANCE).toEpochMilli();
     if (startMillis <= covered && !coversFuture) {
       return Optional.empty();
     }
-    // The key must be new even if a wrong clock has asked for this night before.
-    String key = "night " + start + " at " + now;
+    // Asked for again under its own key, a night that has had its run only takes that claim back.
+    // Otherwise the key must be new, even if a wrong clock has asked for this night before.
+    String night = "night " + start + " at ";
+    String key = state.runs().keyStartingWith(night).filter(_ -> coversFuture).orElse(night + now);
     // Overlapping runs hold up no later night, so they stay open for offices that are away.
     Duration open =
         settings.protocol() == Protocol.SIGNATURES

@@ -63,6 +63,11 @@ public final class RunStateMachine {
     return table.requestedAs(key);
   }
 
+  /** The key of a remembered run, if any begins so. */
+  public Optional<String> keyStartingWith(String prefix) {
+    return table.keyStartingWith(prefix);
+  }
+
   public List<RunReport> newest(int limit) {
     return table.newest(limit);
   }

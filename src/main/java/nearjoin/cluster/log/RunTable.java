@@ -39,6 +39,12 @@ final class RunTable {
     return Optional.ofNullable(runsByKey.get(key)).map(this::report);
   }
 
+  Optional<String> keyStartingWith(String prefix) {
+    return runsByKey.tailMap(prefix).keySet().stream()
+        .findFirst()
+        .filter(key -> key.startsWith(prefix));
+  }
+
   List<RunReport> newest(int limit) {
     return reports.descendingMap().values().stream().limit(limit).toList();
   }

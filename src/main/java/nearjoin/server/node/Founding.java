@@ -4,9 +4,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Settings;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -62,6 +64,27 @@ final class Founding {
     if (!allAnswer && knownDisk && roster.get().version() == 0) {
       roster.refreshFrom(others(roster.get().members().keySet()));
     }
+  }
+
+  /** Whether most voters are at work without this one, so that it can take its log from them. */
+  boolean othersHaveTheLog() throws InterruptedException {
+    List<String> voters = roster.get().voters();
+    long caughtUp =
+        Parallel.askEach(
+                others(voters),
+                voter ->
+                    NodeCalls.HEALTH.ask(
+                        context.transport(),
+                        voter,
+                        Call.Nothing.NOTHING,
+                        context.timing().briefPatience()))
+            .answers()
+            .values()
+            .stream()
+            .map(NodeCalls.Health::overview)
+            .filter(overview -> overview != null && Boolean.TRUE.equals(overview.caughtUp()))
+            .count();
+    return 2 * caughtUp > voters.size();
   }
 
   /** The operator gives up on the offices that do not answer. */

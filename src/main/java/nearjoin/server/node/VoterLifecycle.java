@@ -12,6 +12,7 @@ import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.ratis.ForeignLog;
 import nearjoin.cluster.log.ratis.LogSetup;
 import nearjoin.cluster.log.ratis.RatisRunLog;
 import nearjoin.common.disk.Disk;
@@ -114,6 +115,10 @@ final class VoterLifecycle implements AutoCloseable {
     Voter running = voter;
     if (running == null) {
       whyHalted = roster.whyOutdated().orElse(whyHalted);
+      if (isVoter() && hasForeignLog() && founding.othersHaveTheLog()) {
+        ForeignLog.setAside(
+            parts.runLogFolder(), "This run log is that of a cluster with another authority.");
+      }
       if (isVoter() && hasNoLog()) {
         founding.askBeforeOpening();
       }
@@ -200,6 +205,13 @@ final class VoterLifecycle implements AutoCloseable {
     if (running != null) {
       running.close();
     }
+  }
+
+  private boolean hasForeignLog() {
+    return new FolderStamp(Disk.REAL, parts.runLogFolder())
+        .read()
+        .filter(stamp -> !stamp.cluster().equals(parts.cluster()))
+        .isPresent();
   }
 
   private boolean hasNoLog() {

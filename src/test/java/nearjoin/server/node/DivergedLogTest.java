@@ -265,6 +265,19 @@ class DivergedLogTest extends VoterCluster {
     }
   }
 
+  @Test
+  void theLogOfAClusterUnderAnotherAuthorityYieldsToMostVoters() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      cluster.stop("a");
+      Files.delete(log(cluster, "a").resolve(FolderStamp.FILE_NAME));
+      new FolderStamp(Disk.REAL, log(cluster, "a")).claim(new Stamp(new ClusterId(7), "a voter"));
+
+      cluster.up();
+
+      assertThat(setAside(cluster, "a")).hasSize(1);
+    }
+  }
+
   private static void awaitKept(TestCluster cluster, String voter, RunReport run) throws Exception {
     Path aside = cluster.parts(voter).resultsFolder().resolve("set-aside");
     await("the result is kept", () -> Files.exists(aside.resolve(run.facts().digest())));

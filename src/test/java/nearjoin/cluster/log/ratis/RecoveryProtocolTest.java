@@ -1,6 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,23 @@ class RecoveryProtocolTest {
     LogPosition only = new LogPosition(1, 5);
     hearTwice(Map.of("a", EMPTY, "b", EMPTY, "c", EMPTY, "d", newcomer(only, false)));
     assertThat(recovery.floor()).contains(new RecoveryProtocol.Floor(1, only));
+  }
+
+  /**
+   * Expected to fail, which the outer assertion checks. The newcomer f stands in term 2 with a's
+   * vote. Then a and b lose their disks, and no log that is left names f.
+   */
+  @Test
+  void expectedToFailTheFloorCoversAVoteForANewcomerThatOnlyLostDisksNamed() {
+    List<String> five = List.of("a", "b", "c", "d", "e");
+    LogPosition last = new LogPosition(1, 4);
+    PeerLogStatus lost =
+        new PeerLogStatus(0, LogPosition.NONE, five, false, false, false, List.of(), 0);
+    PeerLogStatus old = new PeerLogStatus(1, last, five, false, false, false, List.of(), 0);
+    hearTwice(Map.of("a", lost, "b", lost, "c", old, "d", old, "e", old));
+    boolean votesAgain = recovery.floor().filter(it -> it.allowsVote(2, false, last)).isPresent();
+
+    assertThatThrownBy(() -> assertThat(votesAgain).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   private Optional<String> hearTwice(Map<String, PeerLogStatus> statuses) {
