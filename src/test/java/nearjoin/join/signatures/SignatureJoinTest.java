@@ -176,6 +176,21 @@ class SignatureJoinTest {
     rig.awaitComplete(run);
   }
 
+  @ExpectedToFail(bug = 8)
+  @Test
+  void aPairOutlastsLostWorkThoughTheAbsentOfficeGaveItsCutoff() {
+    records.put("c", "x", DEED);
+    records.put("d", "y", DEED);
+    rig.runExactly();
+    rig.restart("c", Folders::wipe);
+    records.put("c", "alone", Registry.words("alone", 60));
+    List.of("a", "b").forEach(owner -> rig.network.cut(owner, "d"));
+
+    List<String> interim = Registry.pairsOf(rig.awaitInterim(rig.begin(true), "d").result());
+
+    assertThat(interim).contains("c x, d y: 60/60");
+  }
+
   @Test
   void aBlocksMemberThatIsCorrectedKeepsItsPairsWithAnAbsentOffice() {
     for (int i = 0; i < 200; i++) {
