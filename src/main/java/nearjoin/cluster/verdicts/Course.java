@@ -72,6 +72,9 @@ final class Course {
       return new BitSet();
     }
     Matches matches = new Matches(dossier, word);
+    if (wasWithdrawnUnseen()) {
+      return matches.all();
+    }
     BitSet excused =
         heldBefore && dossier.size() > 2 ? matches.unmatchedIn(kept.get(at - 1)) : new BitSet();
     long before = at > 0 ? kept.get(at - 1).number() : Math.min(triedRun, kept.getFirst().number());
@@ -82,6 +85,24 @@ final class Course {
       excused.or(matches.unmatchedIn(kept.get(at)));
     }
     return excused;
+  }
+
+  /** A withdrawal on a subject where this verdict was only pending has not replaced it. */
+  private boolean wasWithdrawnUnseen() {
+    return IntStream.range(0, kept.size())
+        .boxed()
+        .flatMap(at -> in(at).stream())
+        .filter(it -> word.fit(it) != Fit.DIFFERS)
+        .flatMap(
+            it ->
+                dossier
+                    .on(it)
+                    .newestThatMayHold(it)
+                    .filter(newest -> newest.fit(it) == Fit.HOLDS)
+                    .stream())
+        .anyMatch(
+            it ->
+                it.serial() > word.serial() && new Standing(it.verdict(), false).finding() == null);
   }
 
   /** Records that still matched after the lapse may be parted by a later change. */

@@ -58,6 +58,12 @@ final class Matches {
     return matches;
   }
 
+  BitSet all() {
+    BitSet all = new BitSet();
+    all.set(0, names.size());
+    return all;
+  }
+
   BitSet matchedIn(RunSubjects run) {
     BitSet matched = new BitSet();
     in(run).keySet().forEach(matched::set);
@@ -77,13 +83,10 @@ final class Matches {
             () -> {
               RuleSuccession rules = dossier.view().succession();
               long lapsed = word.lapse().orElseThrow().event().run();
-              BitSet all = new BitSet();
-              all.set(
-                  0,
-                  names.size(),
-                  rules.mayEndPairs(word.event(), rules.completeBefore(lapsed), lapsed)
-                      || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it)));
-              return all;
+              return rules.mayEndPairs(word.event(), rules.completeBefore(lapsed), lapsed)
+                      || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it))
+                  ? all()
+                  : new BitSet();
             });
   }
 

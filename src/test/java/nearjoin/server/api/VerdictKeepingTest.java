@@ -77,6 +77,22 @@ class VerdictKeepingTest {
   }
 
   @Test
+  void aVerdictThatWasWithdrawnWhilePendingIsNeverFixed() throws Exception {
+    cluster.delete("b", "p0");
+    cluster.nodes.completeRun("a");
+    cluster.put("b", "p0", "parcel", "more " + WORDS);
+    cluster.nodes.completeRun("a");
+    cluster.nodes.stop("b");
+    call("PUT verdicts?run=1&" + PAIR, DUPLICATE);
+    call("DELETE verdicts?run=3&" + PAIR, "");
+    cluster.nodes.up();
+    cluster.delete("b", "p0");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+  }
+
+  @Test
   void aVerdictOnRecordsThatWereNotWrittenSinceNeedsNoOffice() throws Exception {
     cluster.put("b", "p0", "parcel", "more " + WORDS);
     cluster.nodes.completeRun("a");
