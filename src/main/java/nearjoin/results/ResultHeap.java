@@ -22,9 +22,14 @@ public record ResultHeap(long heapBytes) {
     return (long) (pairs * MachineSize.HEAP_BYTES_FOR_A_PAIR) + blockMembers * RECORD_BYTES;
   }
 
+  /** What an idle node leaves of it. */
+  public long spareBytes() {
+    return heapBytes - NODE_BYTES;
+  }
+
   /** The most records of a segment that takes half of the heap to build. */
   public int segmentRecords(int atMost) {
-    return Math.clamp((heapBytes - NODE_BYTES) / (2 * RECORD_BYTES), 1, atMost);
+    return Math.clamp(spareBytes() / (2 * RECORD_BYTES), 1, atMost);
   }
 
   /**

@@ -198,7 +198,9 @@ final class ErasureAttempt {
     notesErased.addAll(notes.erase(name, withTheRecord, by));
     List<ResultReplacement> replacements =
         new ResultEraser(results).prepare(name.office(), name.id(), lastRun);
-    submitFailingRuns(new Entry.ReplaceResults(replacements, clock.millis()));
+    for (List<ResultReplacement> part : ResultReplacement.inParts(replacements)) {
+      submitFailingRuns(new Entry.ReplaceResults(part, clock.millis()));
+    }
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     replacements.stream()

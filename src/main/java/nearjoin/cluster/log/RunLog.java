@@ -46,6 +46,9 @@ public interface RunLog extends AutoCloseable {
   /** Whether this voter believes that it leads. Only an append proves it. */
   boolean leads();
 
+  /** False on a voter that has noticed that it is cut off, and during an election. */
+  boolean knowsALeader();
+
   /** The leader as far as this voter knows. Throws {@code NOT_READY} if it knows none. */
   String requireLeader();
 

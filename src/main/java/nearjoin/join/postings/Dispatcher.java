@@ -103,7 +103,11 @@ final class Dispatcher {
     }
   }
 
-  /** Notes the owner in {@code lostOwners} each time that it stops with the task in hand. */
+  /**
+   * Notes the owner in {@code lostOwners} each time that it stops while it works on the task. A
+   * task may wait for an absent office for hours, and a stop meanwhile says nothing about its
+   * memory.
+   */
   private byte[] follow(
       String owner, TaskRequest.Id id, byte[] instruction, List<String> lostOwners)
       throws InterruptedException {
@@ -115,13 +119,20 @@ final class Dispatcher {
       // An owner that is away already says nothing about the task.
       call(owner, new TaskRequest(id, poll, 0), new ArrayList<>());
     }
-    while (true) {
-      TaskStatus status = call(owner, new TaskRequest(id, next, output.size()), lostOwners);
+    for (boolean works = true; ; ) {
+      List<String> ifLost = works ? lostOwners : new ArrayList<>();
+      TaskStatus status = call(owner, new TaskRequest(id, next, output.size()), ifLost);
+      works =
+          switch (status) {
+            case TaskStatus.Running running -> running.awaited().isEmpty();
+            case TaskStatus.Done _ -> false;
+            default -> works;
+          };
       next = poll;
       switch (status) {
         case TaskStatus.Running running -> progress.running(id.index(), owner, running);
         case TaskStatus.Unknown() -> {
-          lostOwners.add(owner);
+          ifLost.add(owner);
           if (lostOwners.size() >= MOST_OWNERS_LOST) {
             throw new NearjoinException(ErrorCode.UNREACHABLE, owner + " has restarted.");
           }

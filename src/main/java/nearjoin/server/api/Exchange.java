@@ -3,6 +3,7 @@ package nearjoin.server.api;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,7 @@ final class Exchange implements AutoCloseable {
   private final ClientConnections.Client client;
   private final RequestSlots slots;
   private final InputStream body;
+  private final List<Runnable> releases = new ArrayList<>();
   private boolean admitted;
   private boolean silent;
 
@@ -113,8 +115,13 @@ final class Exchange implements AutoCloseable {
     return org.eclipse.jetty.server.Request.getContentBytesRead(request);
   }
 
+  void atEnd(Runnable release) {
+    releases.add(release);
+  }
+
   @Override
   public void close() {
+    releases.forEach(Runnable::run);
     slots.release(client);
     client.awaitRequest();
   }

@@ -34,7 +34,10 @@ final class MetricsEndpoints {
     Map<String, Traffic.Bytes> traffic = node.traffic().byPhase();
     Runtime runtime = Runtime.getRuntime();
     return ofMachine(node.vitals().read())
-        .gauge("ready", "1 if this node can do its part.", node.isReady() ? 1 : 0)
+        .gauge(
+            "ready",
+            "1 if this node can do its part.",
+            NodeEndpoints.obstacleOf(node).isEmpty() ? 1 : 0)
         .gauge("records", "Live records of this office.", position.records())
         .gauge("data_bytes", "Size of their values.", position.dataBytes())
         .gauge("sequence", "Sequence number of the last write.", position.sequence())

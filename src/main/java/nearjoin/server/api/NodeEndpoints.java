@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.server.node.Node;
 
 /** What a node says about itself. */
@@ -21,9 +24,24 @@ final class NodeEndpoints {
   }
 
   private Response readiness() {
-    return node.obstacle()
+    return obstacleOf(node)
         .map(why -> Response.error(why.code(), String.valueOf(why.getMessage())).withStatus(503))
         .orElseGet(() -> Response.json(Map.of("ready", true)));
+  }
+
+  /** For load balancers and alerts, to which a voter without a quorum is not ready either. */
+  static Optional<NearjoinException> obstacleOf(Node node) {
+    return node.obstacle().or(() -> lackOfQuorum(node));
+  }
+
+  private static Optional<NearjoinException> lackOfQuorum(Node node) {
+    return node.runLog()
+        .filter(log -> !log.knowsALeader())
+        .map(
+            _ ->
+                new NearjoinException(
+                    ErrorCode.NOT_READY,
+                    node.office() + " has no quorum. It still takes its own office's writes."));
   }
 
   private static Response document() throws IOException {

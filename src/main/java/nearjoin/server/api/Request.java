@@ -144,6 +144,11 @@ public final class Request {
     exchange.admit(kind);
   }
 
+  /** For what must be given back once the answer has been sent, or has failed. */
+  void atEnd(Runnable release) {
+    exchange.atEnd(release);
+  }
+
   /** The body as a stream. It throws if the client breaks off, so a cut line is never seen. */
   public InputStream body() {
     if (peeked != null) {

@@ -33,6 +33,7 @@ final class ResultEndpoints {
   }
 
   private final Reviews reviews;
+  private final PageMemory memory = new PageMemory(Runtime.getRuntime().maxMemory() / 4);
 
   ResultEndpoints(Reviews reviews) {
     this.reviews = reviews;
@@ -103,11 +104,19 @@ final class ResultEndpoints {
 
   private Response answer(Request request, View view) throws InterruptedException {
     Review review = reviews.open(request);
+    // The view refuses numbers past its own limits.
+    long rows =
+        Math.min(MAX_PARTNERS, request.number("limit").orElse(0L))
+            * (1 + Math.min(MAX_MEMBERS, request.number("members").orElse(0L)));
+    PageMemory.Share share = memory.take(rows);
+    request.atEnd(share::close);
     Object content = view.of(review, new ResultQuery(request));
     if (review.interim() != null) {
       content = Json.MAPPER.<ObjectNode>valueToTree(content).putPOJO("interim", review.interim());
     }
-    return Reviews.labelled(Response.json(content), review);
+    Response answer = Response.json(content);
+    share.keepOnly(answer.length());
+    return Reviews.labelled(answer, review);
   }
 
   private static Object clusters(Review review, ResultQuery query) {

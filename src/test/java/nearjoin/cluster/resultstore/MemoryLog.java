@@ -49,6 +49,11 @@ public final class MemoryLog implements RunLog {
   public void dropEntriesUpTo(long index) {}
 
   @Override
+  public boolean knowsALeader() {
+    return true;
+  }
+
+  @Override
   public boolean leads() {
     return true;
   }

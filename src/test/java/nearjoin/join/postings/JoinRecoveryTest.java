@@ -107,6 +107,30 @@ class JoinRecoveryTest {
   }
 
   @Test
+  void anOwnerMayRestartAgainAndAgainWhileItWaitsForAnOffice() throws InterruptedException {
+    AtomicBoolean waits = new AtomicBoolean();
+    AtomicInteger calls = new AtomicInteger();
+    rig.network.intercept(
+        (from, to, route) -> {
+          if (calls.get() < 10 && route.equals(JoinRoutes.CENSUS) && to.equals("e")) {
+            waits.compareAndSet(false, from.equals("b"));
+            return MemoryNetwork.Verdict.LOSE_REQUEST;
+          }
+          // Every other call gives the task again.
+          if (waits.get()
+              && route.equals(JoinRoutes.TASK)
+              && to.equals("b")
+              && calls.get() < 10
+              && calls.getAndIncrement() % 2 == 0) {
+            rig.restart("b");
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+    runExactly(Join::run);
+    assertThat(calls).hasValue(10);
+  }
+
+  @Test
   void aRunNumberThatARolledBackLogUsesAgainSeesTheNewCutoffs() throws InterruptedException {
     runExactly(Join::run);
     sets.randomDay(40, 600);

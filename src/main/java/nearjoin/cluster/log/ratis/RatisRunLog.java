@@ -133,6 +133,11 @@ public final class RatisRunLog implements RunLog {
   }
 
   @Override
+  public boolean knowsALeader() {
+    return server.leader().isPresent();
+  }
+
+  @Override
   public String requireLeader() {
     quiescence.end();
     Optional<String> leader = obstacle().isEmpty() ? server.leader() : Optional.empty();

@@ -66,13 +66,18 @@ public final class BatchCode {
   }
 
   public static SignatureList decode(Plan plan, byte[] bytes) {
+    return decode(plan, bytes, Long.MAX_VALUE);
+  }
+
+  /** Throws {@code OVER_LIMIT} once the signatures take more than so much heap. */
+  public static SignatureList decode(Plan plan, byte[] bytes, long roomBytes) {
     ByteReader in = new ByteReader(bytes);
     SignatureList list = new SignatureList();
     long mostRanks = Math.min(1 << 29, (long) bytes.length * Limits.RANKS_PER_BYTE);
     byte[] carried = {};
     for (int left = in.below(MOST_LAYERS + 1); left > 0; left--) {
       byte[] layer = new ByteWriter().raw(carried).raw(in.bytes()).toBytes();
-      int[] heads = Layer.decode(plan, layer, list, mostRanks);
+      int[] heads = Layer.decode(plan, layer, list, mostRanks, roomBytes);
       if (left > 1) {
         carried = PermutationCode.bytesOf(RunOrder.of(list, heads).placesOfDistinct());
       }

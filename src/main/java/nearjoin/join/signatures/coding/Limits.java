@@ -2,6 +2,8 @@ package nearjoin.join.signatures.coding;
 
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.signature.SignatureList;
 
 /** What decoders refuse. */
@@ -26,6 +28,14 @@ final class Limits {
   /** The ranks that a decoder must allow for, since it refuses a size above what is left. */
   static long ranksToDecode(SignatureList list) {
     return ranksOf(list) + IntStream.range(0, list.count()).map(list::size).max().orElse(0);
+  }
+
+  static void requireRoom(SignatureList list, long roomBytes) {
+    if (Character.BYTES * ranksOf(list) > roomBytes) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "Its heap is too small for a batch of signatures. Give it 1 GB, with -Xmx in NEARJOIN_JAVA_OPTS.");
+    }
   }
 
   static int below(long limit, long number) {

@@ -39,6 +39,9 @@ final class NamedVersions {
 
   private long heapBytes;
 
+  /** Of all pages, ascending. Long ids take thousands of pages, too many to search one by one. */
+  private volatile long @Nullable [] sortedNames;
+
   /** See {@link HeapBudget}. */
   long heapBytes() {
     return heapBytes;
@@ -46,6 +49,7 @@ final class NamedVersions {
 
   void addIds(long[] names, IdAnswers answers) {
     ids.add(new IdPage(names, answers));
+    sortedNames = null;
     heapBytes += HeapBudget.bytesFor(answers);
   }
 
@@ -55,7 +59,13 @@ final class NamedVersions {
   }
 
   boolean hasId(long name) {
-    return ids.stream().anyMatch(page -> Arrays.binarySearch(page.names(), name) >= 0);
+    long[] names = sortedNames;
+    if (names == null) {
+      names = ids.stream().flatMapToLong(page -> Arrays.stream(page.names())).toArray();
+      Arrays.sort(names);
+      sortedNames = names;
+    }
+    return Arrays.binarySearch(names, name) >= 0;
   }
 
   @Nullable Tokens tokensOf(long name) {
@@ -71,6 +81,7 @@ final class NamedVersions {
 
   void retain(LongPredicate needed) {
     ids.removeIf(page -> Arrays.stream(page.names()).noneMatch(needed));
+    sortedNames = null;
     Arrays.stream(members.keys().toArray()).filter(needed.negate()).forEach(members::remove);
     heapBytes = ids.stream().mapToLong(page -> HeapBudget.bytesFor(page.answers())).sum();
     for (var kept : members.values()) {

@@ -140,6 +140,8 @@ final class BatchIntake {
 
   private SignatureList decode(Due due) {
     byte[] born = due.batch().born();
-    return born.length == 0 ? new SignatureList() : BatchCode.decode(plan, born);
+    // An office sizes its batches by its own heap, which may be far larger.
+    long mostBytes = node.heap().spareBytes() / 2;
+    return born.length == 0 ? new SignatureList() : BatchCode.decode(plan, born, mostBytes);
   }
 }

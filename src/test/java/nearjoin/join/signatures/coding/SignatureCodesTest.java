@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.coding;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
@@ -71,6 +72,15 @@ class SignatureCodesTest {
     for (int bytes : roundTrip(plan(MatchSettings.DEFAULT, 6000), members)) {
       assertThat(bytes).isLessThan(6 * members.size());
     }
+  }
+
+  @Test
+  void aBatchThatOutgrowsItsRoomIsRefused() throws InterruptedException {
+    Plan plan = plan(MatchSettings.DEFAULT, 600);
+    List<TokenSet> records = tokens(plan, Families.texts(60, 2, new Random(5)));
+    byte[] batch = BatchCode.encode(plan, sign(plan, records, 0)).bytes();
+
+    assertThatThrownBy(() -> BatchCode.decode(plan, batch, 1000)).hasMessageContaining("heap");
   }
 
   @Test
