@@ -48,7 +48,10 @@ record Ordering(
             .orElseThrow(
                 () -> new NearjoinException(ErrorCode.STATE_LOST, "No voter has the token order."));
     order = new TokenOrder(saved);
-    order.requireDigest(digest);
+    if (order.digest() != digest) {
+      // A pass that began a renewal, and was given up, has saved its own order in this one's place.
+      throw new NearjoinException(ErrorCode.STATE_LOST, "The voters have another token order.");
+    }
     return node.orders().keep(order);
   }
 

@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param sources when each source's last good pass began, in milliseconds of the office's clock
  * @param withoutTokens how many records can match nothing
- * @param missingFields the fields that count, but that none of the office's records has had
+ * @param missingFields the fields that count, but that none of the office's live records has
  */
 public record InputReport(
     @JsonProperty("sources") Map<String, Long> sources,

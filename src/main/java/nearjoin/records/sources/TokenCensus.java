@@ -1,5 +1,9 @@
 package nearjoin.records.sources;
 
+import java.util.Iterator;
+import java.util.TreeMap;
+import nearjoin.records.store.Version;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,13 +35,16 @@ public final class TokenCensus {
    * The last count.
    *
    * @param withoutTokens a {@link BitSet} of sequence numbers
+   * @param witnesses for each field that is not missing, a live version that has it. Release 0.4.0
+   *     kept none
    */
   private record Count(
       @JsonProperty("rules") String rules,
       @JsonProperty("settings") MatchSettings settings,
       @JsonProperty("position") Position position,
       @JsonProperty("without_tokens") byte[] withoutTokens,
-      @JsonProperty("missing_fields") List<String> missingFields) {}
+      @JsonProperty("missing_fields") List<String> missingFields,
+      @JsonProperty("witnesses") @Nullable Map<String, Long> witnesses) {}
 
   private final JsonFile<Count> file;
   private final RecordStore store;
@@ -69,10 +76,10 @@ public final class TokenCensus {
         file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));
     long counted = last.map(count -> count.position.sequence()).orElse(0L);
     BitSet without = last.map(count -> BitSet.valueOf(count.withoutTokens)).orElse(new BitSet());
-    List<String> missing =
-        new ArrayList<>(last.map(Count::missingFields).orElse(settings.namedFields()));
 
     Snapshot records = store.at(cutoff);
+    FieldSearch search = new FieldSearch(settings);
+    last.map(Count::witnesses).ifPresent(witnesses -> search.recheck(witnesses, records));
     if (!without.isEmpty()) {
       for (long dead : records.diedAfter(counted)) {
         without.clear(Math.toIntExact(dead));
@@ -86,12 +93,48 @@ public final class TokenCensus {
           if (tokenisers.stream().noneMatch(it -> it.hasTokens(version.fields()))) {
             without.set(Math.toIntExact(version.sequence()));
           }
-          missing.removeIf(field -> settings.hasField(version.fields(), field));
+          search.see(version);
         });
-    if (cutoff.sequence() > counted || last.isEmpty()) {
-      file.tryToWrite(new Count(rules, settings, cutoff, without.toByteArray(), missing));
+    // Older records can have only the fields that were found in them then.
+    List<String> neverThere =
+        last.filter(count -> count.witnesses != null)
+            .map(Count::missingFields)
+            .orElse(counted == 0 ? settings.namedFields() : List.of());
+    if (!neverThere.containsAll(search.missing)) {
+      records.scanAfter(
+          0, version -> version <= counted && !neverThere.containsAll(search.missing), search::see);
+    }
+    List<String> missing = List.copyOf(search.missing);
+    if (cutoff.sequence() > counted || last.map(Count::witnesses).isEmpty()) {
+      file.tryToWrite(new Count(rules, settings, cutoff, without.toByteArray(), missing, search.witnesses));
     }
     return new InputReport(sources, without.cardinality(), missing);
+  }
+
+  /** Looks for one live version with each named field. */
+  private static final class FieldSearch {
+    private final MatchSettings settings;
+    private final List<String> missing;
+    private final Map<String, Long> witnesses = new TreeMap<>();
+
+    FieldSearch(MatchSettings settings) {
+      this.settings = settings;
+      missing = new ArrayList<>(settings.namedFields());
+    }
+
+    void recheck(Map<String, Long> earlier, Snapshot records) {
+      records.read(earlier.values().stream().mapToLong(it -> it).sorted().toArray(), this::see);
+    }
+
+    void see(Version version) {
+      for (Iterator<String> fields = missing.iterator(); fields.hasNext(); ) {
+        String field = fields.next();
+        if (settings.hasField(version.fields(), field)) {
+          witnesses.put(field, version.sequence());
+          fields.remove();
+        }
+      }
+    }
   }
 
   private boolean precedes(Position earlier, Position cutoff) {

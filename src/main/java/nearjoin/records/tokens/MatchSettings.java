@@ -112,11 +112,12 @@ public record MatchSettings(
     boolean counted =
         fields.contains(name)
             || rules.stream().anyMatch(it -> it.fields() != null && it.fields().contains(name));
-    if (counted) {
-      return Fields.text(record, name).isPresent();
-    }
     String folded = LetterCase.fold(name);
-    return Fields.valuesByField(record, it -> LetterCase.fold(it).equals(folded)).values().stream()
+    Predicate<String> named =
+        counted
+            ? it -> name.equalsIgnoreCase(it) || name.equalsIgnoreCase(Tokeniser.withoutRepeat(it))
+            : it -> LetterCase.fold(it).equals(folded);
+    return Fields.valuesByField(record, named).values().stream()
         .anyMatch(values -> !values.isEmpty());
   }
 

@@ -62,7 +62,12 @@ public final class Tokeniser {
   public boolean counts(String field) {
     return countedFields.isEmpty()
         || countedFields.contains(field)
-        || (field.endsWith(")") && countedFields.contains(REPEAT.matcher(field).replaceFirst("")));
+        || countedFields.contains(withoutRepeat(field));
+  }
+
+  /** {@code owner} for the repeated column {@code owner (2)}. */
+  static String withoutRepeat(String field) {
+    return field.endsWith(")") ? REPEAT.matcher(field).replaceFirst("") : field;
   }
 
   /** The words of one value, in order and with repeats, for marking them in the text. */

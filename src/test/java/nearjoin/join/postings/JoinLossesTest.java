@@ -1,5 +1,7 @@
 package nearjoin.join.postings;
 
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -69,6 +71,21 @@ class JoinLossesTest extends OneJoin {
     night();
     assertThat(rig.notes).containsEntry("offices_afresh", "1");
     night();
+  }
+
+  @Test
+  void aSavedOrderThatIsNotTheBaseRunsCountsAsLost() throws InterruptedException {
+    firstRun();
+    byte[] another = rig.keptFiles.get("token-order");
+    settings = new MatchSettings(Threshold.DEFAULT, "qgram:3", List.of());
+    night();
+    rig.keptFiles.put("token-order", another);
+    OFFICES.forEach(office -> rig.loseFiles(office, "token-order"));
+
+    night();
+    assertThat(rig.notes.get("mode")).startsWith("from nothing");
+    night();
+    assertThat(rig.notes).containsEntry("mode", "changes only");
   }
 
   static List<Route> steps() {

@@ -84,12 +84,34 @@ class OfficeInputsTest {
     }
   }
 
+  @Test
+  void aRunNamesAFieldOnceItsLastRecordHasLostIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      put(cluster, "1", "Ines");
+      putFields(cluster, "2", "{\"Owner (2)\":\"Bo\"}");
+      var match = new MatchSettings(Threshold.DEFAULT, "words", List.of("owner"));
+      cluster.control("a").changeSettings(_ -> new Settings(match, null, 2, 60));
+      assertThat(json(cluster.completeRun("a")).has("fields_in_no_record")).isFalse();
+
+      putFields(cluster, "1", "{\"owner_name\":\"Ines\"}");
+      assertThat(json(cluster.completeRun("a")).has("fields_in_no_record")).isFalse();
+
+      cluster.node("b").store().write(List.of(Change.delete("2")));
+      assertThat(json(cluster.completeRun("a")).path("fields_in_no_record"))
+          .hasToString("[\"owner\"]");
+    }
+  }
+
   private static void pass(SourceRegister sources, Duration ago) {
     sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null));
   }
 
   private static void put(TestCluster cluster, String id, String owner) {
-    byte[] fields = "{\"owner\":\"%s\"}".formatted(owner).getBytes(UTF_8);
+    putFields(cluster, id, "{\"owner\":\"%s\"}".formatted(owner));
+  }
+
+  private static void putFields(TestCluster cluster, String id, String json) {
+    byte[] fields = json.getBytes(UTF_8);
     cluster.node("b").store().write(List.of(Change.put(ValidRecord.parse(id, fields))));
   }
 
