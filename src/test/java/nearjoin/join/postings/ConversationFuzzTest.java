@@ -211,7 +211,7 @@ class ConversationFuzzTest {
       try {
         exchange = new Exchange(self(), request, handler.answer(from, request));
       } catch (NearjoinException e) {
-        // An owner would ask again until the run's deadline.
+        // An owner would pause and ask again, which would only slow the trials.
         throw new NearjoinException(ErrorCode.SUPERSEDED, String.valueOf(e.getMessage()));
       }
       // Of two offices that are asked at once, the same one must be noted every time.

@@ -1,5 +1,7 @@
 package nearjoin.join.postings.owner;
 
+import java.util.function.Supplier;
+import nearjoin.join.postings.messages.Ranks;
 import java.io.IOException;
 import java.util.List;
 import nearjoin.common.codec.ByteReader;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every office's new keys, merged with the base run's lists, one key at a time. */
 final class KeyCountMerge {
+  /** So many ranks take a fraction of a second to walk, and need no request to confirm them. */
+  private static final int BELIEVED_POSTINGS = 1 << 20;
+
   private record Answer(boolean hasGuests, CountedKeys.Reader keys, byte[] shed) {}
 
   private final BaseState base;
@@ -42,11 +47,14 @@ final class KeyCountMerge {
                       JoinRoutes.CENSUS,
                       new CountAndChecksum(),
                       out -> out.fixed(stateId, Long.BYTES));
-              return new Answer(
-                  in.flag(),
-                  new CountedKeys.Reader(
-                      in.bytes(), order.keyLimit(shard), key -> order.tier(shard, key)),
-                  in.raw(in.remaining()));
+              boolean hasGuests = in.flag();
+              byte[] keys = in.bytes();
+              Supplier<CountedKeys.Reader> census =
+                  () ->
+                      new CountedKeys.Reader(
+                          keys, order.keyLimit(shard), key -> order.tier(shard, key));
+              requireRanks(conversation, office, census.get());
+              return new Answer(hasGuests, census.get(), in.raw(in.remaining()));
             });
     this.newKeys = new NewKeys(answers.stream().map(Answer::keys).toList());
     this.shedRanks = new DeletedRanks(answers.stream().map(Answer::shed).toList());
@@ -89,6 +97,24 @@ final class KeyCountMerge {
       earlier += entry.count;
     }
     return list;
+  }
+
+  /**
+   * The owner walks every rank that a census claims, which for a false count takes many minutes. No
+   * size bounds an honest one, so the office is asked about the last, and refuses if it has none.
+   */
+  private static void requireRanks(ShardRpcClient conversation, int office, CountedKeys.Reader keys)
+      throws InterruptedException {
+    long claimed = 0;
+    while (keys.next()) {
+      claimed += keys.count();
+    }
+    if (claimed > BELIEVED_POSTINGS) {
+      Ranks last = new Ranks();
+      last.add(Math.clamp(claimed - 1, 0, Integer.MAX_VALUE - 2));
+      byte[] request = last.finish();
+      var _ = conversation.ask(office, JoinRoutes.NAMES, last.tally(), out -> out.bytes(request));
+    }
   }
 
   private void addNewPostings() {
