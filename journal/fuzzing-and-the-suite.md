@@ -13,12 +13,10 @@ stops at the parser. It also tested each decoder alone, and not what an office o
 
 Both are from the new tests; the second took a hundred times the usual trials and a fresh seed. The older tests passed at that size.
 
-With that refused, the same long run met the next case, and it remains. A false count just under the limit is believed, and the owner walks every rank that it claims:
-two runs were still at it after 400 s. A cap from the office's data size would end the test's case, but not a real one. An office of a few GB could honestly
-have that many postings, and dead versions count towards a rebuilt shard but not towards the size. So no cap was added.
+With that refused, the same long run met a false count just under the limit, which an owner now [checks with the office](bugs/152.md).
 
 A mangled message that still decodes can change a sketch, and so lose a pair. The tests do not ask otherwise: TLS guards the bytes, and members are trusted.
-An owner that is misled asks for postings that don't exist, is refused, and asks again until the run's deadline.
+An owner that is misled asks for postings that don't exist, is refused, and gives its task up.
 
 ## Where the suite's time goes
 

@@ -1,15 +1,13 @@
 package nearjoin.records.sources;
 
-import java.util.Iterator;
-import java.util.TreeMap;
-import nearjoin.records.store.Version;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
@@ -17,9 +15,11 @@ import nearjoin.common.identity.Stamp;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Snapshot;
+import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Coverage;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what would otherwise pass for "no duplicates": records without tokens under any rule, and
@@ -106,7 +106,8 @@ public final class TokenCensus {
     }
     List<String> missing = List.copyOf(search.missing);
     if (cutoff.sequence() > counted || last.map(Count::witnesses).isEmpty()) {
-      file.tryToWrite(new Count(rules, settings, cutoff, without.toByteArray(), missing, search.witnesses));
+      file.tryToWrite(
+          new Count(rules, settings, cutoff, without.toByteArray(), missing, search.witnesses));
     }
     return new InputReport(sources, without.cardinality(), missing);
   }

@@ -1,7 +1,5 @@
 package nearjoin.join.postings;
 
-import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.Threshold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +18,8 @@ import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Route;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;

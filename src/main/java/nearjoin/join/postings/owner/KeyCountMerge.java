@@ -1,14 +1,14 @@
 package nearjoin.join.postings.owner;
 
-import java.util.function.Supplier;
-import nearjoin.join.postings.messages.Ranks;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.CountedKeys;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.postings.messages.CountAndChecksum;
 import nearjoin.join.postings.messages.JoinRoutes;
+import nearjoin.join.postings.messages.Ranks;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.postings.owner.TokenList.Entry;
 import org.jspecify.annotations.Nullable;
