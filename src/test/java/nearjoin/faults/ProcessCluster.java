@@ -137,7 +137,7 @@ final class ProcessCluster implements Cluster, AutoCloseable {
     relays.mend(host(from), host(to));
   }
 
-  /** A process's clock cannot be set, and a log under another authority waits for an operator. */
+  /** A process's clock cannot be set, and there is no second cluster to take a log from. */
   @Override
   public boolean supports(Fault fault) {
     return fault != Fault.WRONG_CLOCK && fault != Fault.FOREIGN_LOG;
