@@ -23,7 +23,8 @@ final class EntrySize {
   private int bytes = FIRST_BYTES;
 
   EntrySize(Duration electionTimeout) {
-    aim = Collections.max(List.of(LEAST_AIM, electionTimeout.dividedBy(3)));
+    // A commit includes round trips, which would leave a shorter aim little time for the bytes.
+    aim = Collections.max(List.of(LEAST_AIM, electionTimeout.multipliedBy(2).dividedBy(3)));
   }
 
   int bytes() {

@@ -10,12 +10,12 @@ class EntrySizeTest {
   private static final Duration ELECTION = Duration.ofSeconds(10);
 
   @Test
-  void noEntryTakesHalfAnElectionOnAThinLink() {
+  void noEntryTakesNearlyAnElectionOnAThinLink() {
     EntrySize size = new EntrySize(ELECTION);
     for (int entry = 0; entry < 20; entry++) {
       // Two followers behind 128 kbit/s, and a round trip of 600 ms.
       Duration took = Duration.ofMillis(600 + 2L * size.bytes() / 16);
-      assertThat(took).isLessThan(ELECTION.dividedBy(2));
+      assertThat(took).isLessThan(ELECTION.multipliedBy(3).dividedBy(4));
       size.noteCommit(took);
     }
   }

@@ -55,7 +55,9 @@ class HttpsTest {
     secret = CredentialFile.add(credentials, new Credential("root", Role.ADMIN, null));
     Router router = new Router();
     router.get("/ready", Access.PUBLIC, _ -> Response.json("yes"));
-    router.post("/echo", Access.ADMIN, request -> Response.bytes("a/b", request.body(BODY_BYTES)));
+    router
+        .post("/echo", Access.ADMIN, request -> Response.bytes("a/b", request.body(BODY_BYTES)))
+        .withFile();
     router.post("/broken", Access.ADMIN, _ -> brokenOff());
     server =
         new ApiServer(
