@@ -196,20 +196,36 @@ final class ErasureAttempt {
     noteUnreadable(withTheRecord, lastRun);
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
+    long latest = latestRun();
+    replaceResults(lastRun);
+    if (latestRun() != latest) {
+      // That run was published meanwhile, and counted its gone pairs against a result that had the
+      // record.
+      replaceResults(lastRun);
+    }
+    // Auditors could judge the record until now.
+    notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
+    ask(context.voters(), ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
+    if (notReached.isEmpty()) {
+      context.log().submit(new Entry.EndErasure(name.office(), name.id()));
+    }
+  }
+
+  private void replaceResults(long lastRun) throws InterruptedException {
     List<ResultReplacement> replacements =
         new ResultEraser(results).prepare(name.office(), name.id(), lastRun);
     for (List<ResultReplacement> part : ResultReplacement.inParts(replacements)) {
       submitFailingRuns(new Entry.ReplaceResults(part, clock.millis()));
     }
-    // Auditors could judge the record until now.
-    notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     replacements.stream()
         .filter(it -> !it.from().equals(it.facts().digest()))
         .forEach(it -> rewrittenRuns.add(it.run()));
-    ask(context.voters(), ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
-    if (notReached.isEmpty()) {
-      context.log().submit(new Entry.EndErasure(name.office(), name.id()));
-    }
+  }
+
+  private long latestRun() {
+    return context
+        .log()
+        .read(state -> state.runs().latestComplete().map(RunReport::run).orElse(0L));
   }
 
   /** What is left of a damaged result cannot be rewritten, nor shown to lack the record. */

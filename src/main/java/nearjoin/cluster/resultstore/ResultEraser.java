@@ -64,13 +64,19 @@ public record ResultEraser(ResultStore store) {
         changed.add(run.run());
       }
       byRun.put(run.run(), result);
-      if (changed.contains(run.run()) || changed.contains(run.base())) {
-        replacements.add(
-            new ResultReplacement(
-                run.run(), from, recounted(run.facts(), to, result, byRun.get(run.base()))));
+      // A run may have been counted against a base that an earlier pass has replaced since.
+      if (changed.contains(run.run()) || changed.contains(run.base()) || wasReplaced(run.base())) {
+        RunReport.Published facts = recounted(run.facts(), to, result, byRun.get(run.base()));
+        if (!facts.equals(run.facts())) {
+          replacements.add(new ResultReplacement(run.run(), from, facts));
+        }
       }
     }
     return replacements;
+  }
+
+  private boolean wasReplaced(long run) {
+    return !store.context().log().read(state -> state.runs().formerDigests(run)).isEmpty();
   }
 
   /** New and gone pairs stay as they were counted if the night before is no longer kept. */

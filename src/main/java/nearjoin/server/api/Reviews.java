@@ -112,7 +112,6 @@ final class Reviews {
     }
   }
 
-  /** An earlier state is served only while there is an interim result at all. */
   private PinnedInterim openInterim(String id) throws InterruptedException {
     PinnedInterim newest;
     try {
@@ -124,6 +123,7 @@ final class Reviews {
       throw e;
     }
     synchronized (recentInterims) {
+      recentInterims.values().removeIf(it -> !node.isStillOffered(it));
       recentInterims.putLast(InterimLabel.of(newest.facts()).id(), newest);
       if (recentInterims.size() > INTERIM_STATES_KEPT) {
         recentInterims.pollFirstEntry();

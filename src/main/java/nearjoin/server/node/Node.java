@@ -253,6 +253,11 @@ public final class Node implements AutoCloseable {
         .toList();
   }
 
+  /** Voters only: whether an earlier state of the interim result may still be served. */
+  public boolean isStillOffered(PinnedInterim earlier) {
+    return voterRole.require().log().read(earlier::isStillOfferedIn);
+  }
+
   /** Voters only: what is verified so far of the newest run that is not complete. */
   public PinnedInterim openInterim() throws InterruptedException {
     return voterRole.require().openInterim();

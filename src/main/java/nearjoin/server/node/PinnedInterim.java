@@ -1,7 +1,11 @@
 package nearjoin.server.node;
 
+import java.util.stream.Stream;
+import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.InterimResult;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.results.query.Result;
 
 /**
@@ -12,4 +16,25 @@ import nearjoin.results.query.Result;
  * @param nightBefore the run against which its pairs are new, or 0
  */
 public record PinnedInterim(
-    InterimResult facts, RunReport report, Result result, long nightBefore) {}
+    InterimResult facts, RunReport report, Result result, long nightBefore) {
+
+  /**
+   * False once anything may have withdrawn it: a publication, an erasure, a retirement or a loss. A
+   * run that has failed keeps no trace of a later erasure, so it counts only while its result is
+   * the newest.
+   */
+  boolean isStillOfferedIn(LogState state) {
+    RunStateMachine runs = state.runs();
+    return Stream.concat(
+                runs.running().stream(), runs.interim().stream().map(InterimReport::report))
+            .anyMatch(it -> it.run() == facts.run())
+        && report.cutoffs().entrySet().stream()
+            .allMatch(
+                it ->
+                    state.roster().hasMember(it.getKey())
+                        && state
+                            .position(it.getKey())
+                            .filter(now -> now.incarnation() != it.getValue().incarnation())
+                            .isEmpty());
+  }
+}

@@ -18,9 +18,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.ResultReplacement;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.PagedStore;
+import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.Subject.Name;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
@@ -292,6 +296,26 @@ class EraserTest {
       assertThat(pairsOf(Review.at(cluster, "a").pinned().result()).equals(bruteForce(next)))
           .isTrue();
     }
+  }
+
+  @Test
+  void aRunThatWasPublishedWhileItsBaseWasReplacedIsCountedAgain() throws Exception {
+    start(Protocol.SIGNATURES);
+    completeRun();
+    eraseAll("a", "d", "pair");
+    // As if run 2 had been counted against run 1 before that lost the pair.
+    RunLog log = StoredWords.logOf(cluster.control("a").verdicts());
+    RunReport.Published facts = log.readConfirmed(state -> state.runs().report(2).facts());
+    RunReport.Published stale =
+        facts.withResult(
+            facts.digest(), facts.pairs(), facts.newPairs(), 1, facts.largestCluster());
+    log.submit(new Entry.BeginErasure("d", "pair", 0));
+    log.submit(
+        new Entry.ReplaceResults(List.of(new ResultReplacement(2, facts.digest(), stale)), 0));
+
+    eraseAll("a", "d", "pair");
+
+    assertKeptRunsAreExact();
   }
 
   private void start(Protocol protocol) throws Exception {

@@ -1,10 +1,15 @@
 package nearjoin.cluster.verdicts;
 
 import java.util.stream.Stream;
+import nearjoin.cluster.log.RunLog;
 
 /** What a voter has stored about verdicts, beyond what its API tells. */
 public final class StoredWords {
   private StoredWords() {}
+
+  public static RunLog logOf(VerdictStore store) {
+    return store.context().log();
+  }
 
   /** Whether the leader has fetched the digests of every word. */
   public static boolean areAllRecorded(VerdictStore store) throws InterruptedException {

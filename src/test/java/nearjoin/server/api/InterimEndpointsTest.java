@@ -1,16 +1,36 @@
 package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class InterimEndpointsTest {
+  @Test
+  void anInterimResultThatAnErasureTookAwayDoesNotReturnWithTheNext(@TempDir Path folder)
+      throws Exception {
+    try (AuditedCluster cluster = new AuditedCluster(folder)) {
+      cluster.putPairs(1);
+      cluster.awaitInterimWithout("d", 5);
+      String old = cluster.get("interim").at("/interim/id").asText();
+      var _ = cluster.nodes.control("a").eraser().erase("b", "p0", "root");
+      cluster.nodes.startRun("a", Duration.ofMinutes(5));
+      TestCluster.await(
+          "another interim result",
+          () -> catchThrowable(() -> cluster.nodes.node("a").openInterim()) == null);
+
+      cluster.assertRefused(cluster.secret, "GET pairs?interim=" + old, "", 404, "any more");
+    }
+  }
+
   @Test
   void anInterimResultIsLabelledNeverTheDefaultAndTakesVerdicts(@TempDir Path folder)
       throws Exception {
