@@ -10,6 +10,6 @@
 Taking newer limits from the server would enforce nothing, since whoever can sign a certificate can sign those too.
 The limit is there for browsers, which use the root for every site. A command uses it only for the cluster's own hosts, which the root's holder can vouch for in any case.
 
-**Test.** `AuthorityTest.expectedToFailACommandRefusesAHostOutsideTheRootsLimits` shows it.
+**Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` shows it.
 
 Status: open (a fix would break the documented set-up; docs/access.md states the limit)

@@ -8,9 +8,9 @@
 
 **Fix.** A refused position leads to a check-in, and so do six hours without contact. The gate also looks at the roster. An outsider with writes that the voters never heard of checks in every 30 s, and `status` names it meanwhile.
 
-**Tried or considered.** The restore cannot keep such an office, since no voter knows its address. Letting it join by itself would let a retired one do so too.
+**Tried or considered.** Letting it join by itself would let a retired one do so too. Since then, emptied voters find the newer roster, so in the script the office stays a member and its pair is found.
 
-**Cost.** Writes before its next contact with a voter are acknowledged, as at any office that is cut off. They stay in its store, and `office join` brings them into the runs.
+**Cost.** An office that cannot reach a voter still acknowledges writes. One that can does not, since it reports its position first. They stay in its store, and `office join` brings them into the runs.
 
 **Test.** `OutsidersTest.anOfficeThatTheVotersHaveForgottenStopsUntilItIsJoinedAgain`, not run against the old code. `operator_office_that_joined_after_the_backup_is_left_out` exits 0.
 

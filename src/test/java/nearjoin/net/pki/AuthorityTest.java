@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import javax.security.auth.x500.X500Principal;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -134,9 +135,9 @@ class AuthorityTest {
     }
   }
 
-  /** Expected to fail, which the outer assertion checks: commands do not heed the root's limits. */
   @Test
-  void expectedToFailACommandRefusesAHostOutsideTheRootsLimits() throws Exception {
+  @ExpectedToFail(bug = 136)
+  void aCommandRefusesAHostOutsideTheRootsLimits() throws Exception {
     Authority authority = Authority.create(folder);
     Identity root = Identity.read(KeyFiles.in(folder, Authority.HTTPS_ROOT));
     KeyPair keys = Issuer.newServerKeys();
@@ -157,11 +158,7 @@ class AuthorityTest {
         SSLSocket accepted = (SSLSocket) server.accept()) {
       Thread.startVirtualThread(accepted::getSession);
 
-      assertThatThrownBy(
-              () ->
-                  assertThatThrownBy(client::startHandshake)
-                      .hasMessageContaining("name constraints"))
-          .hasMessageContaining("Expecting code to raise a throwable");
+      assertThatThrownBy(client::startHandshake).hasMessageContaining("name constraints");
     }
   }
 

@@ -1,11 +1,11 @@
 package nearjoin.cluster.log.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class RecoveryProtocolTest {
@@ -114,11 +114,12 @@ class RecoveryProtocolTest {
   }
 
   /**
-   * Expected to fail, which the outer assertion checks. The newcomer f stands in term 2 with a's
-   * vote. Then a and b lose their disks, and no log that is left names f.
+   * The newcomer f stands in term 2 with a's vote. Then a and b lose their disks, and no log that
+   * is left names f.
    */
   @Test
-  void expectedToFailTheFloorCoversAVoteForANewcomerThatOnlyLostDisksNamed() {
+  @ExpectedToFail(bug = 7)
+  void theFloorCoversAVoteForANewcomerThatOnlyLostDisksNamed() {
     List<String> five = List.of("a", "b", "c", "d", "e");
     LogPosition last = new LogPosition(1, 4);
     PeerLogStatus lost =
@@ -127,7 +128,7 @@ class RecoveryProtocolTest {
     hearTwice(Map.of("a", lost, "b", lost, "c", old, "d", old, "e", old));
     boolean votesAgain = recovery.floor().filter(it -> it.allowsVote(2, false, last)).isPresent();
 
-    assertThatThrownBy(() -> assertThat(votesAgain).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(votesAgain).isFalse();
   }
 
   private Optional<String> hearTwice(Map<String, PeerLogStatus> statuses) {
