@@ -15,6 +15,6 @@ Tried and failed: a fence that is set only by a retry's entry misses a retry tha
 Cost: one more entry for each retry, and three new kinds of entry. Until the cluster version is 2, only the look at the connection holds. A client that half-closes its connection is taken to have left.
 Not covered: a call without a key whose close has not arrived yet; and an invitation that waits in a paused signer's socket, which replaces a later token.
 
-Test: `LateChangeTest` and `GivenUpCallTest`, not run without the fix. Both scripts exit 0.
+Test: `LateChangeTest`, which fails without the fix, and `GivenUpCallTest`. Both scripts exit 0.
 
 Status: fixed

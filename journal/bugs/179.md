@@ -10,6 +10,6 @@ Fix: `DeletionStep` first logs the office's last write under the call's key, thr
 
 Cost: one more call and entry for each erasure. A write of the id in the instant between the two makes the receipt incomplete. Until the cluster version is 2, only the look at the client's connection holds.
 
-Test: `LateChangeTest`, not run without the fix. All three scripts exit 0.
+Test: `LateChangeTest`, which fails without the fix. All three scripts exit 0.
 
 Status: fixed
