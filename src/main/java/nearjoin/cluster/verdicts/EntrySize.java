@@ -22,9 +22,10 @@ final class EntrySize {
   private final Duration aim;
   private int bytes = FIRST_BYTES;
 
-  EntrySize(Duration electionTimeout) {
+  /** No commit should take as long as the limit, which is at most the election's timeout. */
+  EntrySize(Duration limit) {
     // A commit includes round trips, which would leave a shorter aim little time for the bytes.
-    aim = Collections.max(List.of(LEAST_AIM, electionTimeout.multipliedBy(2).dividedBy(3)));
+    aim = Collections.max(List.of(LEAST_AIM, limit.multipliedBy(2).dividedBy(3)));
   }
 
   int bytes() {

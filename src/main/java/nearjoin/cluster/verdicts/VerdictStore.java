@@ -148,7 +148,8 @@ public final class VerdictStore {
       VerdictView read, long run, List<VerdictEvent> events, @Nullable JudgedResult judged)
       throws InterruptedException {
     int done = 0;
-    EntrySize size = new EntrySize(context.timing().election());
+    // The leader's own events may cross the links beside an auditor's, who is waiting.
+    EntrySize size = new EntrySize(context.timing().election().dividedBy(judged == null ? 3 : 1));
     while (done < events.size()) {
       List<byte[]> batch = new ArrayList<>();
       for (int bytes = 0; done + batch.size() < events.size() && bytes < size.bytes(); ) {

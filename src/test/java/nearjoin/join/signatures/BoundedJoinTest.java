@@ -67,9 +67,11 @@ class BoundedJoinTest {
   @Test
   void wholeTokenSetsArriveInSeveralAnswers() {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
-      // The plan then knows none of the later words, so signatures cannot show which of them differ.
+      // The plan then knows none of the later words, so signatures cannot show which of them
+      // differ.
       for (int i = 0; i < 1000; i++) {
-        rig.registry.put(TWO.get(i % 2), "old" + i, Registry.words(Registry.word("old", i) + "x", 8));
+        rig.registry.put(
+            TWO.get(i % 2), "old" + i, Registry.words(Registry.word("old", i) + "x", 8));
       }
       rig.runExactly();
       for (int i = 0; i < 100; i++) {
