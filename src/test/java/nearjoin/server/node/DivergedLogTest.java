@@ -108,6 +108,25 @@ class DivergedLogTest extends VoterCluster {
     }
   }
 
+  /** As when a founder loses its disk before any voter has caught up, or has saved the roster. */
+  @Test
+  void aLogThatBeganEmptyOnItsDiskIsNotDoubted() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3)) {
+      cluster.start("a");
+      awaitProblem(cluster, "a", "waits for all voters");
+      cluster.stop("a");
+      Path beforeAnyEntry = cluster.copy("a");
+      setDeadline(cluster.up(), "a", 77);
+      cluster.close();
+      Folders.replace(beforeAnyEntry.resolve("data/run-log"), log(cluster, "a"));
+      cluster.putBack("a", beforeAnyEntry);
+      cluster.wipe("b");
+      cluster.wipe("c");
+
+      assertThat(deadlineAt(cluster.up(), "b")).isEqualTo(77);
+    }
+  }
+
   @Test
   void aForeignLogBesideOneOwnAndOneEmptyIsSetAside() throws Exception {
     try (TestCluster trial = new TestCluster(folder.resolve("trial"), 3, 3).up();

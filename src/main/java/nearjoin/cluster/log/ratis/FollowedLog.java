@@ -21,6 +21,9 @@ final class FollowedLog {
   /** A founding that breaks off can leave this many entries on a single voter. */
   private static final long UNFOUNDED_ENTRIES = 2;
 
+  /** The log was empty on this disk, so all that it holds has come from the cluster. */
+  private static final long BEGUN_HERE = 0;
+
   private final SealedFile file;
   private final boolean knownDisk;
   private volatile Optional<Long> founding;
@@ -35,15 +38,20 @@ final class FollowedLog {
   /** Whether the rest of this disk has followed another log, or has never been in the cluster. */
   boolean doubts(PeerLogStatus log) {
     return log.last().index() >= UNFOUNDED_ENTRIES
-        && founding.map(it -> log.founding() != 0 && log.founding() != it).orElse(!knownDisk);
+        && founding
+            .map(it -> it != BEGUN_HERE && log.founding() != 0 && log.founding() != it)
+            .orElse(!knownDisk);
   }
 
-  /** It only helps to tell logs apart, so a full disk need not keep the voter from working. */
-  void note(PeerLogStatus caughtUp) {
-    if (!founding.equals(Optional.of(caughtUp.founding()))) {
-      founding = Optional.of(caughtUp.founding());
+  /**
+   * Takes a log that is empty or has caught up. This only helps to tell logs apart, so a full disk
+   * need not keep the voter from working.
+   */
+  void note(PeerLogStatus own) {
+    if (!founding.equals(Optional.of(own.founding()))) {
+      founding = Optional.of(own.founding());
       try {
-        file.write(new ByteWriter().number(caughtUp.founding()).toBytes());
+        file.write(new ByteWriter().number(own.founding()).toBytes());
       } catch (NearjoinException e) {
         LOG.log(Level.WARNING, e.getMessage());
       }

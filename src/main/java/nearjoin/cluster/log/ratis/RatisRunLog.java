@@ -75,6 +75,10 @@ public final class RatisRunLog implements RunLog {
     } catch (IOException | RuntimeException e) {
       throw cannotOpen(e, setup.replicated());
     }
+    PeerLogStatus opened = server.status(false);
+    if (opened.holdsNothing()) {
+      followed.note(opened);
+    }
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
     RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
