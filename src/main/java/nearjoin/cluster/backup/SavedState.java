@@ -26,6 +26,18 @@ public record SavedState(ClusterId cluster, byte[] snapshot) {
     return ControlCodec.decodeSnapshot(snapshot);
   }
 
+  /**
+   * What is restored into a cluster. A new authority counts generations from 0 again, so the old
+   * one's would revoke its certificates.
+   */
+  SavedState restoredInto(ClusterId target) {
+    if (target.equals(cluster)) {
+      return this;
+    }
+    LogState state = state();
+    return state.forgetGenerations() ? new SavedState(cluster, ControlCodec.encode(state)) : this;
+  }
+
   /** Names the backup in the run log. */
   public String digest() {
     return Hashes.sha256Hex(snapshot);

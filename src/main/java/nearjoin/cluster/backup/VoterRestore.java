@@ -58,7 +58,7 @@ public final class VoterRestore {
           "The backup is of cluster %s, and this is %s. Nothing was changed. If this cluster takes that one's place, add --adopt."
               .formatted(saved.cluster(), cluster));
     }
-    String digest = saved.digest();
+    String digest = saved.restoredInto(cluster).digest();
     context
         .log()
         .readConfirmed(
@@ -86,9 +86,10 @@ public final class VoterRestore {
    *
    * @param lacking the runs whose results the backup itself lacks
    */
-  public void finish(SavedState saved, boolean adopt, Collection<Long> lacking, long atMillis)
+  public void finish(SavedState offered, boolean adopt, Collection<Long> lacking, long atMillis)
       throws InterruptedException {
-    check(saved, adopt);
+    check(offered, adopt);
+    SavedState saved = offered.restoredInto(cluster);
     gatherResults(saved, lacking);
     String backup = saved.digest();
     Optional<Roster> before =

@@ -337,6 +337,13 @@ public final class LogState {
     }
   }
 
+  /** Only for a backup's state, before it is logged. Returns whether that has changed it. */
+  public boolean forgetGenerations() {
+    Roster before = roster;
+    roster = roster.withoutGenerations();
+    return !roster.equals(before);
+  }
+
   private void adopt(byte[] snapshot, Entry.Adopt last) {
     DisplacedVerdicts own = displacedVerdicts;
     own.add(verdictLog.head().recent(), false);

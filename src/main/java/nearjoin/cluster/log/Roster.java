@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.net.pki.Revocations;
 
 /**
  * Who belongs to the cluster. Every node keeps a copy, which is sent again only after a change.
@@ -117,6 +118,13 @@ public record Roster(
     return changed.remove(office) == null
         ? this
         : new Roster(version + 1, changed, revoked, clusterVersion);
+  }
+
+  Roster withoutGenerations() {
+    Set<String> kept = new TreeSet<>(revoked);
+    return kept.removeIf(Revocations::isGeneration)
+        ? new Roster(version, members, kept, clusterVersion)
+        : this;
   }
 
   Roster revoking(String serial) {

@@ -45,6 +45,11 @@ public record Revocations(Set<String> entries) {
     return IntStream.rangeClosed(0, last).mapToObj(one -> ofGeneration(office, one)).toList();
   }
 
+  /** Such an entry holds only under the authority that counted it. */
+  public static boolean isGeneration(String entry) {
+    return entry.contains("/generation/");
+  }
+
   public static boolean names(String entry, String office) {
     return entry.startsWith(office + "/");
   }

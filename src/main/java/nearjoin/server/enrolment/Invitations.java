@@ -132,7 +132,10 @@ final class Invitations {
   private Invitation.Use certify(String office, @Nullable Member joining, EnrolmentRequest request)
       throws InterruptedException {
     // First, so that a revocation during the rest covers the new certificate too.
-    int generation = new Revocations(node.peering().roster().get().revoked()).generation(office);
+    int generation =
+        Math.max(
+            authority.generation(office),
+            new Revocations(node.peering().roster().get().revoked()).generation(office));
     PublicKey nodeKey = KeyRequest.nodeKeyIn(request.node());
     PublicKey serverKey = KeyRequest.serverKeyIn(request.https());
     String https =

@@ -208,6 +208,25 @@ class VoterRestoreTest {
     assertThat(empty.log.read(LogState::roster).member(moved.office())).isEqualTo(moved);
   }
 
+  @Test
+  void anotherAuthoritysGenerationsRevokeNothingHere() throws Exception {
+    LoneVoter lost = filled();
+    lost.log.submit(new Entry.Revoke("east/generation/0"));
+    lost.log.submit(new Entry.Revoke("1f"));
+    BackupArchive archive = saveOf(lost);
+    LoneVoter empty = empty();
+    empty.log.submit(new Entry.Revoke("west/generation/0"));
+    VoterRestore restore = restoreInto(empty, new ClusterId(8));
+
+    archive.forEachFile(restore::take);
+    restore.finish(archive.state(), true, List.of(), 1);
+    restore.finish(archive.state(), true, List.of(), 2);
+
+    assertThat(empty.log.read(LogState::roster).revoked())
+        .containsExactlyInAnyOrder("1f", "west/generation/0");
+    assertThat(empty.keptPairs()).isEqualTo(lost.keptPairs());
+  }
+
   private LoneVoter empty() {
     return new LoneVoter(LoneVoter.founded(List.of()), Disk.REAL, folder.resolve("empty"));
   }
