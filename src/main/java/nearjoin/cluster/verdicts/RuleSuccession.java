@@ -50,12 +50,15 @@ final class RuleSuccession {
     Map<String, Long> droppedAt = new HashMap<>();
     Set<String> current = Set.of();
     Set<String> lately = new HashSet<>();
+    Map<String, Terms> terms = new HashMap<>();
     for (int at = 0; at < periods.size(); at++) {
       Period period = periods.get(at);
       Set<String> names = period.rules().stream().map(Terms::name).collect(Collectors.toSet());
+      period.rules().forEach(it -> terms.put(it.name(), it));
       Map<String, Map<String, Long>> next = new HashMap<>(line);
       for (String added : without(names, current)) {
-        Set<String> sources = without(lately, names);
+        Set<String> sources =
+            new RuleChange(without(lately, names), without(names, current), terms).sourcesOf(added);
         // A name may also return beside the rule that took its place.
         for (String other : current) {
           if (bound(line, other, added) >= droppedAt.getOrDefault(added, Long.MAX_VALUE)) {
@@ -75,8 +78,9 @@ final class RuleSuccession {
         lately.clear();
       } else {
         long end = at + 1 < periods.size() ? periods.get(at + 1).firstRun() : Long.MAX_VALUE;
-        for (String dropped : without(current, names)) {
-          for (String added : without(names, current)) {
+        RuleChange change = new RuleChange(without(current, names), without(names, current), terms);
+        for (String added : change.added()) {
+          for (String dropped : change.sourcesOf(added)) {
             inherit(line, dropped, Map.of(added, end));
           }
         }

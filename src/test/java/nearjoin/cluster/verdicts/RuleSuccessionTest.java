@@ -40,6 +40,16 @@ class RuleSuccessionTest {
   }
 
   @Test
+  void twoRulesThatAreRenamedAtOnceKeepTheirOwnWords() {
+    RuleSuccession rules = after("a b", "a2 b2", "a b", "a3 c");
+
+    assertThat(rules.scopeOf("a2", 2).others()).containsKey("a").doesNotContainKeys("b", "b2");
+    assertThat(rules.scopeOf("b", 3).others()).containsOnlyKeys("b2", "c");
+    assertThat(rules.scopeOf("a3", 4).others()).containsOnlyKeys("a", "a2");
+    assertThat(rules.scopeOf("c", 4).others()).containsOnlyKeys("b", "b2");
+  }
+
+  @Test
   void aRuleThatWasOnlyTriedHandsBackWhatWasSaidOnItsInterimResult() {
     RuleSuccession rules = after("a", "failed b", "a b");
 
@@ -68,7 +78,7 @@ class RuleSuccessionTest {
         .isEqualTo(Map.of(Rule.NONE, 2L));
   }
 
-  /** The rules' names in runs 1, 2 and so on. */
+  /** The rules' names in runs 1, 2 and so on. Those with one first letter have the same terms. */
   private static RuleSuccession after(String... runs) {
     return new RuleSuccession(
         IntStream.range(0, runs.length)
@@ -78,7 +88,7 @@ class RuleSuccessionTest {
                         at + 1,
                         !runs[at].startsWith("failed "),
                         Arrays.stream(runs[at].replace("failed ", "").split(" "))
-                            .map(it -> new RuleTimeline.Terms(it, Threshold.DEFAULT, 0))
+                            .map(it -> new RuleTimeline.Terms(it, Threshold.DEFAULT, it.charAt(0)))
                             .toList()))
             .toList());
   }
