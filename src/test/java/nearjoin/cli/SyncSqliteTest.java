@@ -179,6 +179,14 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
+  void anEqualWriteBeforeTheFirstPassAfterAnUpgradeKeepsItsRecord() throws Exception {
+    upgradeFrom("[0, 4]");
+    atOffice("record", "put", "north", "row is gone", "{}").succeeded();
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsKey("row is gone");
+  }
+
+  @Test
   void recordsThatAnEarlierReleaseGaveToAnotherTableOfTheSameNameStay() throws Exception {
     upgradeFrom("[2, 5]");
     assertThat(syncDeeds().succeeded().err()).contains("keeps 2 records");

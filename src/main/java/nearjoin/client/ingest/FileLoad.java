@@ -44,7 +44,7 @@ final class FileLoad {
     this.office = office;
     this.file = file;
     this.forced = forced;
-    history = new LoadHistory(office, file.pinned(), file.contentDigest());
+    history = new LoadHistory(office, file);
   }
 
   /** Sends nothing, and throws {@code OVER_LIMIT} if it sees that the load would do harm. */
@@ -76,6 +76,9 @@ final class FileLoad {
    */
   Sent send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
     OptionalLong earlier = forced ? OptionalLong.empty() : history.asOf();
+    if (earlier.isEmpty() && !forced && seen.sequence() > 0) {
+      earlier = history.asOfOlderRelease();
+    }
     long start = office.size().sequence();
     if (earlier.isEmpty()) {
       history.noteAsOf(seen.sequence());

@@ -137,8 +137,6 @@ final class Ownership {
   }
 
   private static boolean inRanges(Source source, Listed record) {
-    return source.owned() != null
-        && record.id().startsWith(source.idPrefix())
-        && source.owned().contains(record.sequence());
+    return source.hasInRanges(record.id(), record.sequence());
   }
 }

@@ -55,6 +55,11 @@ public record Source(
     return Hashing.xxh3_64().hashCharsToLong(name) | 1;
   }
 
+  /** Whether release 0.4.0 noted this version as the source's. */
+  public boolean hasInRanges(String id, long version) {
+    return owned != null && id.startsWith(idPrefix) && owned.contains(version);
+  }
+
   static Source untried(String name, String idPrefix, long nowMillis) {
     return new Source(name, idPrefix, nowMillis, null, false, Stage.TRIED, List.of(), null);
   }

@@ -37,7 +37,8 @@ final class Commit {
       long version = old.get().sequence();
       long source = unsavedSources.getOrDefault(version, saved.index().sourceOf(version));
       boolean same = Arrays.equals(old.get().fields(), change.fields());
-      if (same && guard.source() == source) {
+      boolean untagged = source == WriteGuard.NO_SOURCE && guard.ownedUntagged().test(id, version);
+      if (same && guard.source() == source && !untagged) {
         return new Receipt(version, false);
       } else if (same && guard.source() == WriteGuard.NO_SOURCE) {
         // Its writer wants it kept. A new version is safe even from a pass that is under way.

@@ -2,6 +2,7 @@ package nearjoin.records.store;
 
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,16 +14,27 @@ import java.util.function.BooleanSupplier;
  * @param after the write leaves alone every version with a higher sequence number
  * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
  * @param otherSources the write leaves alone the versions of the sources with these tags
+ * @param ownedUntagged whether a version, by its id and number, is a source's though it has no tag
  */
 public record WriteGuard(
     OptionalLong fencingToken,
     BooleanSupplier abandoned,
     long after,
     long source,
-    Set<Long> otherSources) {
+    Set<Long> otherSources,
+    BiPredicate<String, Long> ownedUntagged) {
   public static final long NO_SOURCE = 0;
   public static final WriteGuard NONE =
       new WriteGuard(OptionalLong.empty(), () -> false, Long.MAX_VALUE, NO_SOURCE, Set.of());
+
+  public WriteGuard(
+      OptionalLong fencingToken,
+      BooleanSupplier abandoned,
+      long after,
+      long source,
+      Set<Long> otherSources) {
+    this(fencingToken, abandoned, after, source, otherSources, (_, _) -> false);
+  }
 
   boolean mayTouch(long version, long itsSource) {
     return version <= after && !otherSources.contains(itsSource);

@@ -75,7 +75,13 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     request.permit().require();
     boolean watched = (last || bodyIsRead) && token.isEmpty();
     WriteGuard guard =
-        new WriteGuard(token, () -> watched && request.clientHasLeft(), after, source, others());
+        new WriteGuard(
+            token,
+            () -> watched && request.clientHasLeft(),
+            after,
+            source,
+            others(),
+            this::inRanges);
     return attempt.write(() -> store.write(changes, guard));
   }
 
@@ -87,6 +93,10 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   @Override
   public void close() {
     token.ifPresent(store::releaseFencingToken);
+  }
+
+  private boolean inRanges(String id, long version) {
+    return sources.sources().stream().anyMatch(it -> it.hasInRanges(id, version));
   }
 
   private Set<Long> others() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
@@ -128,6 +129,33 @@ class LoadGuardsTest {
     north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 1));
 
     assertThat(load(DEFAULT).messages().getFirst()).contains("was loaded before");
+  }
+
+  @Test
+  void aFileThatRelease040LoadedIsKnownPackedAndBesideAnother() throws Exception {
+    Path plain = write(1, _ -> "Ann,x");
+    correct("0");
+    north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 0));
+    try (var packed = new GZIPOutputStream(Files.newOutputStream(Path.of(plain + ".gz")))) {
+      Files.copy(plain, packed);
+    }
+    Files.delete(plain);
+    Files.writeString(folder.resolve("north.deletes"), "other\n");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("0", CORRECTED);
+  }
+
+  @Test
+  void aLoadUnderAnotherPrefixDoesNotMakeAFileNewer() throws Exception {
+    write(10, id -> "owner" + id + ",x");
+    assertThat(load(DEFAULT).error()).isNull();
+    correct("7");
+    var rows = new RowOptions(new IdRule(IdRule.DEFAULT.keys(), "b/"), List.of(), CellRules.NONE);
+    assertThat(load(new FileOptions(rows, DEFAULT.csv(), UTF_8, false)).error()).isNull();
+
+    assertThat(load(without("note")).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("7", CORRECTED);
   }
 
   @Test
