@@ -23,6 +23,12 @@ class KnownIssuesTest {
 
   @TempDir Path folder;
 
+  @ExpectedToFail(bug = 148)
+  @Test
+  void judgeAllEndsSoonOverAVeryThinLink() throws Exception {
+    run("stress_judge_all_over_a_thin_link_unseats_leaders");
+  }
+
   @ExpectedToFail(bug = 150)
   @Test
   void anAbsentOfficeHoldsUpNoPairOfOthers() throws Exception {

@@ -1,9 +1,14 @@
 package nearjoin.cluster.verdicts;
 
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import nearjoin.cluster.log.DisplacedVerdicts;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
@@ -23,22 +28,16 @@ record VerdictRescuer(VerdictStore store) {
     boolean agreed =
         log.read(state -> state.roster().clusterVersion() >= Release.SECOND_VERSION)
             && log.readConfirmed(_ -> true);
-    List<DisplacedVerdicts.Event> settled = new ArrayList<>();
-    VerdictView view = store.view();
+    Map<Subject.Key, List<DisplacedVerdicts.Event>> bySubject = new LinkedHashMap<>();
     for (DisplacedVerdicts.Event one : displaced) {
-      VerdictEvent event = VerdictEvent.decode(one.bytes());
-      VerdictHistory history = view.history(event.key());
-      if (!isLacking(event, one.refused(), history)) {
-        settled.add(one);
-      } else if (agreed) {
-        VerdictEvent saved =
-            hasErasedNote(event, history) ? event.withoutNote().withoutDigest() : event;
-        if (store.append(view, event.run(), List.of(saved)) == 0) {
-          break;
-        }
-        LOG.log(Level.WARNING, "A verdict that the other voters lacked is saved again.");
-        settled.add(one);
-        view = store.view();
+      bySubject
+          .computeIfAbsent(VerdictEvent.decode(one.bytes()).key(), _ -> new ArrayList<>())
+          .add(one);
+    }
+    List<DisplacedVerdicts.Event> settled = new ArrayList<>();
+    for (List<DisplacedVerdicts.Event> own : bySubject.values()) {
+      if (settle(own, agreed)) {
+        settled.addAll(own);
       }
     }
     log.read(
@@ -48,21 +47,57 @@ record VerdictRescuer(VerdictStore store) {
         });
   }
 
+  /** Takes one subject's events, oldest first, and says whether none is lacking any more. */
+  private boolean settle(List<DisplacedVerdicts.Event> own, boolean agreed)
+      throws InterruptedException {
+    Set<ByteBuffer> refusedBefore = new HashSet<>();
+    for (DisplacedVerdicts.Event one : own) {
+      VerdictEvent event = VerdictEvent.decode(one.bytes());
+      VerdictView view = store.view();
+      VerdictHistory history = view.history(event.key());
+      if (isLacking(event, one.refused(), refusedBefore, history)) {
+        VerdictEvent saved =
+            hasErasedNote(event, history) ? event.withoutNote().withoutDigest() : event;
+        if (!agreed || store.append(view, event.run(), List.of(saved)) == 0) {
+          return false;
+        }
+        LOG.log(Level.WARNING, "A verdict that the other voters lacked is saved again.");
+      }
+      if (one.refused()) {
+        refusedBefore.add(identity(event));
+      }
+    }
+    return true;
+  }
+
   /**
    * The newest word stands. Times have whole seconds, and an event that was refused in the same
-   * second as another lost a race with it.
+   * second as another lost a race with it, unless that was refused before it.
    */
-  private static boolean isLacking(VerdictEvent event, boolean refused, VerdictHistory history) {
-    byte[] bytes = event.withoutNote().withoutDigest().encode();
+  private boolean isLacking(
+      VerdictEvent event, boolean refused, Set<ByteBuffer> refusedBefore, VerdictHistory history) {
+    Predicate<VerdictEvent> wonARace =
+        known ->
+            refused
+                && known.doneAt().equals(event.doneAt())
+                && !refusedBefore.contains(identity(known));
     return history.events().stream()
         .map(VerdictHistory.Numbered::event)
         .noneMatch(
             known ->
-                Arrays.equals(known.withoutNote().withoutDigest().encode(), bytes)
+                (identity(known).equals(identity(event))
+                        && (noteOf(known).equals(noteOf(event)) || hasErasedNote(event, history)))
                     || (isAWord(known)
-                        && (refused
-                            ? !known.doneAt().isBefore(event.doneAt())
-                            : known.doneAt().isAfter(event.doneAt()))));
+                        && (known.doneAt().isAfter(event.doneAt()) || wonARace.test(known))));
+  }
+
+  private static String noteOf(VerdictEvent event) {
+    return event.verdict() == null ? "" : event.verdict().note();
+  }
+
+  /** Without what an erasure may have taken. */
+  private static ByteBuffer identity(VerdictEvent event) {
+    return ByteBuffer.wrap(event.withoutNote().withoutDigest().encode());
   }
 
   private static boolean isAWord(VerdictEvent event) {
