@@ -25,8 +25,8 @@ import nearjoin.results.segment.LiveSegment;
  * changes.
  *
  * <p>A record is listed as fixed only if no confirmation of it stands, under any rule, and it
- * matches nothing that it was ever confirmed with. It is listed as reopened only while it waits for
- * an auditor.
+ * matches nothing that it was ever confirmed with, under the rule of that confirmation. It is
+ * listed as reopened only while it waits for an auditor.
  */
 public final class FormerFindings implements LatestState.State {
   private static final OfOffice NONE =

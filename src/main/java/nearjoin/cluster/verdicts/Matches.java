@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
@@ -90,13 +91,23 @@ final class Matches {
             });
   }
 
-  /** One with which a record was confirmed. It starts from the end that has other offices. */
+  /**
+   * One with which a record was confirmed, if possible one that nobody has excepted since. It
+   * starts from the end that has other offices.
+   */
   Subject.Name confirmedWith(Subject.Name own) {
-    return (own.office().equals(names.getFirst().office()) ? names.reversed() : names)
-        .stream()
-            .filter(it -> !it.office().equals(own.office()) && !wasExcepted(own, it))
-            .findFirst()
-            .orElse(own);
+    List<Subject.Name> others =
+        own.office().equals(names.getFirst().office()) ? names.reversed() : names;
+    Supplier<Stream<Subject.Name>> confirmed =
+        () ->
+            others.stream()
+                .filter(it -> !it.office().equals(own.office()) && !wasExcepted(own, it));
+    return confirmed
+        .get()
+        .filter(it -> !wasExcepted(own, it, Long.MAX_VALUE))
+        .findFirst()
+        .or(() -> confirmed.get().findFirst())
+        .orElse(own);
   }
 
   private IntUnaryOperator partners(RunSubjects run, int[] present) {
@@ -123,11 +134,16 @@ final class Matches {
 
   /** Whether a pair had a verdict of its own against that of its cluster, until that lapsed. */
   private boolean wasExcepted(Subject.Name a, Subject.Name b) {
+    return wasExcepted(
+        a, b, word.lapse().map(VerdictHistory.Numbered::serial).orElse(Long.MAX_VALUE));
+  }
+
+  private boolean wasExcepted(Subject.Name a, Subject.Name b, long until) {
     if (dossier.size() == 2) {
       return false;
     }
     String rule = word.event().rule();
-    long until = word.lapse().map(VerdictHistory.Numbered::serial).orElse(Long.MAX_VALUE);
+
     boolean excepted = false;
     for (VerdictHistory.Numbered one :
         dossier.view().dossier(Subject.keyOf(rule, a, b), rule).under(rule, word.run()).events()) {

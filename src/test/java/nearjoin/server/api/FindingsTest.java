@@ -8,6 +8,7 @@ import java.util.List;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
@@ -131,6 +132,31 @@ class FindingsTest {
     cluster.nodes.completeRun("a");
     assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
         .containsExactly("p0", "p0");
+  }
+
+  @Test
+  void aFixedFindingDoesNotNameAPartnerThatWasClearedSince() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT verdicts?run=2&" + D1_D2, "{'finding':'distinct'}");
+    cluster.put("b", "d2", "deed", "Corrected");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed&office=b").findValuesAsText("other_id"))
+        .containsExactly("d3");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 302)
+  void aStricterThresholdFixesNoRecordWhoseOtherPartnerWasDeletedEarlier() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+    cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id")).containsExactly("d3");
   }
 
   @Test
