@@ -1,5 +1,6 @@
 package nearjoin.cli;
 
+import nearjoin.issues.ExpectedToFail;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,12 +46,36 @@ class SpoiltClusterTest extends StoredCluster {
     everyVoterShowsTheVerdicts();
   }
 
-  private void upgrade(String name) throws Exception {
+  @ExpectedToFail(bug = 381)
+  @Test
+  void verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice() throws Exception {
+    upgrade("wrong", VOTERS.size());
+
+    assertThat(get(VOTERS.getFirst(), "/v1/verdicts?run=15&" + pairOf("deed2"))).contains("On deed2");
+  }
+
+  @ExpectedToFail(bug = 382)
+  @Test
+  void aResultCanBeReadBeforeTheNextRun() throws Exception {
+    upgrade("wrong");
+
+    assertThat(get(VOTERS.getFirst(), "/v1/pairs").lines()).hasSize(1 + pairsWith(12));
+  }
+
+  private static String pairOf(String id) {
+    return "office_a=office-0000&id_a=%1$s&office_b=office-0001&id_b=%1$s".formatted(id);
+  }
+
+  private void upgrade(String name, int offices) throws Exception {
     unpack(Path.of("src/test/resources/spoilt", name + ".tar.xz"));
-    for (int office = 0; office < 4; office++) {
+    for (int office = 0; office < offices; office++) {
       start(config("office-000" + office));
     }
-    await("all nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+    await("the nodes are ready", () -> nodes.stream().allMatch(Node::isReady));
+  }
+
+  private void upgrade(String name) throws Exception {
+    upgrade(name, 4);
     await("the version has risen", () -> nodes.getFirst().control().status().clusterVersion() > 1);
   }
 
@@ -67,7 +92,7 @@ class SpoiltClusterTest extends StoredCluster {
     for (String voter : VOTERS) {
       int run = Json.MAPPER.readTree(get(voter, "/v1/runs/latest")).path("run").asInt();
       for (String id : List.of("deed1", "deed2", "deed3")) {
-        String pair = "office_a=office-0000&id_a=%1$s&office_b=office-0001&id_b=%1$s".formatted(id);
+        String pair = pairOf(id);
         await(
             voter + " shows the verdict on " + id,
             () ->
