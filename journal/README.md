@@ -6,6 +6,8 @@ day, often from a busy machine; the current ones are in [benchmarks](../docs/ben
 *The design* is the [starting design](starting-design.md). *The registry* is the land registry that nearjoin is meant for, and
 *the stand-in* its scaled-down copy: 50 million records in 1,000 offices, on one machine.
 
+[bugs/](bugs) has a file for each bug of 0.4.0 or later, and [what the fixes cost](what-the-fixes-cost.md) has their sum.
+
 ## The join
 
 | Entry | Decision |
