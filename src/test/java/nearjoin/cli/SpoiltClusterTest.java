@@ -1,12 +1,12 @@
 package nearjoin.cli;
 
-import nearjoin.issues.ExpectedToFail;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,7 +51,8 @@ class SpoiltClusterTest extends StoredCluster {
   void verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice() throws Exception {
     upgrade("wrong", VOTERS.size());
 
-    assertThat(get(VOTERS.getFirst(), "/v1/verdicts?run=15&" + pairOf("deed2"))).contains("On deed2");
+    assertThat(get(VOTERS.getFirst(), "/v1/verdicts?run=15&" + pairOf("deed2")))
+        .contains("On deed2");
   }
 
   @ExpectedToFail(bug = 382)
