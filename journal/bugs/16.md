@@ -14,4 +14,4 @@
 
 **Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. `known_L7_late_write_undoes_a_later_one` exits 0.
 
-Status: fixed
+Status: open. The reported case is fixed. It remains for API clients that send no fencing token, whose write arrives late over a cut link, through a proxy, or as the early lines of a bulk write without a length. `LateWriteTest` shows it. The commands, and clients with a token, are safe.

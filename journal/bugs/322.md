@@ -14,4 +14,4 @@
 
 **Test.** `LoadGuardsTest.aFileThatRelease040LoadedIsKnownPackedAndBesideAnother`, not run without the fix. `clients3_file_loaded_by_old_release_undoes_corrections` exits 0.
 
-Status: fixed
+Status: open. The reported case is fixed. It remains for a load by 0.4.0 that its one hash does not match: the file was packed then, has been sorted or saved again, was beside a file that has changed, or had other options. `LoadGuardsTest` shows it.

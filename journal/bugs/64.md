@@ -14,4 +14,4 @@
 
 **Test.** `SyncPostgresTest.tablesOfOneNameInOtherSchemasAreOtherSources` and `SyncSqliteTest.aFileMayNotHoldOneSourceTwice`. Both fail without the fix. `leads_two_users_tables_taken_for_one` exits 0.
 
-Status: fixed
+Status: open. The reported case is fixed. It remains for two machines that reach different databases by one URL, such as `localhost` or one SQLite path, with the same user, table and prefix. `SyncSqliteTest` shows it.

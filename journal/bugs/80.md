@@ -14,4 +14,4 @@
 
 **Test.** `SqliteDialectTest`. It was not run against the old code, which lacks the calls that it makes. `clients_sqlite_in_use_never_passes` exits 0.
 
-Status: fixed
+Status: open. The reported case is fixed. It remains for a user who does not own the file but may write to its folder. No test shows it, since it needs a second user.

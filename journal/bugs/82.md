@@ -14,4 +14,4 @@
 
 **Test.** `SyncPostgresTest.aRowOfInvalidTextIsNamedAndSkipped` and `SyncMariaDbTest.skipsARowWhoseTextIsNotUtf8`. Both fail without the fix. `clients_postgres_bad_text_stops_all_rows` and `reports_postgres_bad_text_stops_pass` exit 0.
 
-Status: fixed
+Status: open. The reported case is fixed. It remains for a character without a Unicode form in an `EUC` encoding. `SyncPostgresTest` shows it.

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,17 @@ class SyncPostgresTest extends SyncContract {
     assertThat(outcome.err())
         .contains("'2' is skipped. Its 'owner'", "'3' is skipped. Its 'heirs'");
     assertThat(office.records()).isEqualTo(Map.of("1", "{\"owner\":\"José\",\"heirs\":[\"Bo\"]}"));
+  }
+
+  @ExpectedToFail(bug = 82)
+  @Test
+  void aCharacterOfAnEucEncodingWithoutAUnicodeFormCostsOnlyItsRow() throws Exception {
+    useNewDatabase("euc", "EUC_JP");
+    execute(
+        "CREATE TABLE deeds (id int, owner text)",
+        "INSERT INTO deeds VALUES (1, 'Ada'), (2, E'\\xf5\\xa1')");
+    var _ = syncDeeds();
+    assertThat(office.records()).containsKey("1");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
@@ -139,6 +140,16 @@ class SyncSqliteTest extends SyncContract {
                 .formatted(file()));
     assertThat(atOffice("sync", "--office", "north", "--config", config).err())
         .contains("Sources 1 and 2");
+  }
+
+  @ExpectedToFail(bug = 64)
+  @Test
+  void anotherMachinesDatabaseAtTheSamePathIsAnotherSource() throws Exception {
+    syncDeeds().succeeded();
+    Files.delete(file());
+    execute("CREATE TABLE deeds (id text, owner text)", "INSERT INTO deeds VALUES ('7', 'Ada')");
+    var _ = syncDeeds();
+    assertThat(office.records()).containsKeys("007", "8");
   }
 
   @Test

@@ -22,6 +22,7 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +145,18 @@ class LoadGuardsTest {
 
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(office.records()).containsEntry("0", CORRECTED);
+  }
+
+  @ExpectedToFail(bug = 322)
+  @Test
+  void aFileThatRelease040LoadedIsKnownUnderOtherBytes() throws Exception {
+    Path file = write(1, _ -> "Ann,x");
+    north.put("0", "{\"owner\":\"Ann\",\"note\":\"x y\"}".getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 0));
+    Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
+
+    var _ = load(DEFAULT);
+    assertThat(office.records().get("0")).contains("x y");
   }
 
   @Test

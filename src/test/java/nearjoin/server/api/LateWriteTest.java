@@ -21,6 +21,7 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Target;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,19 @@ class LateWriteTest {
       socket.getInputStream().transferTo(OutputStream.nullOutputStream());
     }
     assertThat(north.records()).containsKey("0");
+  }
+
+  /** As through a proxy, which keeps its connection to the node after the client has given up. */
+  @ExpectedToFail(bug = 16)
+  @Test
+  void aLateWriteWithoutATokenOnAnOpenConnectionUndoesNothing() throws Exception {
+    try (Socket proxy = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+      byte[] givenUp = put("{}", "close");
+      office.put("7", bytes("{\"text\":\"corrected\"}"));
+      proxy.getOutputStream().write(givenUp);
+      proxy.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(north.records()).containsEntry("7", "{\"text\":\"corrected\"}");
   }
 
   @Test
