@@ -12,4 +12,4 @@ Test: `FindingsTest.aFixedFindingDoesNotNameAPartnerThatWasClearedSince`. It was
 
 Script: exit 0 on the fix.
 
-Status: open, in part. If every pair of the record is marked distinct after the lapse, it is still listed as fixed, with one of them. Leaving it out needs the index of former findings to follow the verdicts on a lapsed cluster's pairs. No test shows that remainder.
+Status: open, in part. If every pair of the record is marked distinct after the lapse, it is still listed as fixed, with one of them. Leaving it out needs the index of former findings to follow the verdicts on a lapsed cluster's pairs. `FindingsTest.aRecordWhosePairsWereAllClearedAfterTheLapseIsNotFixed` shows that, and is expected to fail.

@@ -6,10 +6,12 @@ import static nearjoin.history.Violation.Kind.WRONG_VERDICT;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.history.VerdictRecord.Read;
@@ -57,7 +59,7 @@ final class VerdictChecker {
         || (!mayBeErased && legible.size() < notes.size())) {
       report(LOST_VERDICT, read, "after " + read.knownBefore() + " were known");
     } else if (Set.copyOf(legible).size() < legible.size()
-        || !legible.stream().allMatch(it -> belongsTo(it, read.pair()))) {
+        || !legible.stream().allMatch(it -> wasSent(it, read.pair()))) {
       report(WRONG_VERDICT, read, "which is not what was sent");
     } else if (!legible.isEmpty() && read.pair().hasAnyOf(read.erased().surely())) {
       report(NOT_ERASED, read, "after the erasure");
@@ -101,7 +103,7 @@ final class VerdictChecker {
   private boolean needsNoOffice(String note, Read read) {
     return judgedIn(note).equals(records(read))
         && verdicts.writes.get(note).run() <= read.run()
-        && verdicts.writes.keySet().stream().noneMatch(it -> mayBeNewer(it, note, read.pair()));
+        && verdicts.sentBy(read).stream().noneMatch(it -> mayBeNewer(it, note, read.pair()));
   }
 
   private static boolean startsWith(List<String> notes, List<String> start, boolean mayBeErased) {
@@ -123,16 +125,34 @@ final class VerdictChecker {
   }
 
   /**
-   * As docs/rules.md has it: the pair's rule has taken the place of the verdict's, or given way to
-   * it.
+   * As docs/rules.md has it: the pair's rule took the place of the verdict's later, or had given
+   * way to it.
    */
   private boolean wasHandedOver(VerdictRecord.Write write, Pair pair) {
     String own = write.pair().rule();
     return write.pair().under(pair.rule()).equals(pair)
         && !hasRule(write.run(), pair.rule())
-        && history.completeRuns().stream()
-            .map(RunFacts::run)
-            .anyMatch(run -> hasRule(run, pair.rule()) && !hasRule(run, own));
+        && (successors(own, run -> run > write.run()).contains(pair.rule())
+            || successors(pair.rule(), run -> run <= write.run()).contains(own));
+  }
+
+  /** The rules that some complete runs brought in as they dropped this one, or one of those. */
+  private Set<String> successors(String rule, LongPredicate among) {
+    List<Long> runs =
+        history.completeRuns().stream().map(RunFacts::run).distinct().sorted().toList();
+    Set<String> line = new HashSet<>(Set.of(rule));
+    for (int at = 1; at < runs.size(); at++) {
+      long before = runs.get(at - 1);
+      long run = runs.get(at);
+      if (among.test(run)
+          && line.stream().anyMatch(it -> hasRule(before, it) && !hasRule(run, it))) {
+        history.requests.get(run).rules().stream()
+            .map(it -> it.name())
+            .filter(it -> !hasRule(before, it))
+            .forEach(line::add);
+      }
+    }
+    return line;
   }
 
   private boolean hasRule(long run, String name) {

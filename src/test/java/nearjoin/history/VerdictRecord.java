@@ -2,6 +2,7 @@ package nearjoin.history;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,8 @@ final class VerdictRecord {
   /** For each note, those that had been acknowledged when it was sent: so many of the first. */
   private final Map<String, Integer> acknowledgedBefore = new HashMap<>();
 
+  private final List<String> sent = new ArrayList<>();
+  private final IdentityHashMap<Read, Integer> sentByTheEndOf = new IdentityHashMap<>();
   private final List<Write> unread = new ArrayList<>();
 
   synchronized List<Pair> judged() {
@@ -54,6 +57,11 @@ final class VerdictRecord {
     return known.getOrDefault(pair, List.of());
   }
 
+  /** The notes that had been sent when a read ended. */
+  synchronized List<String> sentBy(Read read) {
+    return List.copyOf(sent.subList(0, sentByTheEndOf.get(read)));
+  }
+
   synchronized boolean wasKnownBefore(String note, String later) {
     return acknowledged.subList(0, acknowledgedBefore.get(later)).stream()
         .anyMatch(it -> it.getLast().equals(note));
@@ -63,6 +71,7 @@ final class VerdictRecord {
   synchronized String sending(Pair pair, long run, String quote) {
     String note = "note " + writes.size() + " " + quote + ".";
     writes.put(note, new Write(pair, run));
+    sent.add(note);
     unread.add(writes.get(note));
     acknowledgedBefore.put(note, acknowledged.size());
     known.putIfAbsent(pair, List.of());
@@ -78,6 +87,7 @@ final class VerdictRecord {
 
   synchronized void read(Read read) {
     reads.add(read);
+    sentByTheEndOf.put(read, sent.size());
     learn(read.pair(), read.standing().notes());
   }
 

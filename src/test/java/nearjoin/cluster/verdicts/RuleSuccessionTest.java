@@ -14,6 +14,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.common.disk.Disk;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,12 @@ class RuleSuccessionTest {
     assertThat(rules.scopeOf("b", 3).others()).containsOnlyKeys("b2", "c");
     assertThat(rules.scopeOf("a3", 4).others()).containsOnlyKeys("a", "a2");
     assertThat(rules.scopeOf("c", 4).others()).containsOnlyKeys("b", "b2");
+  }
+
+  @Test
+  @ExpectedToFail(bug = 301)
+  void twoRulesThatAreRenamedAndEditedAtOnceDoNotMixTheirWords() {
+    assertThat(after("a b", "c d").scopeOf("c", 2).others()).hasSizeLessThan(2);
   }
 
   @Test

@@ -160,6 +160,46 @@ class FindingsTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 303)
+  void aRecordWhosePairsWereAllClearedAfterTheLapseIsNotFixed() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
+    cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");
+    cluster.nodes.completeRun("a");
+    for (String pair : List.of(D1_D2, D1_D3)) {
+      cluster.call(cluster.secret, "PUT verdicts?run=2&" + pair, "{'finding':'distinct'}");
+    }
+    cluster.delete("a", "d1");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(bug = 45)
+  void aDeletionInTheNightOfAStricterThresholdIsAFix() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
+    cluster.delete("c", "d3");
+    cluster.runUnder("[{'name':'strict','threshold':'0.9'}]");
+
+    assertThat(cluster.get("findings?state=fixed").path("items")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(bug = 129)
+  void anErasureCorrectsTheGonePairsOfTheOldestKeptRun() throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+    cluster.nodes.completeRun("a");
+    var _ = cluster.nodes.control("a").eraser().erase("a", "d1", "root");
+
+    assertThat(cluster.get("summary?run=2").path("gone_pairs").asInt()).isOne();
+  }
+
+  @Test
   void aClusterThatOnlyLostARecordCountsAsChangedForOneNight() throws Exception {
     cluster.put("b", "d2", "deed", "Corrected");
     cluster.nodes.completeRun("a");
