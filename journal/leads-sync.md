@@ -2,7 +2,7 @@
 
 | Lead | Outcome |
 |---|---|
-| `SourceEndpoints.loaded` accepts any sequence | [A bug](bugs/320.md) |
+| `SourceEndpoints.loaded` accepts any sequence | [A bug](bugs/223.md) |
 | Users under `--row-security` share a source's name | The cause of [64](bugs/64.md), and mended with it |
 | A batch of `load` or `sync` lands late | The cause of [16](bugs/16.md): every batch takes a fencing token |
 | A passing fault of the database exits 2 | [A bug](bugs/204.md) |

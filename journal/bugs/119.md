@@ -14,4 +14,4 @@ Test: `VerdictKeepingTest.anErasureReachesTheNoteOnALargeClusterThatNoKeptRunHas
 
 Script: exit 0 on the fix.
 
-Status: fixed
+Status: fixed as it was shown. The README's known issues have what remains.

@@ -12,4 +12,4 @@ Cost: that wait. A former lone voter that loses both disks, and can reach no mem
 
 Test: `LostVotersTest.aFormerLoneVoterOnANewDiskFoundsNoSecondLog`. Script: exits 0.
 
-Status: fixed
+Status: fixed as it was shown. The README's known issues have what remains.

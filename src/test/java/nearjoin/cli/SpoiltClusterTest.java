@@ -46,7 +46,7 @@ class SpoiltClusterTest extends StoredCluster {
     everyVoterShowsTheVerdicts();
   }
 
-  @ExpectedToFail(bug = 381)
+  @ExpectedToFail(bug = 237)
   @Test
   void verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice() throws Exception {
     upgrade("wrong", VOTERS.size());
@@ -55,7 +55,7 @@ class SpoiltClusterTest extends StoredCluster {
         .contains("On deed2");
   }
 
-  @ExpectedToFail(bug = 382)
+  @ExpectedToFail(bug = 238)
   @Test
   void aResultCanBeReadBeforeTheNextRun() throws Exception {
     upgrade("wrong");

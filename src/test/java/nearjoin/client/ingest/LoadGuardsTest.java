@@ -147,7 +147,7 @@ class LoadGuardsTest {
     assertThat(office.records()).containsEntry("0", CORRECTED);
   }
 
-  @ExpectedToFail(bug = 322)
+  @ExpectedToFail(bug = 225)
   @Test
   void aFileThatRelease040LoadedIsKnownUnderOtherBytes() throws Exception {
     Path file = write(1, _ -> "Ann,x");

@@ -51,7 +51,7 @@ class RuleSuccessionTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 301)
+  @ExpectedToFail(bug = 218)
   void twoRulesThatAreRenamedAndEditedAtOnceDoNotMixTheirWords() {
     assertThat(after("a b", "c d").scopeOf("c", 2).others()).hasSizeLessThan(2);
   }

@@ -148,7 +148,7 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 302)
+  @ExpectedToFail(bug = 219)
   void aStricterThresholdFixesNoRecordWhoseOtherPartnerWasDeletedEarlier() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
@@ -160,7 +160,7 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 303)
+  @ExpectedToFail(bug = 220)
   void aRecordWhosePairsWereAllClearedAfterTheLapseIsNotFixed() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
     cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");

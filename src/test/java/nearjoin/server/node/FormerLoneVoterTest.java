@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FormerLoneVoterTest {
   @Test
-  @ExpectedToFail(bug = 344)
+  @ExpectedToFail(bug = 231)
   void theRoleGoesBackToAnOfficeWhoseLogIsFromBeforeTheLoss(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       for (int i = 0; i < 60; i++) {

@@ -1,4 +1,4 @@
-# 342. The credentials can outgrow the message that carries them
+# 229. The credentials can outgrow the message that carries them
 
 **Found by** reading the code, from a lead.
 

@@ -1,4 +1,4 @@
-# 381. Verdicts that the upgrade's replay refuses are hidden, and lost if voters go back
+# 237. Verdicts that the upgrade's replay refuses are hidden, and lost if voters go back
 
 **Found by** the tester of the run log's fixes.
 

@@ -1,4 +1,4 @@
-# 382. After the upgrade of a spoilt cluster, no result can be read until the next run
+# 238. After the upgrade of a spoilt cluster, no result can be read until the next run
 
 **Found by** the tester of the run log's fixes.
 

@@ -1,4 +1,4 @@
-# 360. A new voter set an ended run's files aside, which kept erasures incomplete
+# 233. A new voter set an ended run's files aside, which kept erasures incomplete
 
 Found by: a lead of the testers, reproduced in a unit test only.
 

@@ -1,4 +1,4 @@
-# 350. An erasure restarted the 30 days after which dead versions go
+# 232. An erasure restarted the 30 days after which dead versions go
 
 - **Found by:** a lead from reading the code.
 - **How it showed:** Not seen on real processes. By the code, dead versions could stay for good in a quiet office.

@@ -1,4 +1,4 @@
-# 341. `authority renew` overwrites an HTTPS key from the office's own provider
+# 228. `authority renew` overwrites an HTTPS key from the office's own provider
 
 **Found by** reading the code, from a lead.
 

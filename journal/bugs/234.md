@@ -1,4 +1,4 @@
-# 370. With many offices and kept runs, `erase` can never finish
+# 234. With many offices and kept runs, `erase` can never finish
 
 Found by: a lead of the first testers, confirmed in a test.
 

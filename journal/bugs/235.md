@@ -1,4 +1,4 @@
-# 371. Under the posting protocol, ordinary restarts of an owner fail a run
+# 235. Under the posting protocol, ordinary restarts of an owner fail a run
 
 Found by: a simulation of verdicts, under load.
 

@@ -1,4 +1,4 @@
-# 344. An only voter's role cannot go back to an office with a run log from before a restore
+# 231. An only voter's role cannot go back to an office with a run log from before a restore
 
 **Found by** the tester of the operator's fixes.
 

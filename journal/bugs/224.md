@@ -1,4 +1,4 @@
-# 321. The first pass after an upgrade deletes records that were loaded since
+# 224. The first pass after an upgrade deletes records that were loaded since
 
 **Found by** the tester of the fixes to the clients.
 

@@ -1,4 +1,4 @@
-# 323. The note of a file's bytes ignores the ids that they gave
+# 226. The note of a file's bytes ignores the ids that they gave
 
 **Found by** the tester of the fixes to the clients.
 

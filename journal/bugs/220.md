@@ -1,4 +1,4 @@
-# 303. A fixed finding names a partner that was since marked distinct
+# 220. A fixed finding names a partner that was since marked distinct
 
 Found by: the tester of the fixes to verdicts.
 

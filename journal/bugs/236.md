@@ -1,4 +1,4 @@
-# 380. The upgrade of a spoilt cluster undoes a verdict's quick correction
+# 236. The upgrade of a spoilt cluster undoes a verdict's quick correction
 
 **Found by** the tester of the run log's fixes.
 

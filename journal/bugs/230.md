@@ -1,4 +1,4 @@
-# 343. `voter restore --adopt` revokes the new authority's keys
+# 230. `voter restore --adopt` revokes the new authority's keys
 
 **Found by** the tester of the operator's fixes. The fixes of [122](122.md) and [165](165.md) together made it, and no release had it.
 

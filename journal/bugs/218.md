@@ -1,4 +1,4 @@
-# 301. Renaming two rules in one run mixes their verdicts
+# 218. Renaming two rules in one run mixes their verdicts
 
 Found by: the tester of the fixes to verdicts.
 
@@ -14,4 +14,4 @@ Test: `RuleSuccessionTest.twoRulesThatAreRenamedAtOnceKeepTheirOwnWords`. It was
 
 Script: exit 0 on the fix.
 
-Status: fixed
+Status: fixed as it was shown. The README's known issues have what remains.

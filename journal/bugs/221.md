@@ -1,4 +1,4 @@
-# 310. An auditor is shown a new record that has the id of a paired one
+# 221. An auditor is shown a new record that has the id of a paired one
 
 **Found by** following a lead on `ComparedRecord.fetch`.
 

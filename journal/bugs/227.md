@@ -1,4 +1,4 @@
-# 340. `office join` takes an API of plain HTTP off loopback
+# 227. `office join` takes an API of plain HTTP off loopback
 
 **Found by** reading the code, from a lead.
 

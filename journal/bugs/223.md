@@ -1,4 +1,4 @@
-# 320. An office notes a load up to a write that it lacks
+# 223. An office notes a load up to a write that it lacks
 
 **Found by** reading the code, from a lead.
 

@@ -1,4 +1,4 @@
-# 322. A file that 0.4.0 loaded undoes corrections if it is packed, or beside another
+# 225. A file that 0.4.0 loaded undoes corrections if it is packed, or beside another
 
 **Found by** the tester of the fixes to the clients.
 

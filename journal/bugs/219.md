@@ -1,4 +1,4 @@
-# 302. A stricter threshold makes a record fixed, if another of its partners was deleted earlier
+# 219. A stricter threshold makes a record fixed, if another of its partners was deleted earlier
 
 Found by: the tester of the fixes to verdicts.
 

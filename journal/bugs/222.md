@@ -1,4 +1,4 @@
-# 311. A download link is spent although the node was too busy to serve it
+# 222. A download link is spent although the node was too busy to serve it
 
 **Found by** following a lead on `Downloads.take`.
 

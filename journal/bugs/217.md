@@ -1,4 +1,4 @@
-# 300. An interim result shows an auditor an unpaired record under a reused id
+# 217. An interim result shows an auditor an unpaired record under a reused id
 
 Found by: a lead from reading `ComparedRecord`, and then a test.
 
