@@ -242,6 +242,24 @@ class EnrolmentTest {
     assertThat(admin("credential", "revoke", "eve").err()).contains("no longer has eve");
     assertRefused(ofEve, "eve was revoked");
 
+    Path file = folder.resolve("north/credentials.json");
+    Credential ops = new Credential("ops", Role.ADMIN, null);
+    Path leaked = save(CredentialFile.add(file, ops));
+    Path ofOps =
+        save(
+            Cli.run(
+                    "office",
+                    "invite",
+                    "chur",
+                    "--url=" + api(0),
+                    "--credential-file=" + leaked,
+                    "--ca=" + authority.httpsRoot())
+                .succeeded()
+                .out());
+    CredentialFile.revoke(file, "ops");
+    var _ = CredentialFile.add(file, ops);
+    assertRefused(ofOps, "ops was revoked");
+
     Path beforeRetirement = invite("chur", 6);
     admin("office", "retire", "chur").succeeded();
     assertRefused(beforeRetirement, "chur was retired");

@@ -74,8 +74,8 @@ public final class CredentialFile implements Credentials {
   }
 
   @Override
-  public List<Credential> holders() throws IOException {
-    return current().stream().map(HashedCredential::credential).toList();
+  public List<HashedCredential> all() throws IOException {
+    return current();
   }
 
   /** Why the file's credentials do not work, if they do not. */

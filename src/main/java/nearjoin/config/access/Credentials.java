@@ -25,7 +25,11 @@ public interface Credentials {
   Optional<Credential> knownHolderOf(String secret) throws IOException;
 
   /** All that are known here just now. */
-  List<Credential> holders() throws IOException;
+  List<HashedCredential> all() throws IOException;
+
+  default List<Credential> holders() throws IOException {
+    return all().stream().map(HashedCredential::credential).toList();
+  }
 
   /**
    * Asks {@code second} only about secrets that {@code first} does not know. A file that cannot be
@@ -60,11 +64,8 @@ public interface Credentials {
     }
 
     @Override
-    public List<Credential> holders() throws IOException {
-      return Stream.concat(
-              first.readable().stream().map(HashedCredential::credential),
-              second.holders().stream())
-          .toList();
+    public List<HashedCredential> all() throws IOException {
+      return Stream.concat(first.readable().stream(), second.all().stream()).toList();
     }
 
     private Optional<Credential> inFile(String secret) {

@@ -34,12 +34,14 @@ record Invitation(
    *
    * @param member null if the office was none
    * @param inviter null if only another node's file has that credential
+   * @param inviterHash of its secret, since another may be given the same name and role
    */
   record Basis(
       @Nullable Member member,
       @Nullable Long retiredAtMillis,
       Set<String> revoked,
-      @Nullable Credential inviter) {}
+      @Nullable Credential inviter,
+      @Nullable String inviterHash) {}
 
   /**
    * Kept so that an office whose answer was lost gets the same certificates again.

@@ -13,6 +13,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Revocations;
 import nearjoin.server.node.Node;
@@ -30,13 +31,19 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
             .or(
                 () ->
                     holders().stream()
+                        .map(HashedCredential::credential)
                         .filter(holder -> holder.name().equals(asked.by()))
                         .findFirst());
     return new Invitation.Basis(
         roster().members().get(office),
         node.control().retiredAtMillis(office).orElse(null),
         roster().revoked(),
-        inviter.orElse(null));
+        inviter.orElse(null),
+        holders().stream()
+            .filter(it -> inviter.equals(Optional.of(it.credential())))
+            .map(HashedCredential::sha256)
+            .findFirst()
+            .orElse(null));
   }
 
   void requireOpen(String office, Invitation invitation) throws InterruptedException {
@@ -84,7 +91,7 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
     } else if (roster().revoked().stream()
         .anyMatch(entry -> !then.revoked().contains(entry) && concerns(entry, office))) {
       return Optional.of("A certificate of " + office + " was revoked");
-    } else if (then.inviter() != null && !stillHolds(then.inviter())) {
+    } else if (then.inviter() != null && !stillHolds(then.inviter(), then.inviterHash())) {
       return Optional.of("The credential " + invitation.by() + " was revoked or expired");
     }
     return Optional.empty();
@@ -95,8 +102,11 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
         || authority.officeOf(revoked).equals(Optional.of(office));
   }
 
-  private boolean stillHolds(Credential inviter) {
-    return holders().contains(inviter) && inviter.expiry().filter(Instant.now()::isAfter).isEmpty();
+  private boolean stillHolds(Credential inviter, @Nullable String hash) {
+    return holders().stream()
+            .anyMatch(
+                it -> it.credential().equals(inviter) && (hash == null || hash.equals(it.sha256())))
+        && inviter.expiry().filter(Instant.now()::isAfter).isEmpty();
   }
 
   private static boolean isAt(Member member, @Nullable Member place) {
@@ -105,9 +115,9 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
         && member.api().equals(place.api());
   }
 
-  private List<Credential> holders() {
+  private List<HashedCredential> holders() {
     try {
-      return credentials.holders();
+      return credentials.all();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

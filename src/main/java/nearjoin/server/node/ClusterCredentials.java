@@ -71,8 +71,8 @@ public final class ClusterCredentials implements Credentials {
   }
 
   @Override
-  public List<Credential> holders() {
-    return copy.current().stream().map(HashedCredential::credential).toList();
+  public List<HashedCredential> all() {
+    return copy.current();
   }
 
   /** Confirmed with a quorum. */

@@ -21,6 +21,7 @@ import java.util.Optional;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Credentials;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -104,8 +105,10 @@ class PermitTest {
           }
 
           @Override
-          public List<Credential> holders() {
-            return ada.stream().toList();
+          public List<HashedCredential> all() {
+            return ada.stream()
+                .map(it -> new HashedCredential(it, HashedCredential.hash("secret")))
+                .toList();
           }
         };
     Router router = new Router();
