@@ -24,6 +24,7 @@ public final class ClientCall {
   private final @Nullable Long key;
   private final long attempt;
   private BooleanSupplier clientHasLeft;
+  private volatile boolean finishing;
 
   /** Nobody waits for this attempt. It has a type of its own, so that no retry loop repeats it. */
   public static final class GivenUp extends RuntimeException {
@@ -76,7 +77,7 @@ public final class ClientCall {
 
   /** The entry as it is to be sent now. Throws {@link GivenUp}. */
   public Entry guard(Entry entry, RunLog log) {
-    if (entry instanceof Entry.Barrier || entry instanceof Entry.NoteRetry) {
+    if (entry instanceof Entry.Barrier || entry instanceof Entry.NoteRetry || finishing) {
       return entry;
     }
     long changesSeen = log.read(state -> state.calls().changesLike(entry));
@@ -98,9 +99,10 @@ public final class ClientCall {
     clientHasLeft = () -> left;
   }
 
-  /** For work that has begun, and is better finished even if its client leaves. */
+  /** For work that has begun, and is better finished even if its client leaves or asks again. */
   public synchronized void finishWithoutClient() {
     clientHasLeft = () -> false;
+    finishing = true;
   }
 
   private void requireWanted(RunLog log) {

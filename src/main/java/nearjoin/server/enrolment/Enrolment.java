@@ -49,7 +49,9 @@ public final class Enrolment {
             joining,
             lifetime.toSeconds(),
             by.name(),
-            node.credentials().all().stream().anyMatch(it -> it.credential().equals(by)) ? by : null),
+            node.credentials().all().stream().anyMatch(it -> it.credential().equals(by))
+                ? by
+                : null),
         config.timeouts());
   }
 

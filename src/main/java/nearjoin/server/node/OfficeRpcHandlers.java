@@ -93,6 +93,10 @@ final class OfficeRpcHandlers {
 
   /** The news may be that this office has joined or retired, or that its loss was accepted. */
   private Nothing adopt(Roster offered) throws InterruptedException {
+    if (offered.version() > roster.get().version() + 1) {
+      // It may have missed its own retirement, and with it revocations that went only to members.
+      credentials.compare(null);
+    }
     gate.noteDismissed(!offered.hasMember(office));
     roster.adopt(offered);
     // A joining voter's first check-in waits for the caller to add it, so it stays in the

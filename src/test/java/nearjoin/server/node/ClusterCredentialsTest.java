@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import nearjoin.cluster.log.Member;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.access.Credential;
@@ -97,6 +98,20 @@ class ClusterCredentialsTest {
     }
 
     await("b has caught up", () -> at("b").knownHolderOf(secret).isEmpty());
+  }
+
+  @Test
+  void anOfficeThatMissedItsRetirementChecksWhenItJoinsAgain() throws Exception {
+    await("b is told", () -> add(secret).isEmpty());
+    Member member = cluster.control("a").members().get(1);
+    cluster.isolate("b");
+    cluster.control("a").retire("b");
+    at("a").revoke("feed");
+    cluster.network.heal();
+
+    cluster.control("a").putMember(member);
+
+    assertThat(persistently(() -> at("b").holderOf(secret))).isEmpty();
   }
 
   @Test
