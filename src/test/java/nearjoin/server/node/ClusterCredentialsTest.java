@@ -17,6 +17,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,20 @@ class ClusterCredentialsTest {
     cluster.control("a").putMember(member);
 
     assertThat(persistently(() -> at("b").holderOf(secret))).isEmpty();
+  }
+
+  @ExpectedToFail(bug = 244)
+  @Test
+  void theVotersGoOnTellingAnOfficeAfterARestart() throws Exception {
+    add(secret);
+    missRevocation();
+    cluster.stop("a");
+    cluster.up();
+    cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
+
+    Thread.sleep(TestCluster.TIMING.patience().multipliedBy(5));
+
+    assertThat(at("b").knownHolderOf(secret)).isEmpty();
   }
 
   @Test
