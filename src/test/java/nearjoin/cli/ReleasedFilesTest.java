@@ -15,6 +15,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.FolderStamp;
 import nearjoin.common.json.Json;
 import nearjoin.config.NodeConfig;
+import nearjoin.faults.Folders;
 import nearjoin.net.pki.Authority;
 import nearjoin.results.Blocks;
 import nearjoin.server.node.Node;
@@ -91,10 +92,10 @@ class ReleasedFilesTest extends StoredCluster {
     Path log = voter.data().resolve("run-log");
     assertThat(new FolderStamp(Disk.REAL, log).read().orElseThrow().cluster())
         .isEqualTo(voter.stamp().cluster());
-    try (Stream<Path> files = Files.find(log, 3, (file, _) -> file.endsWith("raft-meta"))) {
-      // An epoch is a time in milliseconds, in the term's high bits.
-      assertThat(files.findAny().orElseThrow()).content().containsPattern("term=[0-9]{19}");
-    }
+    // An epoch is a time in milliseconds, in the term's high bits.
+    assertThat(Folders.named(log, "raft-meta").getFirst())
+        .content()
+        .containsPattern("term=[0-9]{19}");
   }
 
   private void itAnswersAsTheReleaseDid() throws Exception {

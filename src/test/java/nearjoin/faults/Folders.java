@@ -103,8 +103,15 @@ public final class Folders {
     }
   }
 
-  /** Sorted, so parents come first. */
-  private static List<Path> walk(Path folder) throws IOException {
+  /** The files and folders whose names start so. */
+  public static List<Path> named(Path folder, String prefix) throws IOException {
+    return walk(folder).stream()
+        .filter(path -> path.getFileName().toString().startsWith(prefix))
+        .toList();
+  }
+
+  /** Sorted, so parents come first. Unlike {@link Files#walk}, it lets a node delete files. */
+  public static List<Path> walk(Path folder) throws IOException {
     List<Path> paths = new ArrayList<>();
     Files.walkFileTree(
         folder,

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Protocol;
@@ -125,17 +124,19 @@ class StoriesTest {
     VOTERS.forEach(each -> rig.restart(each, () -> {}));
     rig.night(20, 0).requireComplete();
     rig.clients.readFromEveryVoter();
-    try (Stream<Path> files = Files.walk(cluster.dataFolder(voter))) {
-      Path first = files.filter(file -> file.toString().contains("log_0-")).findAny().orElseThrow();
-      cluster.crash(voter);
-      cluster.awaitExit(voter);
-      if (withTheirFile) {
-        Files.delete(first);
-      } else {
-        Files.write(first, Arrays.copyOf(Files.readAllBytes(first), INTO_THE_FIRST_ENTRY));
-      }
-      cluster.start(voter);
+    Path first =
+        Folders.walk(cluster.dataFolder(voter)).stream()
+            .filter(file -> file.toString().contains("log_0-"))
+            .findAny()
+            .orElseThrow();
+    cluster.crash(voter);
+    cluster.awaitExit(voter);
+    if (withTheirFile) {
+      Files.delete(first);
+    } else {
+      Files.write(first, Arrays.copyOf(Files.readAllBytes(first), INTO_THE_FIRST_ENTRY));
     }
+    cluster.start(voter);
   }
 
   @Test

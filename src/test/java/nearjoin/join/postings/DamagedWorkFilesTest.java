@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.Backoff;
@@ -159,8 +158,8 @@ class DamagedWorkFilesTest extends OneJoin {
   /** In place, as a failing disk would, so that mappings of the files see it. */
   private static void flipBits(Path work, String name, int flips) {
     Random random = new Random(flips);
-    try (Stream<Path> files = Files.walk(work)) {
-      for (Path file : files.filter(it -> it.getFileName().toString().startsWith(name)).toList()) {
+    try {
+      for (Path file : Folders.named(work, name)) {
         try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
           for (int flip = 0; flip < flips; flip++) {
             long offset = random.nextLong(open.length());

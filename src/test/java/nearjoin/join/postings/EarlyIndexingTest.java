@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import nearjoin.faults.Folders;
 import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Tuning;
 import nearjoin.join.postings.order.Layout;
@@ -99,8 +99,8 @@ class EarlyIndexingTest {
 
   /** One present office's indexes, with the time at which each was finished. */
   private List<String> indexes() {
-    try (Stream<Path> files = Files.walk(Files.createDirectories(rig.work("o2")))) {
-      return files
+    try {
+      return Folders.walk(Files.createDirectories(rig.work("o2"))).stream()
           .filter(file -> file.endsWith("index/manifest"))
           .map(file -> file + " " + file.toFile().lastModified())
           .sorted()

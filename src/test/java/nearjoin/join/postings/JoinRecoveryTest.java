@@ -16,9 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import nearjoin.faults.Folders;
 import nearjoin.join.Join;
 import nearjoin.join.RunInput;
 import nearjoin.join.postings.messages.Generation;
@@ -240,11 +240,9 @@ class JoinRecoveryTest {
 
   private Map<String, Path> shardStates(long run) throws IOException {
     String generation = "generation-" + Generation.of(run, 0, Generation.NONE).number();
-    try (Stream<Path> files = Files.walk(folder)) {
-      return files
-          .filter(file -> file.toString().contains(generation + "/shard-"))
-          .collect(toMap(file -> file.getFileName().toString().split("-", -1)[1], file -> file));
-    }
+    return Folders.walk(folder).stream()
+        .filter(file -> file.toString().contains(generation + "/shard-"))
+        .collect(toMap(file -> file.getFileName().toString().split("-", -1)[1], file -> file));
   }
 
   private void runExactly(JoinRig.Leader leader) throws InterruptedException {

@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.logging.Handler;
-import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
+import nearjoin.faults.Folders;
 import nearjoin.join.Join;
 import nearjoin.join.RunControl;
 import nearjoin.join.RunInput;
@@ -90,8 +90,8 @@ final class JoinRig implements AutoCloseable {
 
   /** The office restarts without the working files whose names start so. */
   void loseFiles(String office, String prefix) {
-    try (Stream<Path> files = Files.walk(Files.createDirectories(work(office)))) {
-      for (Path file : files.filter(f -> f.getFileName().toString().startsWith(prefix)).toList()) {
+    try {
+      for (Path file : Folders.named(work(office), prefix)) {
         Files.delete(file);
       }
     } catch (IOException e) {

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.faults.Folders;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Helps tests that harm run logs. The voters a, b and c hold no records; d and e do. */
@@ -54,13 +55,7 @@ abstract class VoterCluster {
 
   /** The first of a log's files whose name begins so. */
   static Path logFile(TestCluster cluster, String voter, String prefix) throws IOException {
-    try (Stream<Path> files = Files.walk(log(cluster, voter))) {
-      return files
-          .filter(file -> file.getFileName().toString().startsWith(prefix))
-          .sorted()
-          .findFirst()
-          .orElseThrow();
-    }
+    return Folders.named(log(cluster, voter), prefix).getFirst();
   }
 
   /** The names of the logs that a voter has set aside. */

@@ -18,13 +18,13 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Timing;
+import nearjoin.faults.Folders;
 import nearjoin.join.Join;
 import nearjoin.net.transport.Transport;
 import nearjoin.results.ListedPairs;
@@ -229,10 +229,12 @@ class VoterFaultsTest {
       byte[] damaged = intact.clone();
       damaged[damaged.length / 2] ^= 1;
       Files.write(file, damaged);
-      try (Stream<Path> files = Files.walk(cluster.folder("a"))) {
-        Path snapshots = files.filter(one -> one.endsWith("sm")).findAny().orElseThrow();
-        Files.writeString(snapshots.resolve("snapshot.1_1"), "?");
-      }
+      Path snapshots =
+          Folders.walk(cluster.folder("a")).stream()
+              .filter(one -> one.endsWith("sm"))
+              .findAny()
+              .orElseThrow();
+      Files.writeString(snapshots.resolve("snapshot.1_1"), "?");
       cluster.up();
       assertThat(file).hasBinaryContent(intact);
       assertThat(cluster.folder("a").resolve("data/run-log.damaged-0")).isDirectory();

@@ -4,14 +4,12 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.LogState;
@@ -19,6 +17,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
+import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.server.node.TestCluster;
@@ -109,9 +108,7 @@ abstract class RealVoters {
   }
 
   List<Path> files(String disk) throws IOException {
-    try (Stream<Path> files = Files.walk(folder.resolve(disk))) {
-      return files.toList();
-    }
+    return Folders.walk(folder.resolve(disk));
   }
 
   private List<Member> members() {

@@ -21,6 +21,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.config.Timing;
+import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.server.node.SideBySide;
@@ -205,8 +206,6 @@ abstract class ScriptedLeader {
 
   /** The files of b whose names begin so. */
   List<Path> files(String prefix) throws IOException {
-    try (Stream<Path> files = Files.walk(folder.resolve("b"))) {
-      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
-    }
+    return Folders.named(folder.resolve("b"), prefix);
   }
 }
