@@ -30,10 +30,10 @@ The donor has most voters' members, credentials and settings, and among those th
 
 ## Verdicts
 
-A voter keeps the events that it drops: at an adoption, when a snapshot replaces its state, and, until the cluster version has risen, at a flush or a refusal.
+A voter keeps the events that it drops: at an adoption, when a snapshot replaces its state, and, until the cluster version has risen, at a flush, or at a refusal once a rerun has made way for another.
 The last two matter because the upgrade itself replays entries under the mended code, which keeps other runs and so refuses verdicts that 0.4.0 acknowledged.
 Each voter then adds those that the common history lacks, unless it has a newer word on the pair.
-A write that lost a race during the upgrade, more than a second after the winner began, cannot be told from one that was acknowledged, and is saved too.
+Refused events are added at once, and the others once the version has risen. Where a rerun has made way, a write that lost a race before that, more than a second after the winner began, cannot be told from one that was acknowledged, and is saved too.
 
 ## Runs
 

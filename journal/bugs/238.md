@@ -4,10 +4,16 @@
 
 **How it showed.** Under 0.4.0 all voters served run 15, though runs 16 to 18 were complete. After the upgrade `/v1/pairs` gave 500 for run 18 and 404 for run 15, and `status --check` exited 0.
 
-**Cause.** The replay of the log now keeps the newest reruns, whose files 0.4.0 has deleted, and evicts the one that it served.
+**Cause.** The replay of the log now keeps the newest reruns, whose files 0.4.0 has deleted, and evicts the one that it served. Nothing acted on a latest result that no voter has.
 
-**Fix.** None yet. The changelog asks for an export before, and a run straight after. Left to try: a voter that lacks the latest result keeps the older files, and `status` says so.
+**Fix.** `status` names such a run, so `--check` fails. Under a schedule, which every spoilt cluster has, the leader asks once for a run in its place.
 
-**Test.** `SpoiltClusterTest.aResultCanBeReadBeforeTheNextRun` is expected to fail.
+**What no fix can give.** Run 18's files are gone, so reads fail until that run is complete. Serving run 15 as the latest would be the wrong answer that 0.4.0 gave.
 
-Status: open
+**Tried or considered.** Choosing the rerun to evict by the files on the disk would make a sound voter that lags differ from the rest.
+
+**Cost.** One run from nothing, which the upgrade needs anyway.
+
+**Test.** `SpoiltClusterTest.statusNamesALatestResultThatIsGoneUntilARunHasTakenItsPlace`.
+
+Status: fixed

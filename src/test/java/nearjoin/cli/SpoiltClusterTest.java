@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import nearjoin.common.json.Json;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,8 +29,7 @@ class SpoiltClusterTest extends StoredCluster {
       get(voter, "/v1/runs/latest");
     }
     for (String voter : VOTERS) {
-      assertThat(Json.MAPPER.readTree(get(voter, "/v1/runs/latest")).path("run").asInt())
-          .isEqualTo(16);
+      assertThat(latestRun(voter)).isEqualTo(16);
     }
     everyVoterShowsTheVerdicts();
     theNextRunHas(pairsWith(12));
@@ -46,21 +44,37 @@ class SpoiltClusterTest extends StoredCluster {
     everyVoterShowsTheVerdicts();
   }
 
-  @ExpectedToFail(bug = 237)
+  /** Release 0.4.0 would drop them from its next snapshot, were they not in the common history. */
   @Test
   void verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice() throws Exception {
     upgrade("wrong", VOTERS.size());
 
-    assertThat(get(VOTERS.getFirst(), "/v1/verdicts?run=15&" + pairOf("deed2")))
-        .contains("On deed2");
+    for (Node voter : nodes) {
+      await(
+          voter.office() + " holds all three verdicts",
+          () ->
+              voter.runLog().orElseThrow().read(state -> state.verdictLog().head().serial()) >= 3);
+    }
+    assertThat(nodes.getFirst().control().status().clusterVersion()).isOne();
   }
 
-  @ExpectedToFail(bug = 238)
+  /** Release 0.4.0 has deleted the results that should have been kept. */
   @Test
-  void aResultCanBeReadBeforeTheNextRun() throws Exception {
-    upgrade("wrong");
+  void statusNamesALatestResultThatIsGoneUntilARunHasTakenItsPlace() throws Exception {
+    upgrade("wrong", VOTERS.size());
+    assertThat(get(VOTERS.getFirst(), "/v1/status")).contains("No voter has the result of run 18");
 
-    assertThat(get(VOTERS.getFirst(), "/v1/pairs").lines()).hasSize(1 + pairsWith(12));
+    start(config("office-0003"));
+    for (String voter : VOTERS) {
+      await(voter + " has a later run", () -> latestRun(voter) > 18);
+      assertThat(get(voter, "/v1/pairs").lines()).hasSize(1 + pairsWith(13));
+    }
+    assertThat(get(VOTERS.getFirst(), "/v1/status")).doesNotContain("No voter has");
+    everyVoterShowsTheVerdicts();
+  }
+
+  private int latestRun(String voter) throws Exception {
+    return Json.MAPPER.readTree(get(voter, "/v1/runs/latest")).path("run").asInt();
   }
 
   private static String pairOf(String id) {
@@ -91,7 +105,7 @@ class SpoiltClusterTest extends StoredCluster {
   /** One that only some voters held comes back within moments. */
   private void everyVoterShowsTheVerdicts() throws Exception {
     for (String voter : VOTERS) {
-      int run = Json.MAPPER.readTree(get(voter, "/v1/runs/latest")).path("run").asInt();
+      int run = latestRun(voter);
       for (String id : List.of("deed1", "deed2", "deed3")) {
         String pair = pairOf(id);
         await(

@@ -83,7 +83,14 @@ public final class Coordinator implements AutoCloseable {
 
   private void requestNight() throws InterruptedException {
     Instant now = context.clock().instant();
-    Optional<Entry> request = context.log().read(state -> NightlyRequest.dueAt(now, state));
+    Optional<Long> lost = results.lostLatestRun();
+    Optional<Entry> request =
+        context
+            .log()
+            .read(
+                state ->
+                    NightlyRequest.dueAt(now, state)
+                        .or(() -> lost.flatMap(run -> NightlyRequest.replacing(run, now, state))));
     if (request.isPresent()) {
       context.log().append(request.get());
     }

@@ -33,14 +33,25 @@ final class NightlyRequest {
     // Otherwise the key must be new, even if a wrong clock has asked for this night before.
     String night = "night " + start + " at ";
     String key = state.runs().keyStartingWith(night).filter(_ -> coversFuture).orElse(night + now);
+    return Optional.of(new Entry.RequestNight(startMillis, request(key, now, settings)));
+  }
+
+  /** Auditors have nothing to read until another run is complete, so it is asked for, once. */
+  static Optional<Entry> replacing(long lostRun, Instant now, LogState state) {
+    String key = "in place of run " + lostRun;
+    return state.settings().nightly() != null
+            && state.runs().unfinished().isEmpty()
+            && state.runs().requestedAs(key).isEmpty()
+        ? Optional.of(request(key, now, state.settings()))
+        : Optional.empty();
+  }
+
+  private static Entry.RequestRun request(String key, Instant now, Settings settings) {
     // Overlapping runs hold up no later night, so they stay open for offices that are away.
     Duration open =
         settings.protocol() == Protocol.SIGNATURES
             ? Settings.LONGEST_DEADLINE
             : Duration.ofSeconds(settings.deadlineSeconds());
-    long deadline = now.plus(open).toEpochMilli();
-    return Optional.of(
-        new Entry.RequestNight(
-            startMillis, new Entry.RequestRun(key, now.toEpochMilli(), deadline)));
+    return new Entry.RequestRun(key, now.toEpochMilli(), now.plus(open).toEpochMilli());
   }
 }

@@ -385,7 +385,7 @@ public final class LogState {
       verdictLog.append(append, runs.latestComplete().map(RunReport::run).orElse(0L));
     } catch (NearjoinException e) {
       // A leader that keeps other runs, or numbers the events otherwise, has acknowledged them.
-      if (mayDifferUnseen() && judged != null && judged.wasPublished(runs)) {
+      if (mayDifferUnseen() && runs.lacksARerun() && judged != null && judged.wasPublished(runs)) {
         displacedVerdicts.add(append.events(), true);
       }
       throw e;

@@ -196,6 +196,14 @@ public final class RunStateMachine {
     return digests;
   }
 
+  /** Whether a kept night has lost a rerun. Voters of 0.4.0 may have chosen another to go. */
+  boolean lacksARerun() {
+    List<Long> kept = results.runs();
+    return !kept.isEmpty()
+        && after(kept.getFirst()).stream()
+            .anyMatch(run -> run.state() == State.COMPLETE && !kept.contains(run.run()));
+  }
+
   List<RunReport> after(long run) {
     return table.after(run);
   }

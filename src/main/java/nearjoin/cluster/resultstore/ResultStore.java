@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
@@ -39,6 +41,9 @@ public final class ResultStore {
   private final ResultFiles files;
   private final OpenResults results;
   private final ResultSweeper sweeper;
+
+  /** The results that no voter had when they were last looked for. */
+  private final Set<String> lost = ConcurrentHashMap.newKeySet();
 
   /** Guards every change to the folder. */
   private final Turns changing = new Turns();
@@ -103,7 +108,17 @@ public final class ResultStore {
   /** Empty if no voter has all of it. Throws {@code NOT_READY} if only an absent one may. */
   public Optional<Result> result(String digest) throws InterruptedException {
     Optional<Result> open = results.ifOpen(digest);
-    return open.isPresent() ? open : changing.take(() -> results.open(stillWanted(digest)));
+    return noteOutcome(
+        digest, open.isPresent() ? open : changing.take(() -> results.open(stillWanted(digest))));
+  }
+
+  /** The latest complete run, if this voter has found that none has its result. */
+  public Optional<Long> lostLatestRun() {
+    return context
+        .log()
+        .read(state -> state.runs().latestComplete())
+        .filter(run -> lost.contains(run.facts().digest()))
+        .map(RunReport::run);
   }
 
   /** Like {@link #result}, for a file of the join's or a manifest. */
@@ -118,7 +133,7 @@ public final class ResultStore {
       return result(digest);
     }
     files.requireKnownVersion(digest);
-    return Optional.empty();
+    return noteOutcome(digest, Optional.empty());
   }
 
   /** Checks or fetches every file that the log names. One that no voter has is passed over. */
@@ -230,6 +245,7 @@ public final class ResultStore {
                 new Update(change.rule(), update.result().digest(), parts, change.baseDigest()));
           }
           Result result = results.add(Result.of(byRule));
+          lost.remove(result.digest());
           sweeper.spareResult(
               result.digest(),
               updates.stream().flatMap(it -> it.parts().stream()).toList(),
@@ -256,6 +272,7 @@ public final class ResultStore {
             if (files.localBlob(digest).isEmpty() || results.open(digest).isEmpty()) {
               Parallel.onPlatformThread(() -> apply(leader, holding));
             }
+            lost.remove(digest);
             sweeper.spareResult(digest, List.of(), false);
           }
           return NOTHING;
@@ -271,6 +288,11 @@ public final class ResultStore {
       throw new NearjoinException(ErrorCode.NOT_READY, "The result has just been replaced.");
     }
     return digest;
+  }
+
+  private Optional<Result> noteOutcome(String digest, Optional<Result> found) {
+    found.ifPresentOrElse(_ -> lost.remove(digest), () -> lost.add(digest));
+    return found;
   }
 
   private boolean isWanted(String digest) {

@@ -18,16 +18,14 @@ import nearjoin.cluster.log.RunLog;
 record VerdictRescuer(VerdictStore store) {
   private static final System.Logger LOG = System.getLogger(VerdictRescuer.class.getName());
 
-  /** Those that are lacking wait until the voters can tell that they agree. */
   void rescue() throws InterruptedException {
     RunLog log = store.context().log();
+    boolean agreed = log.read(state -> state.roster().clusterVersion() >= Release.SECOND_VERSION);
     List<DisplacedVerdicts.Event> displaced = log.read(state -> state.displacedVerdicts().all());
-    if (displaced.isEmpty()) {
-      return;
+    if (displaced.stream().anyMatch(it -> agreed || it.refused())) {
+      // A word must not be saved again without the later ones that are already in the log.
+      displaced = log.readConfirmed(state -> state.displacedVerdicts().all());
     }
-    boolean agreed =
-        log.read(state -> state.roster().clusterVersion() >= Release.SECOND_VERSION)
-            && log.readConfirmed(_ -> true);
     Map<Subject.Key, List<DisplacedVerdicts.Event>> bySubject = new LinkedHashMap<>();
     for (DisplacedVerdicts.Event one : displaced) {
       bySubject
@@ -35,9 +33,9 @@ record VerdictRescuer(VerdictStore store) {
           .add(one);
     }
     List<DisplacedVerdicts.Event> settled = new ArrayList<>();
-    for (List<DisplacedVerdicts.Event> own : bySubject.values()) {
-      if (settle(own, agreed)) {
-        settled.addAll(own);
+    for (Map.Entry<Subject.Key, List<DisplacedVerdicts.Event>> own : bySubject.entrySet()) {
+      if (settle(own.getKey(), own.getValue(), agreed)) {
+        settled.addAll(own.getValue());
       }
     }
     log.read(
@@ -47,27 +45,44 @@ record VerdictRescuer(VerdictStore store) {
         });
   }
 
-  /** Takes one subject's events, oldest first, and says whether none is lacking any more. */
-  private boolean settle(List<DisplacedVerdicts.Event> own, boolean agreed)
+  /**
+   * Takes one subject's events, oldest first, and says whether none is lacking any more. Those that
+   * were dropped wait until the voters can tell that they agree. Those that were refused cannot: no
+   * voter may hold them now, and release 0.4.0 would not keep them waiting.
+   */
+  private boolean settle(Subject.Key key, List<DisplacedVerdicts.Event> own, boolean agreed)
       throws InterruptedException {
+    VerdictView view = store.view();
+    List<VerdictEvent> lacking = lacking(own, view.history(key));
+    if (lacking.isEmpty()) {
+      return true;
+    } else if (!agreed && own.stream().noneMatch(DisplacedVerdicts.Event::refused)) {
+      return false;
+    }
+    // In one entry, so that a voter which has them already takes all of them again, or none.
+    long run = lacking.stream().mapToLong(VerdictEvent::run).min().orElseThrow();
+    boolean saved = store.append(view, run, lacking) == lacking.size();
+    if (saved) {
+      LOG.log(Level.WARNING, "A verdict that the other voters lacked is saved again.");
+    }
+    return saved;
+  }
+
+  private List<VerdictEvent> lacking(List<DisplacedVerdicts.Event> own, VerdictHistory history) {
+    List<VerdictEvent> lacking = new ArrayList<>();
+    Set<ByteBuffer> met = new HashSet<>();
     Set<ByteBuffer> refusedBefore = new HashSet<>();
     for (DisplacedVerdicts.Event one : own) {
       VerdictEvent event = VerdictEvent.decode(one.bytes());
-      VerdictView view = store.view();
-      VerdictHistory history = view.history(event.key());
-      if (isLacking(event, one.refused(), refusedBefore, history)) {
-        VerdictEvent saved =
-            hasErasedNote(event, history) ? event.withoutNote().withoutDigest() : event;
-        if (!agreed || store.append(view, event.run(), List.of(saved)) == 0) {
-          return false;
-        }
-        LOG.log(Level.WARNING, "A verdict that the other voters lacked is saved again.");
+      if (isLacking(event, one.refused(), refusedBefore, history)
+          && met.add(ByteBuffer.wrap(one.bytes()))) {
+        lacking.add(hasErasedNote(event, history) ? event.withoutNote().withoutDigest() : event);
       }
       if (one.refused()) {
         refusedBefore.add(identity(event));
       }
     }
-    return true;
+    return lacking;
   }
 
   /**

@@ -69,6 +69,7 @@ final class NodeCalls {
    * The runs as one voter sees them, unconfirmed.
    *
    * @param caughtUp whether it holds the log and all its files; null from release 0.4.0
+   * @param lostRun the latest complete run, if it knows that no voter has the result
    */
   record Overview(
       @JsonProperty("leads") boolean leads,
@@ -78,7 +79,8 @@ final class NodeCalls {
       @JsonProperty("progress") @Nullable Progress progress,
       @JsonProperty("owners") List<String> owners,
       @JsonProperty("notTold") Set<String> notTold,
-      @JsonProperty("caughtUp") @Nullable Boolean caughtUp) {}
+      @JsonProperty("caughtUp") @Nullable Boolean caughtUp,
+      @JsonProperty("lostRun") @Nullable Long lostRun) {}
 
   /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
   record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}

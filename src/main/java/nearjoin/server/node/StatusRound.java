@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One question to every member, and the status that the answers add up to. It needs no quorum. */
 record StatusRound(Roster roster, Replies<Health> health) {
   private static final Overview UNKNOWN =
-      new Overview(false, 0, null, null, null, List.of(), Set.of(), null);
+      new Overview(false, 0, null, null, null, List.of(), Set.of(), null, null);
 
   /** Enough for a first handshake over a satellite link, and short enough to wait for. */
   private static final Duration QUIET = Duration.ofSeconds(4);
@@ -158,6 +158,12 @@ record StatusRound(Roster roster, Replies<Health> health) {
           "Its clock says %s, and most say %s."
               .formatted(
                   Instant.ofEpochMilli(vitals.clockMillis()), Instant.ofEpochMilli(usualClock)));
+    }
+    Overview own = answer.overview();
+    if (own != null && own.lostRun() != null) {
+      warnings.add(
+          "No voter has the result of run %d. The next complete run takes its place."
+              .formatted(own.lostRun()));
     }
     Progress progress = overview.progress();
     if (progress != null

@@ -105,6 +105,7 @@ final class Voter implements AutoCloseable {
     Progress progress = coordinator.progress().orElse(null);
     boolean leads = log().leads();
     boolean caughtUp = obstacle().isEmpty();
+    Long lostRun = results.lostLatestRun().orElse(null);
     return log()
         .read(
             state ->
@@ -118,7 +119,8 @@ final class Voter implements AutoCloseable {
                         ? state.runs().joinState().owners()
                         : progress.owners(),
                     state.members().notTold(),
-                    caughtUp));
+                    caughtUp,
+                    lostRun));
   }
 
   PinnedResult openResult(OptionalLong run) throws InterruptedException {

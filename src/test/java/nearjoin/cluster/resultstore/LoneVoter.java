@@ -134,10 +134,14 @@ public final class LoneVoter {
   }
 
   public void logPublication(Attempt attempt, String digest) {
+    logPublication(attempt, digest, false);
+  }
+
+  public void logPublication(Attempt attempt, String digest, boolean rerun) {
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
         new RunReport.Published(0, 0, 0, 0, 0, 0, digest, traffic, Map.of(), List.of());
-    log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, false, 0));
+    log.append(new Entry.Publish(attempt, facts, new byte[0], List.of(), 1, rerun, 0));
   }
 
   public void sweep() throws InterruptedException {

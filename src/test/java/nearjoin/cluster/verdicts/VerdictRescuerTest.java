@@ -15,41 +15,71 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.Deltas;
 import nearjoin.server.node.Review;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** The log refuses words here as it does when it replays them after their run has gone. */
 class VerdictRescuerTest {
-  /** The log refuses the words, as it does when it replays them after their run has gone. */
+  private static final Verdict DISTINCT =
+      new Verdict(Verdict.Finding.DISTINCT, "", "ada", Instant.EPOCH, 1, null);
+
+  private LoneVoter voter;
+  private RunSubjects judged;
+  private int[] pair;
+
+  @BeforeEach
+  void publishANightAndARerun(@TempDir Path folder) throws Exception {
+    voter = new LoneVoter(LoneVoter.founded(Deltas.offices()), Disk.REAL, folder);
+    voter.publish(Deltas.adding(new Deltas(1).lonePairs(1), List.of()));
+    judged = voter.latest();
+    pair = judged.result().clusters().get(1).records();
+    publishAgain(1, true);
+  }
+
   @Test
-  void aCorrectionInTheSameSecondIsSavedAfterTheWordThatItReplaced(@TempDir Path folder)
-      throws Exception {
-    LoneVoter voter = new LoneVoter(LoneVoter.founded(Deltas.offices()), Disk.REAL, folder);
-    Deltas deltas = new Deltas(1);
-    voter.publish(Deltas.adding(deltas.lonePairs(1), List.of()));
-    RunSubjects judged = voter.latest();
-    int[] pair = judged.result().clusters().get(1).records();
-    Sighting sighting = judged.sighting(pair);
-    for (int later = 0; later < 2; later++) {
-      voter.publish(Deltas.adding(deltas.lonePairs(1), List.of()));
-    }
-    Verdict distinct = new Verdict(Verdict.Finding.DISTINCT, "", "ada", Instant.EPOCH, 1, null);
-    List<Verdict> words = List.of(distinct, Review.duplicate("a slip"), Review.duplicate("mended"));
-    for (Verdict word : words) {
-      VerdictEvent event =
-          VerdictEvent.on(sighting, VerdictEvent.Kind.GIVEN, "ada", word.at(), word);
-      JudgedResult result = new JudgedResult(1, judged.result().digest());
-      Entry entry = new Entry.AppendVerdicts(0, 1, List.of(event.encode()), List.of(), result);
-      assertThatThrownBy(() -> voter.log.append(entry)).isInstanceOf(NearjoinException.class);
-    }
+  void aCorrectionInTheSameSecondIsSavedAfterTheWordThatItReplaced() throws Exception {
+    publishAgain(2, true);
+    List<Verdict> words = List.of(DISTINCT, Review.duplicate("a slip"), Review.duplicate("mended"));
+    words.forEach(this::refuseOnTheFirstRerun);
+
+    new VerdictRescuer(voter.verdicts).rescue();
+
+    assertThat(savedWords()).isEqualTo(words);
+    assertThat(voter.log.read(LogState::displacedVerdicts).all()).isEmpty();
+  }
+
+  /** All voters of release 0.4.0 keep the same nights, so none has acknowledged this word. */
+  @Test
+  void aWordThatEveryVoterRefusesStaysRefused() throws Exception {
+    publishAgain(2, false);
+    refuseOnTheFirstRerun(DISTINCT);
 
     for (String office : voter.log.read(LogState::roster).members().keySet()) {
       voter.log.append(new Entry.NoteRelease(office, Release.THIS));
     }
     new VerdictRescuer(voter.verdicts).rescue();
 
-    assertThat(voter.verdicts.view().history(judged.of(pair).key()).events())
-        .extracting(it -> it.event().verdict())
-        .isEqualTo(words);
-    assertThat(voter.log.read(LogState::displacedVerdicts).all()).isEmpty();
+    assertThat(savedWords()).isEmpty();
+  }
+
+  private void publishAgain(int times, boolean rerun) {
+    for (int run = 0; run < times; run++) {
+      voter.logPublication(voter.begin(), judged.result().digest(), rerun);
+    }
+  }
+
+  private void refuseOnTheFirstRerun(Verdict word) {
+    VerdictEvent event =
+        VerdictEvent.on(judged.sighting(pair), VerdictEvent.Kind.GIVEN, "ada", word.at(), word);
+    JudgedResult result = new JudgedResult(2, judged.result().digest());
+    Entry entry = new Entry.AppendVerdicts(0, 2, List.of(event.encode()), List.of(), result);
+    assertThatThrownBy(() -> voter.log.append(entry)).isInstanceOf(NearjoinException.class);
+  }
+
+  private List<Verdict> savedWords() throws InterruptedException {
+    return voter.verdicts.view().history(judged.of(pair).key()).events().stream()
+        .map(it -> it.event().verdict())
+        .toList();
   }
 }
