@@ -14,6 +14,6 @@
 
 **Cost.** One run from nothing, which the upgrade needs anyway.
 
-**Test.** `SpoiltClusterTest.statusNamesALatestResultThatIsGoneUntilARunHasTakenItsPlace`.
+**Test.** `SpoiltClusterTest.statusNamesALatestResultThatIsGoneUntilARunHasTakenItsPlace`. The tester's script holds.
 
 Status: fixed
