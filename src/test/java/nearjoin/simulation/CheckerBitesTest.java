@@ -95,7 +95,7 @@ class CheckerBitesTest {
         rig.cluster.tamper(node -> new OrderSwap(node, StaleOrder::withOtherTokens));
         rig.cluster.startAll();
         rig.writeDay(400, 0);
-        RunFacts run = rig.clients.night(Map.of(), Duration.ofSeconds(5));
+        RunFacts run = rig.clients.night(Map.of(), Simulation.PACE.patience());
         rig.clients.readFromEveryVoter();
         return run.outline() + verdict(rig);
       }

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import nearjoin.cluster.coordinator.Progress;
 import nearjoin.faults.Folders;
 import nearjoin.faults.NodeDisks;
 import nearjoin.history.Checker;
@@ -17,6 +19,7 @@ import nearjoin.history.Reviewers;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Script;
 import nearjoin.history.Violation;
+import nearjoin.server.node.TestCluster;
 
 /** A simulated cluster with its recording clients, for stories that choose their own faults. */
 final class Rig implements AutoCloseable {
@@ -24,7 +27,7 @@ final class Rig implements AutoCloseable {
   static final String PLAIN_OFFICE = "dale";
   static final List<String> OFFICES = List.of("ash", "birch", "cedar", PLAIN_OFFICE, "elm");
 
-  private static final Duration SHORT_DEADLINE = Duration.ofSeconds(2);
+  private static final Duration HELD_UP_FOR = Duration.ofSeconds(2);
 
   private final Path folder = Files.createTempDirectory("nearjoin-rig");
   private final History history = new History(OFFICES);
@@ -60,9 +63,21 @@ final class Rig implements AutoCloseable {
     clients.write(day(edits, clusterMembers), Duration.ZERO).join();
   }
 
-  /** For a run that something is meant to hold up. */
-  RunFacts runBriefly() {
-    return clients.night(Map.of(), SHORT_DEADLINE);
+  /** The deadline comes only after the run has waited for the office, however slow the machine. */
+  RunFacts runHeldUpBy(String office) throws Exception {
+    Duration deadline = Simulation.PACE.patience();
+    CompletableFuture<RunFacts> run =
+        CompletableFuture.supplyAsync(() -> clients.night(Map.of(), deadline));
+    TestCluster.await("the run waits for " + office, () -> run.isDone() || isAwaited(office));
+    Thread.sleep(HELD_UP_FOR);
+    cluster.advanceClocks(deadline);
+    return run.get();
+  }
+
+  private boolean isAwaited(String office) throws InterruptedException {
+    Progress progress = cluster.direct().askNextVoter(node -> node.control().status()).progress();
+    return progress != null
+        && progress.awaited().stream().anyMatch(it -> it.office().equals(office));
   }
 
   /** Returns what puts this copy back, at a time when the node is down. */

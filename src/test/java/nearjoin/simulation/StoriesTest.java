@@ -74,7 +74,7 @@ class StoriesTest {
   }
 
   @Test
-  void aRunFailsAtItsLastStepBetweenTwoGoodOnes() {
+  void aRunFailsAtItsLastStepBetweenTwoGoodOnes() throws Exception {
     rig.writeDay(80, 40);
     AtomicBoolean struck = new AtomicBoolean();
     cluster.watch(
@@ -84,7 +84,7 @@ class StoriesTest {
             cluster.crash(PLAIN_OFFICE);
           }
         });
-    assertThat(rig.runBriefly().failure()).contains(PLAIN_OFFICE);
+    assertThat(rig.runHeldUpBy(PLAIN_OFFICE).failure()).contains(PLAIN_OFFICE);
     assertThat(struck).isTrue();
 
     cluster.watch((_, _, _) -> {});
@@ -187,13 +187,13 @@ class StoriesTest {
   }
 
   @Test
-  void noRunCompletesWhileBothCopiesOfAnOfficeAreRolledBack() throws IOException {
+  void noRunCompletesWhileBothCopiesOfAnOfficeAreRolledBack() throws Exception {
     Runnable backToOldDisks = copyBothDisks();
     rig.night(200, 40).requireComplete();
     Runnable backToTrueDisks = copyBothDisks();
 
     rig.restart(PLAIN_OFFICE, backToOldDisks);
-    assertThat(rig.runBriefly().failure()).contains(PLAIN_OFFICE);
+    assertThat(rig.runHeldUpBy(PLAIN_OFFICE).failure()).contains(PLAIN_OFFICE);
     rig.restart(PLAIN_OFFICE, backToTrueDisks);
   }
 

@@ -148,7 +148,7 @@ final class LogStateMachine extends BaseStateMachine {
       return Optional.of(ControlCodec.decode(bytes, Entry.class));
     } catch (RuntimeException e) {
       whyHalted =
-          "It cannot read entry %d of the run log, which a later release may have written. Start this node with the newest release in the cluster. (%s)"
+          "It cannot read entry %d of the run log, which a later release may have written. Start this node with the newest release and JDK in the cluster. (%s)"
               .formatted(logged.getIndex(), e.getMessage());
       whyStuck = whyHalted;
       return Optional.empty();
