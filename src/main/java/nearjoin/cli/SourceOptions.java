@@ -63,6 +63,12 @@ final class SourceOptions {
       description = "Take over this source's records, as after an edit of the query, URL or user.")
   List<String> replaces = List.of();
 
+  @Option(
+      names = "--origin",
+      paramLabel = "NAME",
+      description = "Your own name for the database, if its machine changes from pass to pass.")
+  @Nullable String origin;
+
   @Mixin RowOptionsMixin rows;
 
   SourceTable source(@Nullable Duration pause) {
@@ -70,7 +76,8 @@ final class SourceOptions {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
     return new SourceTable(
-        new Database(url, user, passwordFile, new Database.Options(drivers, zone, rowSecurity)),
+        new Database(
+            url, user, passwordFile, new Database.Options(drivers, zone, rowSecurity, origin)),
         relation(),
         rows.options(false),
         maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,

@@ -19,9 +19,14 @@ record PostgresServer(Path programs, Path folder, int port) {
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   static PostgresServer startOrSkip(Path folder, String user, String password) throws Exception {
+    return startOrSkip(folder, user, password, freePort());
+  }
+
+  static PostgresServer startOrSkip(Path folder, String user, String password, int port)
+      throws Exception {
     Optional<Path> programs = findPrograms();
     assumeTrue(programs.isPresent(), "PostgreSQL is not installed");
-    PostgresServer server = new PostgresServer(programs.get(), folder, freePort());
+    PostgresServer server = new PostgresServer(programs.get(), folder, port);
     Path passwordFile = Files.writeString(folder.resolve("password"), password);
     if (IS_ROOT) {
       var users = folder.getFileSystem().getUserPrincipalLookupService();

@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -136,7 +135,12 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"SQL_ASCII, \\xe9, \\xc3\\xa9", "WIN1252, \\x81, \\xe9"})
+  @CsvSource({
+    "SQL_ASCII, \\xe9, \\xc3\\xa9",
+    "WIN1252, \\x81, \\xe9",
+    "EUC_JP, \\xf5\\xa1, \\x8f\\xab\\xb1",
+    "EUC_CN, \\xaa\\xa1, \\xa8\\xa6"
+  })
   void aRowOfInvalidTextIsNamedAndSkipped(String encoding, String bad, String good)
       throws Exception {
     useNewDatabase(encoding.toLowerCase(Locale.ROOT), encoding);
@@ -151,15 +155,38 @@ class SyncPostgresTest extends SyncContract {
     assertThat(office.records()).isEqualTo(Map.of("1", "{\"owner\":\"José\",\"heirs\":[\"Bo\"]}"));
   }
 
-  @ExpectedToFail(bug = 82)
   @Test
-  void aCharacterOfAnEucEncodingWithoutAUnicodeFormCostsOnlyItsRow() throws Exception {
-    useNewDatabase("euc", "EUC_JP");
+  void anotherServerAtTheSameAddressChangesNothing(@TempDir Path one, @TempDir Path other)
+      throws Exception {
+    PostgresServer first = PostgresServer.startOrSkip(one, "clerk", PASSWORD);
+    ownUrl = givenUrl = first.url();
+    try {
+      execute("CREATE TABLE deeds AS SELECT generate_series(1, 3) AS id");
+      syncDeeds().succeeded();
+    } finally {
+      first.stop();
+    }
+    PostgresServer second = PostgresServer.startOrSkip(other, "clerk", PASSWORD, first.port());
+    try {
+      execute("CREATE TABLE deeds AS SELECT generate_series(1, 2) AS id");
+      assertThat(syncDeeds().err()).contains("another machine or database");
+    } finally {
+      second.stop();
+    }
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+  }
+
+  @Test
+  void aServerThatHidesItsIdentifierIsFollowed() throws Exception {
+    useNewDatabase("discreet", "UTF8");
     execute(
-        "CREATE TABLE deeds (id int, owner text)",
-        "INSERT INTO deeds VALUES (1, 'Ada'), (2, E'\\xf5\\xa1')");
-    var _ = syncDeeds();
-    assertThat(office.records()).containsKey("1");
+        "CREATE TABLE deeds AS SELECT 1 AS id",
+        "REVOKE EXECUTE ON FUNCTION pg_control_system FROM PUBLIC",
+        "CREATE USER outsider PASSWORD '" + PASSWORD + "'",
+        "GRANT SELECT ON deeds TO outsider");
+    givenUser = "outsider";
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("1");
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
@@ -142,14 +141,46 @@ class SyncSqliteTest extends SyncContract {
         .contains("Sources 1 and 2");
   }
 
-  @ExpectedToFail(bug = 64)
   @Test
-  void anotherMachinesDatabaseAtTheSamePathIsAnotherSource() throws Exception {
+  void anotherDatabaseAtTheSamePathChangesNothingUntilItIsSaidToReplaceTheFirst() throws Exception {
+    Path mount = home.resolve("mount");
+    Object[] sync = syncOf(mount.resolve("registry.db"));
+    mountDatabase(mount, "first", "1", "2", "3");
+    atOffice(sync).succeeded();
+
+    mountDatabase(mount, "second", "1", "2");
+    Cli.Outcome refused = atOffice(syncOf(mount.resolve("registry.db"), "--force"));
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+
+    String first = refused.err().replaceFirst("(?s).*--replaces (\\S+)\\. .*", "$1");
+    Object[] replacing = syncOf(mount.resolve("registry.db"), "--replaces", first);
+    atOffice(replacing).succeeded();
+    atOffice(sync).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+
+    mountDatabase(mount, "third", "1");
+    assertThat(atOffice(replacing).exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+  }
+
+  @Test
+  void aDatabaseThatItsOperatorNamedMayMove() throws Exception {
+    Path mount = home.resolve("mount");
+    Object[] sync = syncOf(mount.resolve("registry.db"), "--origin", "town hall");
+    mountDatabase(mount, "first", "1", "2", "3");
+    atOffice(sync).succeeded();
+    mountDatabase(mount, "second", "1", "2");
+    atOffice(sync).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void aFileThatIsExportedAgainStaysOneSource() throws Exception {
     syncDeeds().succeeded();
-    Files.delete(file());
+    Files.move(file(), home.resolve("yesterday.db"));
     execute("CREATE TABLE deeds (id text, owner text)", "INSERT INTO deeds VALUES ('7', 'Ada')");
-    var _ = syncDeeds();
-    assertThat(office.records()).containsKeys("007", "8");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("7");
   }
 
   @Test
@@ -235,6 +266,25 @@ class SyncSqliteTest extends SyncContract {
             .toList();
     office.close();
     office = new LoneOffice(home, "north", store -> store.write(writes), sources);
+  }
+
+  /** Puts another folder at the path, as another container would see it. */
+  private void mountDatabase(Path mount, String folder, String... ids) throws Exception {
+    Files.deleteIfExists(mount);
+    Files.createSymbolicLink(mount, Files.createDirectory(home.resolve(folder)));
+    try (Connection database =
+            DriverManager.getConnection("jdbc:sqlite:" + mount + "/registry.db");
+        var statement = database.createStatement()) {
+      statement.execute("CREATE TABLE deeds (id text)");
+      statement.execute("INSERT INTO deeds VALUES (" + String.join("), (", ids) + ")");
+    }
+  }
+
+  private static Object[] syncOf(Path file, Object... more) {
+    Stream<Object> usual =
+        Stream.of(
+            "sync", "--office", "north", "--database", "jdbc:sqlite:" + file, "--table", "deeds");
+    return Stream.concat(usual, Stream.of(more)).toArray();
   }
 
   private Path file() {

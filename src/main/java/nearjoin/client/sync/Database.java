@@ -27,13 +27,16 @@ public final class Database {
    * @param drivers jars, for a kind of database that is not built in
    * @param zone PostgreSQL only: in which instants are written, or null for the database's own
    * @param rowSecurity PostgreSQL only: whether rows that a policy hides may be taken for deleted
+   * @param origin the operator's name for it, in place of what it says of itself
    */
-  public record Options(List<Path> drivers, @Nullable String zone, boolean rowSecurity) {}
+  public record Options(
+      List<Path> drivers, @Nullable String zone, boolean rowSecurity, @Nullable String origin) {}
 
   private final Dialect dialect;
   private final @Nullable String user;
   private final String userInEffect;
   private final @Nullable Path passwordFile;
+  private final @Nullable String statedOrigin;
   private @Nullable String password;
 
   /** It touches neither the database nor any file, so every failure of those is a pass's. */
@@ -58,6 +61,7 @@ public final class Database {
     }
     this.user = user;
     this.passwordFile = passwordFile;
+    statedOrigin = options.origin;
     userInEffect = server.option("user").orElse(Objects.requireNonNullElse(user, ""));
   }
 
@@ -68,6 +72,10 @@ public final class Database {
   /** The user is part of it, since one name can be another table, or other rows, for each user. */
   List<String> identity() {
     return Stream.concat(dialect.identity().stream(), Stream.of(userInEffect)).toList();
+  }
+
+  List<String> origin(Statement statement) throws SQLException {
+    return statedOrigin == null ? dialect.origin(statement) : List.of(statedOrigin);
   }
 
   Dialect.Session connect(boolean again) throws SQLException, InterruptedException {

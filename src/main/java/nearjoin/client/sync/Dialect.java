@@ -2,6 +2,8 @@ package nearjoin.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -39,8 +41,23 @@ interface Dialect {
    * An open connection.
    *
    * @param unchanged whether all that was read so far is of one state of the database
+   * @param lock what is held for the connection's sake
    */
-  record Session(Connection connection, BooleanSupplier unchanged) {}
+  record Session(Connection connection, BooleanSupplier unchanged, Closeable lock)
+      implements AutoCloseable {
+    Session(Connection connection) {
+      this(connection, () -> true, () -> {});
+    }
+
+    @Override
+    public void close() throws SQLException {
+      try (lock) {
+        connection.close();
+      } catch (IOException e) {
+        throw new SQLException(e);
+      }
+    }
+  }
 
   /** A query whose first columns are the wanted ones, and a getter for each of those. */
   record Selection(String sql, List<Getter> getters) {}
@@ -54,6 +71,14 @@ interface Dialect {
   /** The parts of the address that choose the database, without those that tune the connection. */
   default List<String> identity() {
     return List.of(address());
+  }
+
+  /**
+   * Facts that tell this database from another at the same address, and outlast a restart. They are
+   * asked for in the transaction that reads the rows.
+   */
+  default List<String> origin(Statement statement) throws SQLException {
+    return Machine.identity();
   }
 
   /** Whether the driver is known to give up on a silent server. */

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Listed;
@@ -35,7 +36,6 @@ final class Differences implements AutoCloseable {
     }
   }
 
-  private final String self;
   private final Map<String, Share> shares = new HashMap<>();
   private final Connection scratch;
   private final PreparedStatement addHeld;
@@ -43,11 +43,11 @@ final class Differences implements AutoCloseable {
   private final PreparedStatement markSeen;
   private final PreparedStatement addWrite;
   private final PreparedStatement addBadRow;
+  private @Nullable String self;
   private long added;
   private long changed;
 
-  Differences(String self) throws SQLException {
-    this.self = self;
+  Differences() throws SQLException {
     SQLiteConfig config = new SQLiteConfig();
     config.setJournalMode(SQLiteConfig.JournalMode.OFF);
     config.setCacheSize(-CACHE_KIB);
@@ -81,6 +81,16 @@ final class Differences implements AutoCloseable {
     }
   }
 
+  /** Comes before the first row, since only the database can tell its origin. */
+  void rowsAreOf(String owner) {
+    self = owner;
+  }
+
+  /** The source's name and origin. */
+  String self() {
+    return Objects.requireNonNull(self);
+  }
+
   /** A row that gives no valid record leaves the office's record of that id as it is. */
   void sourceHas(String id, @Nullable ValidRecord record) {
     try {
@@ -105,7 +115,7 @@ final class Differences implements AutoCloseable {
 
   /** Makes an owner's records this source's own. */
   void reassign(String owner) throws SQLException {
-    reassign(owner, self);
+    reassign(owner, self());
   }
 
   void reassign(String owner, String heir) throws SQLException {
@@ -124,7 +134,7 @@ final class Differences implements AutoCloseable {
 
   SyncPlan plan() {
     long withRow = shares.values().stream().mapToLong(Share::withRow).sum();
-    long deleted = shareOf(self).records - shareOf(self).withRow;
+    long deleted = shareOf(self()).records - shareOf(self()).withRow;
     Share unowned = shareOf(Ownership.NOBODY);
     return new SyncPlan(
         withRow + deleted, added, changed, deleted, unowned.records - unowned.withRow);

@@ -1,11 +1,14 @@
 package nearjoin.client.sync;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -27,7 +30,7 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
     }
     login.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1000));
     login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS * 1000));
-    return new Session(driver.get().connect(url.text(), login), () -> true);
+    return new Session(driver.get().connect(url.text(), login));
   }
 
   @Override
@@ -38,6 +41,21 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
   @Override
   public List<String> identity() {
     return url.keeping("database|dbname|host|port|localSocket|pipe|initSql");
+  }
+
+  /** Only MySQL has an id for its data. */
+  @Override
+  public List<String> origin(Statement statement) throws SQLException {
+    SortedMap<String, String> variables = new TreeMap<>();
+    try (ResultSet found =
+        statement.executeQuery(
+            "SHOW VARIABLES WHERE Variable_name IN ('server_uuid', 'hostname', 'datadir')")) {
+      while (found.next()) {
+        variables.put(found.getString(1), found.getString(2));
+      }
+    }
+    String id = variables.get("server_uuid");
+    return url.origin(id == null ? List.copyOf(variables.values()) : List.of(id));
   }
 
   @Override

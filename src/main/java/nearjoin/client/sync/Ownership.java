@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import nearjoin.client.OfficeClient.Listed;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.Source;
+import nearjoin.records.sources.SourceTag;
 
 /**
  * Whose each of an office's records is. The office's log says so; a source takes another's records
@@ -25,22 +27,26 @@ final class Ownership {
 
   private final SourceTable table;
   private final String name;
+  private final long ownTag;
   private final List<Source> sources;
   private final Optional<Source> self;
   private final Set<String> replaced = new LinkedHashSet<>();
   private final Map<Long, String> namesByTag = new HashMap<>();
 
+  /** This source's name with each origin that its records have. */
+  private final Set<String> origins = new TreeSet<>();
+
   Ownership(SourceTable table, List<Source> sources) {
     this.table = table;
     this.sources = sources;
     name = table.name();
+    ownTag = SourceTag.of(name);
     self = named(name).or(() -> table.formerName().flatMap(this::named));
-    replaced.addAll(table.replaces());
+    table.replaces().stream().filter(other -> !other.contains("@")).forEach(replaced::add);
     self.ifPresent(known -> replaced.addAll(known.replaces()));
     replaced.remove(name);
     replaced.forEach(this::learnTag);
     sources.forEach(source -> learnTag(source.name()));
-    learnTag(name);
   }
 
   boolean hasPassed() {
@@ -48,8 +54,13 @@ final class Ownership {
   }
 
   String ownerOf(Listed record) {
-    if (record.sourceTag() != 0) {
-      return namesByTag.getOrDefault(record.sourceTag(), NOBODY);
+    long nameTag = SourceTag.withoutOrigin(record.sourceTag());
+    if (nameTag == ownTag) {
+      String origin = SourceTag.text(name, record.sourceTag());
+      origins.add(origin);
+      return origin;
+    } else if (nameTag != 0) {
+      return namesByTag.getOrDefault(nameTag, NOBODY);
     }
     if (self.isPresent() && inRanges(self.get(), record)) {
       return FORMER_SELF;
@@ -66,6 +77,7 @@ final class Ownership {
    * replaces. Throws if it has a row for a record of any other.
    */
   List<String> takeOver(Differences differences, boolean adopt) throws SQLException {
+    takeOverOtherOrigins(differences, adopt);
     for (Source other : others()) {
       long shared = differences.shareOf(other.name()).withRow();
       if (adopt && other.idPrefix().equals(table.idPrefix())) {
@@ -94,6 +106,24 @@ final class Ownership {
       differences.reassign(NOBODY);
     }
     return List.copyOf(replaced);
+  }
+
+  /** A database that has moved looks like another one at the same URL. */
+  private void takeOverOtherOrigins(Differences differences, boolean adopt) throws SQLException {
+    for (String origin : origins) {
+      if (origin.equals(differences.self())) {
+        continue;
+      } else if (!adopt && !table.replaces().contains(origin)) {
+        throw new NearjoinException(
+            ErrorCode.OVER_LIMIT,
+            """
+            %d of this source's records came from another machine or database at the same URL, so nothing \
+            was changed. Keep two databases apart with --id-prefix. If this one takes its place, as after \
+            a move, add --replaces %s. If its machine changes at each pass, also give it a name with --origin."""
+                .formatted(differences.shareOf(origin).records(), origin));
+      }
+      differences.reassign(origin);
+    }
   }
 
   /**
@@ -133,7 +163,7 @@ final class Ownership {
   }
 
   private void learnTag(String source) {
-    namesByTag.put(Source.tagOf(source), source);
+    namesByTag.put(SourceTag.of(source), source);
   }
 
   private static boolean inRanges(Source source, Listed record) {

@@ -86,12 +86,13 @@ public final class Pass {
   private Outcome readAndSend(Mode mode) throws InterruptedException {
     for (int reading = 0; reading < MAX_READINGS; reading++) {
       rowsRead.reset();
-      try (Differences differences = new Differences(source.name())) {
-        Guard guard = Guard.forSource(source.name(), office.size());
+      try (Differences differences = new Differences()) {
+        OfficeClient.Size seen = office.size();
         Ownership ownership = listOffice(differences);
         SourceReader reader = new SourceReader(source, differences, rowsRead);
         if (reader.read(reading > 0)) {
           messages.addAll(reader.messages());
+          Guard guard = Guard.forSource(differences.self(), seen);
           SyncPlan plan = carryOut(differences, ownership, guard, mode);
           plan.note().ifPresent(messages::add);
           ownership.note(mode.followed).ifPresent(messages::add);
@@ -103,9 +104,7 @@ public final class Pass {
     }
     throw new NearjoinException(
         ErrorCode.NOT_READY,
-        """
-        The database's file changed each time that it was read, so nothing was changed. \
-        Run sync as the file's owner, or have its application keep a connection open.""");
+        "The database's file changed each time that it was read, so nothing was changed.");
   }
 
   private Ownership listOffice(Differences differences) throws InterruptedException {

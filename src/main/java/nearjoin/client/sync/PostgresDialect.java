@@ -8,6 +8,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import nearjoin.client.ingest.Columns.Numbers;
@@ -38,6 +40,9 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
   /** Otherwise the driver has no cursors, or makes its own text of values. The last one counts. */
   private static final String FIXED_OPTIONS = "preferQueryMode=extended&binaryTransfer=false";
 
+  /** The classes of SQLSTATE for a function that is forbidden, missing or not supported. */
+  private static final String DENIED_OR_UNKNOWN = "(42|0A).*";
+
   /** The URL's options override these properties. */
   @Override
   public Session connect(Properties login, boolean again) throws SQLException {
@@ -60,7 +65,7 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
       }
     }
     String fixed = url.text() + (url.text().contains("?") ? "&" : "?") + FIXED_OPTIONS;
-    return new Session(DriverManager.getConnection(fixed, login), () -> true);
+    return new Session(DriverManager.getConnection(fixed, login));
   }
 
   @Override
@@ -78,6 +83,23 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
         .results()
         .forEach(setting -> parts.add(setting.group()));
     return parts;
+  }
+
+  /** A standby has its primary's identifier, so a failover changes nothing. */
+  @Override
+  public List<String> origin(Statement statement) throws SQLException {
+    Savepoint before = statement.getConnection().setSavepoint();
+    try (ResultSet cluster =
+        statement.executeQuery("SELECT system_identifier FROM pg_catalog.pg_control_system()")) {
+      cluster.next();
+      return url.origin(List.of(cluster.getString(1)));
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getSQLState()).matches(DENIED_OR_UNKNOWN)) {
+        throw e;
+      }
+      statement.getConnection().rollback(before);
+      return url.origin(List.of());
+    }
   }
 
   @Override
@@ -112,7 +134,7 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
     String plain = "SELECT " + list(wanted, PostgresDialect::alias) + from;
     zone.set(statement, rowSecurity ? null : relation, wanted, plain);
 
-    Optional<String> valid = PostgresEncoding.validText(statement);
+    Optional<UnaryOperator<String>> valid = PostgresEncoding.test(statement, plain);
     if (valid.isEmpty()) {
       return new Selection(plain, wanted.stream().map(this::getter).toList());
     }
@@ -120,7 +142,8 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
     // a last column has a 0 in its place.
     Function<Column, String> isValid =
         column ->
-            "coalesce(%s::text COLLATE \"C\" ~ %s, true)".formatted(alias(column), valid.get());
+            "coalesce(%s, true)"
+                .formatted(valid.get().apply(alias(column) + "::text COLLATE \"C\""));
     String sql =
         "SELECT %s, array_to_string(ARRAY[%s]::int[], '')%s"
             .formatted(

@@ -34,6 +34,13 @@ record ServerUrl(String text) {
             && !Arrays.stream(hosts.group(1).split(",", -1)).allMatch(LOOPBACK.asMatchPredicate()));
   }
 
+  /** What the server says of itself, and the machine too, unless the two are known to differ. */
+  List<String> origin(List<String> serverSays) {
+    return leavesThisMachine() && !serverSays.isEmpty()
+        ? serverSays
+        : Stream.concat(serverSays.stream(), Machine.identity().stream()).toList();
+  }
+
   /** Whether it sets an option whose name matches the pattern, in any letter case. */
   boolean hasOption(String names) {
     return option(names).isPresent();

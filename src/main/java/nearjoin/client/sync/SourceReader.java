@@ -10,6 +10,7 @@ import java.util.ServiceConfigurationError;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.ingest.Findings;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.SourceTag;
 import nearjoin.records.tokens.ValidRecord;
 
 /** Reads all rows of a source once, in one transaction, and compares each with the office's. */
@@ -57,25 +58,29 @@ final class SourceReader {
   }
 
   private boolean connectAndRead(boolean again) throws SQLException, InterruptedException {
-    Dialect.Session session = source.database().connect(again);
-    try (Connection connection = session.connection()) {
-      watchdog.guard(connection);
-      readRows(connection);
-    } catch (SQLException | NearjoinException e) {
-      if (session.unchanged().getAsBoolean()) {
-        throw e;
+    try (Dialect.Session session = source.database().connect(again)) {
+      watchdog.guard(session.connection());
+      try {
+        readRows(session.connection());
+      } catch (SQLException | NearjoinException e) {
+        if (session.unchanged().getAsBoolean()) {
+          throw e;
+        }
+        return false;
       }
+      return session.unchanged().getAsBoolean();
     }
-    return session.unchanged().getAsBoolean();
   }
 
   private void readRows(Connection connection) throws SQLException {
-    try (Statement statement = source.database().beginReading(connection);
-        Rows rows = new Rows(statement, source)) {
-      notes.addAll(rows.notes());
-      while (rows.next()) {
-        rowsRead.increment();
-        compare(rows);
+    try (Statement statement = source.database().beginReading(connection)) {
+      differences.rowsAreOf(SourceTag.text(source.name(), source.database().origin(statement)));
+      try (Rows rows = new Rows(statement, source)) {
+        notes.addAll(rows.notes());
+        while (rows.next()) {
+          rowsRead.increment();
+          compare(rows);
+        }
       }
     }
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The rows that an office follows.
  *
  * @param maxAge how old its last good pass may be before runs wait for the office
- * @param replaces the sources whose records it takes over
+ * @param replaces the sources, or other origins of this one, whose records it takes over
  * @param hasFormerName false where release 0.4.0 gave another source the same name
  */
 public record SourceTable(

@@ -11,10 +11,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import nearjoin.client.ingest.Columns.Numbers;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
@@ -25,44 +28,62 @@ record SqliteDialect(String url) implements Dialect {
   /** This byte of the file's header is 2 in WAL mode. */
   private static final int WRITE_VERSION_OFFSET = 18;
 
-  /** How long a pass that cannot make the -wal file waits for the application to make it. */
-  private static final Duration WAIT_FOR_WAL = Duration.ofMinutes(1);
+  /** How long a pass waits for the application to make its files, or to let go of the database. */
+  private static final Duration WAIT = Duration.ofSeconds(30);
 
-  /**
-   * A reader of an idle database in WAL mode creates its -wal and -shm files and leaves them, and
-   * the application's user may then be unable to write. So such a database is first read as a plain
-   * file, without locks. A writer who comes meanwhile writes to the -wal file, and the read is good
-   * unless a checkpoint has changed the database's own file. If one has, the next reading takes
-   * locks, provided that it can leave no file that is not the owner's.
-   */
   @Override
   public Session connect(Properties login, boolean again)
       throws SQLException, InterruptedException {
     if (!isInWalMode() || (again && makesFilesAsOwner())) {
-      return locking();
+      return new Session(locking());
     }
-    boolean mayWait = again && !Files.isWritable(walFile().resolveSibling("."));
-    long deadline = System.nanoTime() + (mayWait ? WAIT_FOR_WAL.toNanos() : 0);
-    do {
+    try {
+      SqliteSharedLock lock = new SqliteSharedLock(file());
       try {
-        if (Files.exists(walFile())) {
-          return locking();
-        }
-      } catch (SQLException e) {
-        // The application may have closed, and removed its files, in between.
-        if (!mayWait && Files.exists(walFile())) {
-          throw e;
+        return connectUnder(lock, again);
+      } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
+        lock.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw Database.unreadable(file(), e);
+    }
+  }
+
+  /**
+   * A reader of an idle database in WAL mode creates its -wal and -shm files and leaves them, and
+   * the application's user may then be unable to write. So SQLite is let near those files only if
+   * they are there, and the lock keeps them there. Otherwise the database is read as a plain file.
+   * A writer who comes meanwhile writes to the -wal file, and the reading is good unless it makes a
+   * checkpoint. After that, the next reading waits for its files.
+   */
+  private Session connectUnder(SqliteSharedLock lock, boolean again)
+      throws IOException, SQLException, InterruptedException {
+    long deadline = System.nanoTime() + WAIT.toNanos();
+    while (true) {
+      boolean late = System.nanoTime() - deadline > 0;
+      if (lock.tryToHold()) {
+        Optional<List<Object>> before = sizeAndTime();
+        if (!exists("-wal")) {
+          if (!again || late) {
+            Connection plain = open(SCHEME + file().toUri() + "?immutable=1");
+            return new Session(plain, () -> sizeAndTime().equals(before), lock);
+          }
+        } else if (exists("-shm") || makesFilesAsOwner()) {
+          return new Session(locking(), () -> true, lock);
         }
       }
+      if (late) {
+        throw new NearjoinException(
+            ErrorCode.NOT_READY,
+            "The database is locked, or has a -wal file without its -shm file, so nothing was changed.");
+      }
       Thread.sleep(1);
-    } while (System.nanoTime() - deadline < 0);
-    Optional<List<Object>> now = sizeAndTime();
-    return new Session(
-        open(SCHEME + file().toUri() + "?immutable=1"), () -> sizeAndTime().equals(now));
+    }
   }
 
   /** From its first read on, a connection keeps the -wal file from being removed. */
-  private Session locking() throws SQLException {
+  private Connection locking() throws SQLException {
     Connection connection = open(url);
     try (Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA schema_version");
@@ -70,7 +91,7 @@ record SqliteDialect(String url) implements Dialect {
       connection.close();
       throw e;
     }
-    return new Session(connection, () -> true);
+    return connection;
   }
 
   /** Read-only, or a mistyped path would make a new, empty database. */
@@ -83,6 +104,21 @@ record SqliteDialect(String url) implements Dialect {
   @Override
   public String address() {
     return SCHEME + file();
+  }
+
+  /**
+   * The folder tells containers apart that mount other data at one path. The file itself would not
+   * do, since an export may replace it every night.
+   */
+  @Override
+  public List<String> origin(Statement statement) {
+    List<String> facts = new ArrayList<>(Machine.identity());
+    try {
+      facts.add(Files.getAttribute(file().resolveSibling("."), "unix:ino").toString());
+    } catch (IOException e) {
+      throw Database.unreadable(file(), e);
+    }
+    return facts;
   }
 
   /** A column's declared type binds nothing, so each value is looked at. */
@@ -106,12 +142,8 @@ record SqliteDialect(String url) implements Dialect {
     return Path.of(name).toAbsolutePath().normalize();
   }
 
-  private Path walFile() {
-    try {
-      return Path.of(file().toRealPath() + "-wal");
-    } catch (IOException e) {
-      throw Database.unreadable(file(), e);
-    }
+  private boolean exists(String suffix) throws IOException {
+    return Files.exists(Path.of(file().toRealPath() + suffix));
   }
 
   private boolean isInWalMode() {

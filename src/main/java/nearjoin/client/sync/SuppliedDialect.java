@@ -22,7 +22,7 @@ record SuppliedDialect(ServerUrl url, SuppliedDriver driver) implements Dialect 
           This driver might send the records in clear text to another machine. Say in the URL how \
           it is to connect, with its option ssl, sslMode or encrypt, spelt as the driver spells it.""");
     }
-    return new Session(driver.get().connect(url.text(), login), () -> true);
+    return new Session(driver.get().connect(url.text(), login));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package nearjoin.records.sources;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,11 +47,6 @@ public record Source(
   public Source {
     stage = Objects.requireNonNullElse(stage, Stage.READ);
     replaces = Objects.requireNonNullElse(replaces, List.of());
-  }
-
-  /** What stands for a source in the record log. It is odd, so never the tag for no source. */
-  public static long tagOf(String name) {
-    return Hashing.xxh3_64().hashCharsToLong(name) | 1;
   }
 
   /** Whether release 0.4.0 noted this version as the source's. */

@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * The conditions of a write. The store checks them as it commits, so no other write comes between.
@@ -13,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * @param abandoned whether the caller is known to have given up. It must not block
  * @param after the write leaves alone every version with a higher sequence number
  * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
- * @param otherSources the write leaves alone the versions of the sources with these tags
+ * @param isOtherSource the write leaves alone the versions with these tags
  * @param ownedUntagged whether a version, by its id and number, is a source's though it has no tag
  */
 public record WriteGuard(
@@ -21,7 +22,7 @@ public record WriteGuard(
     BooleanSupplier abandoned,
     long after,
     long source,
-    Set<Long> otherSources,
+    LongPredicate isOtherSource,
     BiPredicate<String, Long> ownedUntagged) {
   public static final long NO_SOURCE = 0;
   public static final WriteGuard NONE =
@@ -33,10 +34,10 @@ public record WriteGuard(
       long after,
       long source,
       Set<Long> otherSources) {
-    this(fencingToken, abandoned, after, source, otherSources, (_, _) -> false);
+    this(fencingToken, abandoned, after, source, otherSources::contains, (_, _) -> false);
   }
 
   boolean mayTouch(long version, long itsSource) {
-    return version <= after && !otherSources.contains(itsSource);
+    return version <= after && !isOtherSource.test(itsSource);
   }
 }

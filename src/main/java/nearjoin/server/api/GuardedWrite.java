@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import nearjoin.records.sources.Source;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.sources.SourceTag;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Receipt;
 import nearjoin.records.store.RecordStore;
@@ -45,7 +46,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     this.sources = sources;
     token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
     after = request.number("after").orElse(Long.MAX_VALUE);
-    source = request.query("source").map(Source::tagOf).orElse(WriteGuard.NO_SOURCE);
+    source = request.query("source").map(SourceTag::of).orElse(WriteGuard.NO_SOURCE);
     request.query("mark").ifPresent(mark -> Mark.requireIn(store, mark));
     attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
   }
@@ -99,12 +100,15 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     return sources.sources().stream().anyMatch(it -> it.hasInRanges(id, version));
   }
 
-  private Set<Long> others() {
-    return source == WriteGuard.NO_SOURCE
-        ? Set.of()
-        : sources.sources().stream()
-            .map(other -> Source.tagOf(other.name()))
-            .filter(tag -> tag != source)
+  private LongPredicate others() {
+    if (source == WriteGuard.NO_SOURCE) {
+      return _ -> false;
+    }
+    Set<Long> names =
+        sources.sources().stream()
+            .map(other -> SourceTag.of(other.name()))
+            .filter(tag -> tag != SourceTag.withoutOrigin(source))
             .collect(Collectors.toSet());
+    return tag -> names.contains(SourceTag.withoutOrigin(tag));
   }
 }

@@ -1,10 +1,12 @@
 package nearjoin.client.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
@@ -13,17 +15,50 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SqliteDialectTest {
   @Test
-  void aSaveSpoilsOnlyTheFirstReading(@TempDir Path folder) throws Exception {
+  void aCheckpointSpoilsOnlyTheFirstReading(@TempDir Path folder) throws Exception {
     String url = "jdbc:sqlite:" + folder.resolve("registry.db");
     save(url, "PRAGMA journal_mode = WAL");
     save(url, "CREATE TABLE visits (text)");
     for (boolean again : new boolean[] {false, true}) {
       Dialect.Session session = new SqliteDialect(url).connect(new Properties(), again);
-      try (var _ = session.connection()) {
+      try (session) {
         save(url, "INSERT INTO visits VALUES (zeroblob(50000))");
         assertThat(session.unchanged().getAsBoolean()).isEqualTo(again);
       }
     }
+  }
+
+  /** Any user gets this reading. Only another process meets its lock. */
+  @Test
+  void anApplicationThatConnectsForEachSaveSpoilsNoReading(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("registry.db");
+    save(url, "PRAGMA journal_mode = WAL");
+    save(url, "CREATE TABLE visits (text)");
+
+    for (int saves = 0; saves < 2; saves++) {
+      try (Dialect.Session session = new SqliteDialect(url).connect(new Properties(), false);
+          Statement statement = session.connection().createStatement();
+          ResultSet count = statement.executeQuery("SELECT count(*) FROM visits")) {
+        assertThat(count.getInt(1)).isEqualTo(saves);
+        saveInAnotherProcess(url, "INSERT INTO visits VALUES (zeroblob(50000))");
+        assertThat(session.unchanged().getAsBoolean()).isTrue();
+      }
+    }
+  }
+
+  static void main(String[] arguments) throws SQLException {
+    save(arguments[0], arguments[1]);
+  }
+
+  private static void saveInAnotherProcess(String url, String sql) throws Exception {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    String classes = System.getProperty("java.class.path");
+    Process application =
+        new ProcessBuilder(java, "-cp", classes, SqliteDialectTest.class.getName(), url, sql)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(application.getInputStream().readAllBytes(), UTF_8);
+    assertThat(application.waitFor()).as(output).isZero();
   }
 
   private static void save(String url, String sql) throws SQLException {
