@@ -2,16 +2,21 @@
 
 **Found by** the tester of the clients.
 
-**How it showed.** Each deleted the other's records.
+**How it showed.** Each deleted the other's records. So did two machines that each follow a table at `localhost` or one SQLite path.
 
-**Cause.** The name's hash left out the user and the id's columns.
+**Cause.** The name's hash left out the user and the id's columns, and a URL need not name one database.
 
-**Fix.** It covers both, and the URL's options that choose a schema or role. That also parts users under `--row-security`. A file that holds one source twice is refused.
+**Fix.** The name covers both, and the URL's options that choose a schema or role. A file that holds one source twice is refused.
+A version's tag in the log now also holds an origin: what the server says of itself, and the machine where the URL is local or the server says nothing. A pass that lists records of its name under another origin refuses, even with `--force`.
+`--replaces NAME@ORIGIN` takes over just that origin, so it does no harm if it is left in a file. `--origin` is for databases whose facts change in everyday use.
 
-**Tried or considered.** The database could say which table a name means, but a source needs its name also when it cannot connect. So two machines that each use `localhost` still look alike.
+**Tried or considered.** The origin cannot be in the name, which a source needs also when it cannot connect. In the register it would be in no backup, and two first passes could race for it; in the tag, neither pass can delete what the other wrote.
+A SQLite file's own inode would refuse every nightly export. The server's identifier alone is shared by machines from one image.
 
-**Cost.** Names change once, and another user makes another source.
+**Limits.** A clone that keeps host name, machine id and disk is the same as its original after a restart, to any program. Release 0.4.0 noted no origin, so the first machine to pass after the upgrade gets its records, and the second is refused.
 
-**Test.** `SyncPostgresTest.tablesOfOneNameInOtherSchemasAreOtherSources` and `SyncSqliteTest.aFileMayNotHoldOneSourceTwice`. Both fail without the fix. `leads_two_users_tables_taken_for_one` exits 0.
+**Cost.** Names change once. A move, a `pg_upgrade` or a MariaDB failover needs one pass with `--replaces`, which sends every row.
 
-Status: open. The reported case is fixed. It remains for two machines that reach different databases by one URL, such as `localhost` or one SQLite path, with the same user, table and prefix. `SyncSqliteTest` shows it.
+**Test.** `SyncPostgresTest.tablesOfOneNameInOtherSchemasAreOtherSources` and `anotherServerAtTheSameAddressChangesNothing`; `SyncSqliteTest.aFileMayNotHoldOneSourceTwice` and `anotherDatabaseAtTheSamePath...`. `leads_two_users_tables_taken_for_one` exits 0.
+
+Status: fixed

@@ -4,14 +4,14 @@
 
 **How it showed.** Each save spoilt a reading without locks.
 
-**Cause.** All three readings were made in the same way.
+**Cause.** An application that connects for each save makes a checkpoint as it closes. A reading with locks would have left `-wal` and `-shm` files of the wrong owner.
 
-**Fix.** After a spoilt reading, the file's owner or root reads with locks. A user who cannot write to the folder waits for the application's `-wal` file, and holds it; that was tried with five saves a second.
+**Fix.** A pass takes SQLite's shared lock on the file itself, which needs only the right to read. The application then makes no checkpoint as it closes, and cannot remove its files. So a plain reading is seldom spoilt, and where the files exist, SQLite can use them with no risk of making them anew.
 
-**Tried or considered.** Any other user could leave a `-wal` file that the application cannot write, and deleting it would race with a save. That user still fails, and is told to run as the owner.
+**Tried and failed.** Reading with locks only as the owner or root, or waiting for the `-wal` file, left out a user who may write to the folder: the file could go between the look and the opening. Deleting a wrong one would race with a save.
 
-**Cost.** One wasted reading.
+**Cost.** A save during a pass leaves the application's own `-wal` file until it next closes, as with any reader.
 
-**Test.** `SqliteDialectTest`. It was not run against the old code, which lacks the calls that it makes. `clients_sqlite_in_use_never_passes` exits 0.
+**Test.** `SqliteDialectTest.anApplicationThatConnectsForEachSaveSpoilsNoReading`. `clients_sqlite_in_use_never_passes` exits 0.
 
-Status: open. The reported case is fixed. It remains for a user who does not own the file but may write to its folder. No test shows it, since it needs a second user.
+Status: fixed

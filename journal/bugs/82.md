@@ -8,10 +8,12 @@
 
 **Fix.** In `SQL_ASCII`, and in encodings of one byte that have gaps, the query tests each value and holds back the bad ones. MariaDB's invalid text is now skipped too.
 
-**Tried or considered.** In the `EUC` encodings the gaps are too many to ask for, and the server has no test that does not throw. There such a character still stops the pass, and changes nothing.
+In the `EUC` encodings the query is first converted on the server. If that fails, the characters that the rows use are listed as bytes, and the bad ones are found by halving.
 
-**Cost.** Two regular expressions for each value, in those encodings only.
+**Tried or considered.** The gaps of the `EUC` encodings are too many to ask for one by one, and the server has no test that does not throw. Java's tables are not the server's.
+
+**Cost.** Two tests of each value, where an encoding has gaps. In an `EUC` encoding the query runs once more, or twice if it has such a character. One that is first written between those runs fails that pass, and not the next.
 
 **Test.** `SyncPostgresTest.aRowOfInvalidTextIsNamedAndSkipped` and `SyncMariaDbTest.skipsARowWhoseTextIsNotUtf8`. Both fail without the fix. `clients_postgres_bad_text_stops_all_rows` and `reports_postgres_bad_text_stops_pass` exit 0.
 
-Status: open. The reported case is fixed. It remains for a character without a Unicode form in an `EUC` encoding. `SyncPostgresTest` shows it.
+Status: fixed

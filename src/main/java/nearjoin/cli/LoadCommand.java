@@ -39,6 +39,11 @@ final class LoadCommand extends Subcommand {
       description = "Load even if that undoes later changes, or overwrites another table.")
   boolean force;
 
+  @Option(
+      names = "--new-files",
+      description = "Say that release 0.4.0 never loaded these files, in any form.")
+  boolean newFiles;
+
   @Mixin ClusterOptions cluster;
   @Mixin FileOptionsMixin files;
   @Mixin JsonOption json;
@@ -83,13 +88,20 @@ final class LoadCommand extends Subcommand {
       throws IOException, InterruptedException {
     found.others().forEach(file -> terminal.progress(file + " is no office's file; skipped."));
     try (ClusterClient client = cluster.client()) {
-      Loader loader = new Loader(client, files.options(), force);
+      Loader loader = new Loader(client, files.options(), mode());
       try (var _ = new Ticker(terminal, () -> progress(loader))) {
         List<OfficeLoad> loads = loader.load(found);
         notes.addAll(loader.notes());
         return loads;
       }
     }
+  }
+
+  private Loader.Mode mode() {
+    if (force) {
+      return Loader.Mode.FORCED;
+    }
+    return newFiles ? Loader.Mode.NEW_FILES : Loader.Mode.GUARDED;
   }
 
   private static String progress(Loader loader) {

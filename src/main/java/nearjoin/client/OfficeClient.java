@@ -3,6 +3,7 @@ package nearjoin.client;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -139,14 +141,25 @@ public final class OfficeClient {
     }
   }
 
-  /** Streams the ids that were deleted after a sequence number. Some may have a record again. */
-  public void listDeleted(long after, Consumer<String> consumer)
+  /**
+   * Streams the ids that were deleted after a sequence number. Some may have a record again. False
+   * if the office no longer knows them all.
+   */
+  public boolean listDeleted(long after, Consumer<String> consumer)
       throws IOException, InterruptedException {
-    try (InputStream lines =
-        connection.stream(Target.of("offices", office, "deletions").with("after", after))) {
-      LINE.forType(JsonNode.class)
-          .<JsonNode>readValues(lines)
-          .forEachRemaining(line -> consumer.accept(line.path("id").asText()));
+    try (InputStream body =
+            connection.stream(Target.of("offices", office, "deletions").with("after", after));
+        MappingIterator<JsonNode> lines = LINE.forType(JsonNode.class).readValues(body)) {
+      boolean complete = true;
+      while (lines.hasNextValue()) {
+        JsonNode line = lines.nextValue();
+        if (line.has("id")) {
+          consumer.accept(line.path("id").asText());
+        } else {
+          complete = false;
+        }
+      }
+      return complete;
     }
   }
 
@@ -158,17 +171,23 @@ public final class OfficeClient {
         position.path("mark").textValue());
   }
 
-  /** Asks what the writes would change, and makes none. A null record stands for a deletion. */
-  public <T> T differences(Map<String, @Nullable ValidRecord> writes, Connection.Reader<T> answer)
+  /**
+   * Asks which versions after a sequence number the writes would replace, and makes none. A null
+   * record stands for a deletion.
+   */
+  public <T> T differences(
+      Map<String, @Nullable ValidRecord> writes, long after, Connection.Reader<T> answer)
       throws InterruptedException {
-    var digests = Json.object();
+    // A node of release 0.4.0 would refuse the field.
+    var question = after == 0 ? Json.object() : Json.object().put("after", after);
+    var digests = question.putObject("digests");
     writes.forEach(
         (id, record) ->
             digests.put(
                 id,
                 record == null ? "" : HexFormat.of().toHexDigits(Fields.digest(record.fields()))));
     Target target = Target.of("offices", office, "differences");
-    return connection.post(target, Map.of("digests", digests), answer);
+    return connection.post(target, question, answer);
   }
 
   /** Empty if the office remembers no load of files with this digest. */
@@ -182,6 +201,13 @@ public final class OfficeClient {
       }
       throw e;
     }
+  }
+
+  /** The sequence number after the first load by release 0.4.0 that the office remembers. */
+  public OptionalLong firstLoadOfOlderRelease() throws InterruptedException {
+    JsonNode since =
+        connection.get(Target.of("offices", office, "loads")).path("older_release_since");
+    return since.isNumber() ? OptionalLong.of(since.asLong()) : OptionalLong.empty();
   }
 
   public void noteLoaded(LoadedFiles load) throws InterruptedException {

@@ -24,6 +24,16 @@ final class FileLoad {
 
   private static final int IDS_NAMED = 10;
 
+  private static final String SENT_BEFORE =
+      """
+      %s was sent before, and the office cannot tell whether %d of its records, such as '%s', were \
+      deleted or erased since. To write them anyway, add --force.""";
+
+  private static final String MAY_BE_OLD =
+      """
+      If release 0.4.0 loaded %s, in any form, it may undo later changes to %d of its records, \
+      such as '%s'. If it is a new file, add --new-files.""";
+
   /**
    * How sending ended.
    *
@@ -35,15 +45,15 @@ final class FileLoad {
 
   private final OfficeClient office;
   private final FileCheck.CheckedFile file;
-  private final boolean forced;
+  private final Loader.Mode mode;
   private final LoadHistory history;
   private final List<String> notes = new ArrayList<>();
   private Totals acknowledged = Totals.NOTHING;
 
-  FileLoad(OfficeClient office, FileCheck.CheckedFile file, boolean forced) {
+  FileLoad(OfficeClient office, FileCheck.CheckedFile file, Loader.Mode mode) {
     this.office = office;
     this.file = file;
-    this.forced = forced;
+    this.mode = mode;
     history = new LoadHistory(office, file);
   }
 
@@ -51,6 +61,9 @@ final class FileLoad {
   void check(boolean knownAsLoaded) throws IOException, InterruptedException {
     boolean loadedBefore = knownAsLoaded || history.contentWasLoaded();
     Size now = office.size();
+    if (!loadedBefore) {
+      refuseWhatMayUndo(now);
+    }
     if (loadedBefore
         ? history.asOf().equals(OptionalLong.of(now.sequence()))
         : now.records() == 0) {
@@ -69,16 +82,45 @@ final class FileLoad {
     check.tables().note().ifPresent(notes::add);
   }
 
+  /** For the changes of which neither the office's guard nor its list of deletions can tell. */
+  private void refuseWhatMayUndo(Size now) throws IOException, InterruptedException {
+    // A node of release 0.4.0 gives no mark, and has no guard and no lists.
+    boolean oldNode = now.mark() == null;
+    OptionalLong sent = history.asOf();
+    OptionalLong since = sent;
+    if (sent.isEmpty() && mode != Loader.Mode.NEW_FILES) {
+      since = oldNode ? OptionalLong.of(0) : office.firstLoadOfOlderRelease();
+    }
+    if (since.isEmpty() || since.getAsLong() == now.sequence()) {
+      return;
+    }
+    LaterDeletions deletions = new LaterDeletions(office);
+    if (!oldNode) {
+      deletions.since(since.getAsLong());
+    }
+    if (sent.isPresent() && deletions.areKnown()) {
+      return;
+    }
+    long after = sent.isPresent() ? BEYOND_ANY_SEQUENCE : since.getAsLong();
+    ReplacementCheck check =
+        new ReplacementCheck(office, oldNode ? 0 : after, deletions::mayInclude);
+    file.read(check);
+    check.finish();
+    if (check.changed() > 0) {
+      throw refusal(
+          (sent.isPresent() ? SENT_BEFORE : MAY_BE_OLD)
+              .formatted(file.pinned().path(), check.changed(), check.firstChanged()));
+    }
+  }
+
   /**
    * Saves the file's changes, but for those to records that are newer than it.
    *
    * @param seen the office before the check, with the mark of the last write since
    */
   Sent send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
+    boolean forced = mode == Loader.Mode.FORCED;
     OptionalLong earlier = forced ? OptionalLong.empty() : history.asOf();
-    if (earlier.isEmpty() && !forced && seen.sequence() > 0) {
-      earlier = history.asOfOlderRelease();
-    }
     long start = office.size().sequence();
     if (earlier.isEmpty()) {
       history.noteAsOf(seen.sequence());

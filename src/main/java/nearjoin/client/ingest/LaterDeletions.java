@@ -16,17 +16,28 @@ final class LaterDeletions {
   private final OfficeClient office;
   private final Set<String> deleted = new HashSet<>();
   private final List<String> heldBack = new ArrayList<>();
+  private boolean complete;
 
   LaterDeletions(OfficeClient office) {
     this.office = office;
   }
 
   void since(long sequence) throws IOException, InterruptedException {
-    office.listDeleted(sequence, deleted::add);
+    complete = office.listDeleted(sequence, deleted::add);
     // Those that were written again have a version, and so are the guard's.
     if (!deleted.isEmpty()) {
       office.list(sequence, live -> deleted.remove(live.id()));
     }
+  }
+
+  /** Whether the office has named them all. */
+  boolean areKnown() {
+    return complete;
+  }
+
+  /** For an id that has no record. */
+  boolean mayInclude(String id) {
+    return !complete || deleted.contains(id);
   }
 
   List<String> heldBack() {

@@ -21,22 +21,30 @@ import nearjoin.common.error.NearjoinException;
 public final class Loader {
   private static final int OFFICES_AT_ONCE = 16;
 
+  /** What a load may do. */
+  public enum Mode {
+    GUARDED,
+    /** The user says that release 0.4.0 loaded none of the files, which an office cannot tell. */
+    NEW_FILES,
+    /** It may undo later changes, and overwrite another table. */
+    FORCED
+  }
+
   private final ClusterClient cluster;
   private final FileOptions options;
-  private final boolean forced;
+  private final Mode mode;
   private final SpellingNotes spellings;
   private final LongAdder checked = new LongAdder();
   private final LongAdder saved = new LongAdder();
 
   public Loader(ClusterClient cluster, FileOptions options) {
-    this(cluster, options, false);
+    this(cluster, options, Mode.GUARDED);
   }
 
-  /** A forced load may undo later changes, and overwrite another table. */
-  public Loader(ClusterClient cluster, FileOptions options, boolean forced) {
+  public Loader(ClusterClient cluster, FileOptions options, Mode mode) {
     this.cluster = cluster;
     this.options = options;
-    this.forced = forced;
+    this.mode = mode;
     spellings = new SpellingNotes(options.rows().cells());
   }
 
@@ -105,9 +113,9 @@ public final class Loader {
         return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());
       }
       List<FileLoad> loads =
-          found.files().stream().map(file -> new FileLoad(client, file, forced)).toList();
+          found.files().stream().map(file -> new FileLoad(client, file, mode)).toList();
       Size seen = client.size();
-      if (!forced && seen.sequence() > 0) {
+      if (mode != Mode.FORCED && seen.sequence() > 0) {
         boolean loadedBefore = LoadHistory.wasLoadedByOlderRelease(client, input);
         for (FileLoad load : loads) {
           load.check(loadedBefore);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import nearjoin.client.OfficeClient;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class ReplacementCheck implements ChangeSink {
 
   private final OfficeClient office;
   private final boolean findsAllChanges;
+  private final long after;
+  private final Predicate<String> countsIfAbsent;
   private final TableComparison tables = new TableComparison();
 
   /** Null stands for a deletion. */
@@ -43,6 +46,18 @@ final class ReplacementCheck implements ChangeSink {
   private String firstChanged = "";
 
   ReplacementCheck(OfficeClient office, boolean findsAllChanges) {
+    this(office, findsAllChanges, 0, _ -> true);
+  }
+
+  /** Counts only changes to versions after a sequence number, and additions of such ids. */
+  ReplacementCheck(OfficeClient office, long after, Predicate<String> wasDeleted) {
+    this(office, true, after, wasDeleted);
+  }
+
+  private ReplacementCheck(
+      OfficeClient office, boolean findsAllChanges, long after, Predicate<String> countsIfAbsent) {
+    this.after = after;
+    this.countsIfAbsent = countsIfAbsent;
     this.office = office;
     this.findsAllChanges = findsAllChanges;
   }
@@ -79,7 +94,7 @@ final class ReplacementCheck implements ChangeSink {
     if (batch.isEmpty()) {
       return;
     }
-    Answer answer = office.differences(batch, this::read);
+    Answer answer = office.differences(batch, after, this::read);
     if (changed == 0 && !answer.changed.isEmpty()) {
       firstChanged = answer.changed.getFirst();
     }
@@ -112,7 +127,9 @@ final class ReplacementCheck implements ChangeSink {
             replacements.add(tables.compare(held, next));
           }
         } else if (token == JsonToken.VALUE_STRING && batch.get(parser.getText()) != null) {
-          ids.add(parser.getText());
+          if (countsIfAbsent.test(parser.getText())) {
+            ids.add(parser.getText());
+          }
           absent++;
         }
       }

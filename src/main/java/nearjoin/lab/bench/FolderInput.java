@@ -66,7 +66,7 @@ public final class FolderInput implements BenchInput {
   @Override
   public void load(int day, ClusterClient client, Consumer<String> progress)
       throws InterruptedException {
-    for (OfficeLoad load : new Loader(client, options, /* forced= */ true).load(folders.get(day))) {
+    for (OfficeLoad load : new Loader(client, options, Loader.Mode.FORCED).load(folders.get(day))) {
       if (load.error() != null) {
         throw new NearjoinException(load.error(), String.join("\n", load.messages()));
       }

@@ -12,4 +12,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 public record LoadedFiles(
     @JsonProperty("digest") String digest,
     @JsonProperty("modified_millis") long modifiedMillis,
-    @JsonProperty("sequence") long sequence) {}
+    @JsonProperty("sequence") long sequence) {
+  /** Its digests have 16 digits, and today's a letter more. */
+  boolean isOfRelease040() {
+    return digest.length() == 16;
+  }
+}

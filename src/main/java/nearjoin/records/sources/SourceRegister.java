@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -190,6 +191,13 @@ public final class SourceRegister {
 
   public Optional<LoadedFiles> load(String digest) {
     return saved.loads.stream().filter(load -> load.digest().equals(digest)).findAny();
+  }
+
+  /** Such a load's digest does not show its files in any other form. */
+  public Optional<LoadedFiles> firstLoadOfRelease040() {
+    return saved.loads.stream()
+        .filter(LoadedFiles::isOfRelease040)
+        .min(Comparator.comparingLong(LoadedFiles::sequence));
   }
 
   public void add(LoadedFiles load) {

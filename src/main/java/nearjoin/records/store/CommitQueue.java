@@ -22,6 +22,7 @@ final class CommitQueue {
   private final Worker writerThread;
   private final LogWriter writer;
   private final Fence fence;
+  private final ArrivalOrder arrivals = new ArrivalOrder();
 
   CommitQueue(Worker writerThread, LogWriter writer, Fence fence) {
     this.writerThread = writerThread;
@@ -60,15 +61,26 @@ final class CommitQueue {
 
   /** Fails a batch that comes too late, and returns whether it did. The others go on. */
   private boolean refuse(Batch batch) {
+    WriteGuard guard = batch.guard();
+    ErrorCode code = ErrorCode.SUPERSEDED;
     String reason;
-    if (batch.guard().abandoned().getAsBoolean()) {
+    if (guard.abandoned().getAsBoolean()) {
       reason = "The client closed its side of the connection before the write was saved.";
-    } else if (!fence.admit(batch.guard().fencingToken(), batch.changes())) {
+    } else if (guard
+        .arrival()
+        .filter(it -> arrivals.isOvertaken(it, batch.changes()))
+        .isPresent()) {
+      // Every client tries again after this code, unless it has given the write up.
+      code = ErrorCode.NOT_READY;
+      reason = "A write that arrived later came first. If this one is still wanted, try again.";
+    } else if (!fence.admit(guard.fencingToken(), batch.changes())) {
       reason = "A later write came first, or the fencing token has lapsed. Take a new one.";
     } else {
+      arrivals.note(
+          guard.arrival().map(Arrival::nanos).orElseGet(System::nanoTime), batch.changes());
       return false;
     }
-    batch.receipts().completeExceptionally(new NearjoinException(ErrorCode.SUPERSEDED, reason));
+    batch.receipts().completeExceptionally(new NearjoinException(code, reason));
     return true;
   }
 

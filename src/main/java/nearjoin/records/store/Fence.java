@@ -80,7 +80,7 @@ final class Fence {
     lastWrites.removeAll((long _, long token) -> token <= median);
   }
 
-  private static long hash(Change change) {
+  static long hash(Change change) {
     return HASHER.hashCharsToLong(change.id());
   }
 }

@@ -115,19 +115,23 @@ final class LogReader implements AutoCloseable {
   }
 
   /** Streams the ids of the deletions after a write, but for those that were erased. */
-  void scanDeletions(long after, Consumer<String> consumer) {
+  boolean scanDeletions(long after, Consumer<String> consumer) {
+    boolean complete = after >= index().horizon().sequence();
     int endBlock = index().blockCount();
     for (int block = index().blocksUpTo(after); block < endBlock; block++) {
       List<Block.Entry> entries = block(block).entries();
       for (int i = 0; i < entries.size(); i++) {
         if (entries.get(i).kind() == Block.Kind.DELETION && entries.get(i).sequence() > after) {
           Version deletion = versions(block).get(i);
-          if (!Erasure.isErased(deletion)) {
+          if (Erasure.isErased(deletion)) {
+            complete = false;
+          } else {
             consumer.accept(deletion.id());
           }
         }
       }
     }
+    return complete;
   }
 
   /** The last position logged at or before the sequence number. */

@@ -107,10 +107,13 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     }
   }
 
-  /** Streams the ids that were deleted after a write, as far back as retention has kept them. */
-  public void deletedAfter(long sequence, Consumer<String> consumer) {
+  /**
+   * Streams the ids that were deleted after a write. False if retention or an erasure may have
+   * dropped some.
+   */
+  public boolean deletedAfter(long sequence, Consumer<String> consumer) {
     try (LogReader reader = writer.openReader()) {
-      reader.scanDeletions(sequence, consumer);
+      return reader.scanDeletions(sequence, consumer);
     }
   }
 

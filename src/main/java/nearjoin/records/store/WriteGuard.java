@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -11,6 +12,7 @@ import java.util.function.LongPredicate;
  *
  * @param fencingToken from {@link RecordStore#fencingToken}. Without one, the write counts as the
  *     newest
+ * @param arrival stands in for a missing token, as far as it can
  * @param abandoned whether the caller is known to have given up. It must not block
  * @param after the write leaves alone every version with a higher sequence number
  * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
@@ -19,6 +21,7 @@ import java.util.function.LongPredicate;
  */
 public record WriteGuard(
     OptionalLong fencingToken,
+    Optional<Arrival> arrival,
     BooleanSupplier abandoned,
     long after,
     long source,
@@ -34,7 +37,14 @@ public record WriteGuard(
       long after,
       long source,
       Set<Long> otherSources) {
-    this(fencingToken, abandoned, after, source, otherSources::contains, (_, _) -> false);
+    this(
+        fencingToken,
+        Optional.empty(),
+        abandoned,
+        after,
+        source,
+        otherSources::contains,
+        (_, _) -> false);
   }
 
   boolean mayTouch(long version, long itsSource) {

@@ -1,7 +1,7 @@
 package nearjoin.server.api;
 
 import java.nio.channels.SelectableChannel;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.io.SelectorManager;
@@ -15,13 +15,15 @@ final class AcceptThrottle implements SelectorManager.AcceptListener {
   private static final int MOST_UNCOUNTED = 64;
 
   private final Semaphore room = new Semaphore(MOST_UNCOUNTED);
-  private final Set<SelectableChannel> uncounted = ConcurrentHashMap.newKeySet();
+
+  /** With the time at which each was accepted. Only here are they still in order. */
+  private final Map<SelectableChannel, Long> uncounted = new ConcurrentHashMap<>();
 
   /** Runs on the accepting thread, which it holds up. */
   @Override
   public void onAccepting(SelectableChannel channel) {
     room.acquireUninterruptibly();
-    uncounted.add(channel);
+    uncounted.put(channel, System.nanoTime());
   }
 
   @Override
@@ -29,8 +31,12 @@ final class AcceptThrottle implements SelectorManager.AcceptListener {
     counted(channel);
   }
 
+  long acceptedNanos(SelectableChannel channel) {
+    return uncounted.getOrDefault(channel, System.nanoTime());
+  }
+
   void counted(SelectableChannel channel) {
-    if (uncounted.remove(channel)) {
+    if (uncounted.remove(channel) != null) {
       room.release();
     }
   }

@@ -43,6 +43,8 @@ final class ClientConnections extends ServerConnector {
   final class Client extends SocketChannelEndPoint {
     private final InetAddress source;
     private volatile boolean awaitsRequest;
+    private volatile boolean reused;
+    private volatile long arrivalNanos;
 
     /** What {@link #hasLeft} had to read, which is Jetty's next input. */
     private volatile ByteBuffer readAhead = BufferUtil.EMPTY_BUFFER;
@@ -50,6 +52,22 @@ final class ClientConnections extends ServerConnector {
     private Client(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
       super(channel, selector, key, ClientConnections.this.getScheduler());
       source = channel.socket().getInetAddress();
+      arrivalNanos = throttle.acceptedNanos(channel);
+    }
+
+    /**
+     * The first sign of the current request: the connection itself, or else the request's first
+     * byte. A node that wakes reads its sockets in any order, but accepts them in the right one.
+     */
+    long arrivalNanos() {
+      return arrivalNanos;
+    }
+
+    void endRequest() {
+      reused = true;
+      // For a next request that has been read already.
+      arrivalNanos = System.nanoTime();
+      awaitRequest();
     }
 
     /** Lifts the limits until the next {@link #awaitRequest}. */
@@ -59,7 +77,7 @@ final class ClientConnections extends ServerConnector {
       unauthenticated.leave(this);
     }
 
-    void awaitRequest() {
+    private void awaitRequest() {
       liftLimits();
       awaitsRequest = true;
       silent.enter(this, source, this::close);
@@ -105,6 +123,9 @@ final class ClientConnections extends ServerConnector {
           readAhead.hasRemaining() ? BufferUtil.append(buffer, readAhead) : super.fill(buffer);
       if (filled > 0 && awaitsRequest) {
         awaitsRequest = false;
+        if (reused) {
+          arrivalNanos = System.nanoTime();
+        }
         if (silent.leave(this)) {
           unauthenticated.enter(this, source, this::close);
         }

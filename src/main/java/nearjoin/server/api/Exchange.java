@@ -76,6 +76,10 @@ final class Exchange implements AutoCloseable {
     return silent;
   }
 
+  long arrivalNanos() {
+    return client.arrivalNanos();
+  }
+
   boolean clientHasLeft() {
     return client.hasLeft();
   }
@@ -123,6 +127,6 @@ final class Exchange implements AutoCloseable {
   public void close() {
     releases.forEach(Runnable::run);
     slots.release(client);
-    client.awaitRequest();
+    client.endRequest();
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.sources.SourceTag;
+import nearjoin.records.store.Arrival;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Receipt;
 import nearjoin.records.store.RecordStore;
@@ -32,7 +33,9 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final long after;
   private final long source;
   private final RetryFence.Attempt attempt;
+  private final SignOfLife signOfLife;
   private volatile boolean bodyIsRead;
+  private volatile boolean begun;
 
   GuardedWrite(
       Request request,
@@ -42,6 +45,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
       throws InterruptedException {
     this.request = request;
     this.gate = gate;
+    signOfLife = new SignOfLife(request);
     store = gate.get();
     this.sources = sources;
     token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
@@ -53,18 +57,15 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   /**
    * A bulk write's body. The end of an abandoned connection is behind all that its client sent, so
-   * without a token, that much is read before any of it is saved. A body of unknown length may be a
-   * slow stream, whose lines cannot wait.
+   * without a token, that much is read before any of it is saved.
    */
   InputStream body() throws IOException {
-    Optional<Long> length = request.header("Content-Length").map(Long::parseLong);
-    if (token.isPresent() || length.isEmpty()) {
+    if (token.isPresent()) {
       return request.body();
     }
-    byte[] start = new byte[Math.clamp(length.get(), 0, HELD_BACK_BYTES)];
-    int read = request.body().readNBytes(start, 0, start.length);
-    bodyIsRead = read == length.get();
-    InputStream held = new ByteArrayInputStream(start, 0, read);
+    byte[] start = request.body().readNBytes(HELD_BACK_BYTES);
+    bodyIsRead = start.length < HELD_BACK_BYTES;
+    InputStream held = new ByteArrayInputStream(start);
     return bodyIsRead ? held : new SequenceInputStream(held, request.body());
   }
 
@@ -75,9 +76,15 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     var _ = gate.get();
     request.permit().require();
     boolean watched = (last || bodyIsRead) && token.isEmpty();
+    Optional<Arrival> arrival =
+        token.isPresent()
+            ? Optional.empty()
+            : Optional.of(new Arrival(signOfLife.nanos(), last && !begun));
+    begun = true;
     WriteGuard guard =
         new WriteGuard(
             token,
+            arrival,
             () -> watched && request.clientHasLeft(),
             after,
             source,

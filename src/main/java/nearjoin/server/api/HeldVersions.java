@@ -9,38 +9,46 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import nearjoin.common.json.Json;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a client which records its writes would replace, before it sends them. */
 final class HeldVersions {
   private static final int MAX_QUESTION_BYTES = 2 << 20;
 
-  /** For each id, the digest of what the client would write. */
-  private record Question(Map<String, String> digests) {}
+  /**
+   * What a client would write.
+   *
+   * @param digests by id
+   * @param after if given, only versions with higher sequence numbers are of interest
+   */
+  private record Question(Map<String, String> digests, @Nullable Long after) {}
 
   private HeldVersions() {}
 
   static Response differingFrom(Request request, RecordStore store) throws IOException {
-    Map<String, String> digests = request.json(Question.class, MAX_QUESTION_BYTES).digests();
-    return Response.stream(Response.JSON, out -> write(digests, store, request, out));
+    Question question = request.json(Question.class, MAX_QUESTION_BYTES);
+    return Response.stream(Response.JSON, out -> write(question, store, request, out));
   }
 
   /** Records are read twice, since all of them together may not fit the heap. */
-  private static void write(
-      Map<String, String> digests, RecordStore store, Request request, OutputStream out)
+  private static void write(Question question, RecordStore store, Request request, OutputStream out)
       throws IOException {
     List<String> absent = new ArrayList<>();
     List<String> differing = new ArrayList<>();
-    digests.forEach(
+    long after = Objects.requireNonNullElse(question.after, 0L);
+    question.digests.forEach(
         (id, digest) -> {
           Version held = store.get(id).orElse(null);
           if (held == null) {
             absent.add(id);
-          } else if (!HexFormat.of().toHexDigits(Fields.digest(held.fields())).equals(digest)) {
+          } else if (held.sequence() > after
+              && !HexFormat.of().toHexDigits(Fields.digest(held.fields())).equals(digest)) {
             differing.add(id);
           }
         });

@@ -143,7 +143,11 @@ final class RecordEndpoints {
     long after = request.number("after").orElse(0L);
     return Response.stream(
         Response.JSON_LINES,
-        out -> store.deletedAfter(after, id -> writeLine(out, Json.object().put("id", id))));
+        out -> {
+          if (!store.deletedAfter(after, id -> writeLine(out, Json.object().put("id", id)))) {
+            writeLine(out, Json.object().put("incomplete", true));
+          }
+        });
   }
 
   private Response differences(Request request) throws IOException, InterruptedException {

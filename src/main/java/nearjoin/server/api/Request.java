@@ -162,6 +162,15 @@ public final class Request {
     return exchange.clientHasLeft();
   }
 
+  long arrivalNanos() {
+    return exchange.arrivalNanos();
+  }
+
+  /** How much of the body has been read. Any thread may ask. */
+  long bytesReceived() {
+    return exchange.bytesReceived();
+  }
+
   public byte[] body(int maxBytes) throws IOException {
     byte[] body = body().readNBytes(maxBytes + 1);
     if (body.length > maxBytes) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.records.sources.PassUnderWay;
@@ -34,6 +35,7 @@ final class SourceEndpoints {
     router.post(OFFICE + "/sources/{source}/passes", Access.WRITE_RECORDS, this::underWay);
     router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
     router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
+    router.get(OFFICE + "/loads", Access.WRITE_RECORDS, this::loads);
     router.post(OFFICE + "/loads", Access.WRITE_RECORDS, this::loaded);
   }
 
@@ -70,6 +72,12 @@ final class SourceEndpoints {
     request.requireOffice(office);
     register.markFailing(request.path("source"));
     return done();
+  }
+
+  private Response loads(Request request) {
+    request.requireOffice(office);
+    Long first = register.firstLoadOfRelease040().map(LoadedFiles::sequence).orElse(null);
+    return Response.json(Json.object().put("older_release_since", first));
   }
 
   private Response load(Request request) {

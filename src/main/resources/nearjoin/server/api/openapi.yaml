@@ -92,7 +92,7 @@ paths:
           description: One record a line.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: a hash of the name of the source whose record it is, if any."}}}
+              schema: {type: object, properties: {id: {type: string}, digest: {type: string}, sequence: {type: integer}, source_tag: {type: string, description: "With `after`: for the source whose record it is, if any, ten digits from its name and then its origin."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/differences:
     post:
@@ -107,6 +107,7 @@ paths:
               type: object
               properties:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
+                after: {type: integer, description: "Only records with a higher sequence number."}
       responses:
         "200": {description: "`records`, the live ones whose digest differs, and `absent`, the ids that have none."}
         default: {$ref: "#/components/responses/Error"}
@@ -183,6 +184,14 @@ paths:
         "200": {description: Saved.}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/loads:
+    get:
+      summary: Ask whether release 0.4.0 loaded files, which the office cannot know in another form
+      x-access: WRITE_RECORDS
+      parameters:
+        - $ref: "#/components/parameters/office"
+      responses:
+        "200": {description: "`older_release_since`, the sequence number after the first such load that it remembers, or null."}
+        default: {$ref: "#/components/responses/Error"}
     post:
       summary: Note that a file is being loaded, or has been
       x-access: WRITE_RECORDS
@@ -269,10 +278,10 @@ paths:
         - {name: after, in: query, description: "Only deletions after this sequence number.", schema: {type: integer}}
       responses:
         "200":
-          description: One deletion a line. The id may have a record again. Erased ids are left out.
+          description: One deletion a line. The id may have a record again. If erasure or compaction may have dropped some, a last line has `incomplete`.
           content:
             application/jsonl:
-              schema: {type: object, properties: {id: {type: string}}}
+              schema: {type: object, properties: {id: {type: string}, incomplete: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Delete many records, one id a line as a JSON string
@@ -1357,7 +1366,7 @@ components:
     fencingToken: {name: fencing_token, in: query, description: "From /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
     writeAfter: {name: after, in: query, description: Leave alone each record whose version has a higher sequence number., schema: {type: integer}}
     mark: {name: mark, in: query, description: "Write nothing unless the office's history holds this position.", schema: {type: string}}
-    writeSource: {name: source, in: query, description: "What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}
+    writeSource: {name: source, in: query, description: "A name, or NAME@ORIGIN with six hexadecimal digits. What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}
     attempt:
       name: Nearjoin-Attempt
       in: header

@@ -22,13 +22,14 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a load must not overwrite. */
 class LoadGuardsTest {
@@ -71,7 +72,7 @@ class LoadGuardsTest {
     var checked = FileCheck.of(new OfficeFiles(file, null).pin(DEFAULT), new LongAdder());
 
     FileLoad.Sent sent =
-        new FileLoad(north, checked.files().getFirst(), false)
+        new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED)
             .send(north.size(), _ -> correct("7", "2999"));
 
     assertThat(sent.leftIds()).containsExactly("2999");
@@ -147,16 +148,46 @@ class LoadGuardsTest {
     assertThat(office.records()).containsEntry("0", CORRECTED);
   }
 
-  @ExpectedToFail(bug = 225)
-  @Test
-  void aFileThatRelease040LoadedIsKnownUnderOtherBytes() throws Exception {
-    Path file = write(1, _ -> "Ann,x");
-    north.put("0", "{\"owner\":\"Ann\",\"note\":\"x y\"}".getBytes(UTF_8));
-    north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 0));
-    Files.writeString(file, Files.readString(file).replace("\n", "\r\n"));
+  @ParameterizedTest
+  @ValueSource(strings = {"corrected", "deleted", "erased", "deleted long ago"})
+  void aFileThatRelease040MayHaveLoadedUndoesNothingUnlessItIsSaidToBeNew(String fate)
+      throws Exception {
+    north.write(
+        "{\"id\":0,\"owner\":\"Ann\"}\n{\"id\":1,\"owner\":\"Ann\",\"note\":\"x\"}"
+            .getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
+    change("0", fate);
+    north.noteLoaded(new LoadedFiles("123456789abcdef0", 2, 3));
+    Map<String, String> before = office.records();
 
-    var _ = load(DEFAULT);
-    assertThat(office.records().get("0")).contains("x y");
+    write(2, _ -> "Ann,");
+    assertThat(load(DEFAULT).messages().getFirst()).contains("1 of its records, such as '0'");
+    assertThat(office.records()).isEqualTo(before);
+
+    Loader told = new Loader(cluster, DEFAULT, Loader.Mode.NEW_FILES);
+    assertThat(told.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
+    assertThat(office.records()).containsEntry("0", "{\"owner\":\"Ann\"}");
+  }
+
+  @Test
+  void aFileThatTouchesNothingNewerThanRelease040sLoadsNeedsNoOption() throws Exception {
+    north.put("0", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 1));
+    correct("other");
+    write(2, _ -> "Ann,x");
+    assertThat(load(DEFAULT).error()).isNull();
+    assertThat(office.records()).containsOnlyKeys("0", "1", "other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"erased", "deleted long ago"})
+  void anOldFileUnderOtherOptionsBringsBackNoRecordThatTheOfficeHasForgotten(String fate)
+      throws Exception {
+    write(2, id -> "owner" + id + ",x");
+    assertThat(load(DEFAULT).error()).isNull();
+    change("0", fate);
+    assertThat(load(without("note")).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsOnlyKeys("1");
   }
 
   @Test
@@ -202,6 +233,19 @@ class LoadGuardsTest {
     Patience none = new Patience(Patience.DEFAULT.silence(), Duration.ZERO, _ -> {});
     try (var cutOff = new ClusterClient(Map.of(), List.of(down), office.secret(), null, none)) {
       assertThatThrownBy(cutOff::knownOffices).hasMessageContaining("does not answer");
+    }
+  }
+
+  private void change(String id, String fate) throws InterruptedException {
+    if (fate.equals("corrected")) {
+      north.put(id, "{\"owner\":\"Ann Lee\"}".getBytes(UTF_8));
+      return;
+    }
+    long deletion = north.delete(List.of(id)).sequence();
+    if (fate.equals("erased")) {
+      assertThat(office.store().erase(id, deletion)).isEqualTo(1);
+    } else if (fate.equals("deleted long ago")) {
+      assertThat(office.store().retainFrom(office.store().position())).isTrue();
     }
   }
 

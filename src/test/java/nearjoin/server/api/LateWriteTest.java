@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -69,7 +70,7 @@ class LateWriteTest {
   @Test
   void aWriteWithoutATokenIsDroppedOnceItsClientHasGone() throws Exception {
     north.pause();
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+    try (Socket socket = connect()) {
       socket.getOutputStream().write(put("{}", "keep-alive"));
       socket.shutdownOutput();
       north.resume();
@@ -84,10 +85,11 @@ class LateWriteTest {
     office.write(lines(1, "corrected"));
     String ids = "\"0\"\n".repeat(5_000);
     north.pause();
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+    try (Socket socket = connect()) {
       String head =
-          "POST /v1/offices/north/deletions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-              .formatted(north.secret(), ids.length() + bytesNeverSent);
+          head(
+              "POST /v1/offices/north/deletions",
+              "Content-Length: " + (ids.length() + bytesNeverSent));
       socket.getOutputStream().write(bytes(head + ids));
       socket.shutdownOutput();
       north.resume();
@@ -96,22 +98,77 @@ class LateWriteTest {
     assertThat(north.records()).containsKey("0");
   }
 
+  @Test
+  void noBatchOfAnAbandonedBulkWriteWithoutALengthIsSaved() throws Exception {
+    office.write(lines(1, "corrected"));
+    try (Socket socket = connect()) {
+      socket.getOutputStream().write(bytes(chunked("deletions") + chunk("\"0\"\n".repeat(9_000))));
+      socket.shutdownOutput();
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(north.records()).containsKey("0");
+  }
+
   /** As through a proxy, which keeps its connection to the node after the client has given up. */
+  @Test
+  void aWriteWithoutATokenDoesNotLandOnOneThatConnectedLater() throws Exception {
+    try (Socket proxy = connect();
+        Socket later = connect()) {
+      assertThat(answerTo(later, put("{\"text\":\"corrected\"}", "close"))).contains("200 OK");
+      assertThat(answerTo(proxy, put("{}", "close"))).contains("NOT_READY", "arrived later");
+    }
+    assertThat(north.records()).containsEntry("7", "{\"text\":\"corrected\"}");
+  }
+
+  @Test
+  void aWriteWhoseBodyIsHeldUpDoesNotLandOnALaterOne() throws Exception {
+    try (Socket proxy = usedConnection()) {
+      CountDownLatch headIsRead = new CountDownLatch(1);
+      north.beforeEachCall(_ -> headIsRead.countDown());
+      proxy.getOutputStream().write(bytes(chunked("records")));
+      headIsRead.await();
+      office.delete(List.of("7"));
+      assertThat(answerTo(proxy, bytes(chunk("{\"id\":7}") + chunk("")))).contains("arrived later");
+    }
+    assertThat(north.records()).isEmpty();
+  }
+
+  @Test
+  void aLongUploadIsNotRefusedForAWriteBesideItsStart() throws Exception {
+    try (Socket upload = connect()) {
+      upload.getOutputStream().write(bytes(chunked("records")));
+      office.put("7", bytes("{}"));
+      String lines = "{\"id\":1}" + " ".repeat(1 << 16) + "\n";
+      String rest = chunk(lines.repeat(200) + "{\"id\":7,\"text\":\"last\"}") + chunk("");
+      assertThat(answerTo(upload, bytes(rest))).contains("200 OK");
+    }
+    assertThat(north.records()).containsEntry("7", "{\"text\":\"last\"}");
+  }
+
+  @Test
+  void aPooledConnectionWritesOverWhatWasSavedWhileItWasIdle() throws Exception {
+    try (Socket pooled = usedConnection()) {
+      office.put("7", bytes("{\"text\":\"first\"}"));
+      assertThat(answerTo(pooled, put("{}", "close"))).contains("200 OK");
+    }
+    assertThat(north.records()).containsEntry("7", "{}");
+  }
+
+  /** The node sees just what it sees in the test above, so no node can pass both. */
   @ExpectedToFail(bug = 16)
   @Test
-  void aLateWriteWithoutATokenOnAnOpenConnectionUndoesNothing() throws Exception {
-    try (Socket proxy = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+  void aWriteWithoutATokenThatIsHeldUpWholeUndoesNothing() throws Exception {
+    try (Socket proxy = usedConnection()) {
       byte[] givenUp = put("{}", "close");
       office.put("7", bytes("{\"text\":\"corrected\"}"));
-      proxy.getOutputStream().write(givenUp);
-      proxy.getInputStream().transferTo(OutputStream.nullOutputStream());
+      var _ = answerTo(proxy, givenUp);
     }
     assertThat(north.records()).containsEntry("7", "{\"text\":\"corrected\"}");
   }
 
   @Test
   void lookingForTheEndOfAConnectionLosesNoPipelinedRequest() throws Exception {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), north.port())) {
+    try (Socket socket = connect()) {
       // Together they are more than the server reads at once.
       for (int i = 0; i < 100; i++) {
         String body = "{\"text\":\"%d %s\"}".formatted(i, LoneOffice.filler(i));
@@ -176,10 +233,41 @@ class LateWriteTest {
     assertThat(north.sources.load("abc")).isEmpty();
   }
 
+  private Socket connect() throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), north.port());
+  }
+
+  private Socket usedConnection() throws IOException {
+    Socket socket = connect();
+    socket.getOutputStream().write(bytes(head("GET /v1/node", "Connection: keep-alive")));
+    for (int read = 0; read != '}'; read = socket.getInputStream().read()) {
+      assertThat(read).isNotNegative();
+    }
+    return socket;
+  }
+
+  private static String answerTo(Socket socket, byte[] request) throws IOException {
+    socket.getOutputStream().write(request);
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private String chunked(String kind) throws IOException {
+    return head(
+        "POST /v1/offices/north/" + kind, "Connection: close\r\nTransfer-Encoding: chunked");
+  }
+
+  private static String chunk(String text) {
+    return "%x\r\n%s\r\n".formatted(text.length(), text);
+  }
+
+  private String head(String call, String headers) throws IOException {
+    return "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n"
+        .formatted(call, north.secret(), headers);
+  }
+
   private byte[] put(String body, String connection) throws IOException {
-    return bytes(
-        "PUT %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(RECORD, north.secret(), connection, body.length(), body));
+    String headers = "Connection: %s\r\nContent-Length: %d".formatted(connection, body.length());
+    return bytes(head("PUT " + RECORD, headers) + body);
   }
 
   private static byte[] lines(int count, String text) {

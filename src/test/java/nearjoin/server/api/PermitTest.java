@@ -41,9 +41,11 @@ class PermitTest {
   @Test
   void aBulkWriteSavesNothingAfterTheRevocation() throws Exception {
     try (LoneOffice office = new LoneOffice(folder, "north")) {
+      // Without a token, no line would be saved until megabytes had come.
+      String target = "/v1/offices/north/records?fencing_token=" + office.store().fencingToken();
       HttpURLConnection call =
           (HttpURLConnection)
-              uri(office.port(), "/v1/offices/north/records").toURL().openConnection();
+              uri(office.port(), target).toURL().openConnection();
       call.setRequestProperty("Authorization", "Bearer " + office.secret());
       call.setDoOutput(true);
       call.setChunkedStreamingMode(0);

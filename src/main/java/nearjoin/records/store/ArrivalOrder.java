@@ -1,0 +1,53 @@
+package nearjoin.records.store;
+
+import com.carrotsearch.hppc.LongLongHashMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * What can be done in place of the {@link Fence} for a client that takes no token: a write does not
+ * land on one that began to arrive after it. It cannot keep only what open writes need, since the
+ * store hears of a write only once its request has been read. Not thread-safe.
+ */
+final class ArrivalOrder {
+  /** At least so many of the last ids are remembered, in two tables of 1 MB. */
+  static final int REMEMBERED_IDS = 32_000;
+
+  /** A load soon fills the tables, and must not keep out the writes that are merely beside it. */
+  static final Duration SUSPECT_AGE = Duration.ofSeconds(10);
+
+  /** Times are kept from here, and so can be compared. */
+  private final long startNanos = System.nanoTime();
+
+  /** By the hash of an id, the latest arrival among its writes. */
+  private LongLongHashMap recent = new LongLongHashMap();
+
+  private LongLongHashMap older = new LongLongHashMap();
+  private long latestForgotten = Long.MIN_VALUE;
+
+  boolean isOvertaken(Arrival arrival, List<Change> changes) {
+    long time = arrival.nanos() - startNanos;
+    boolean suspect =
+        arrival.whole() && System.nanoTime() - arrival.nanos() > SUSPECT_AGE.toNanos();
+    return (suspect && latestForgotten > time)
+        || changes.stream().anyMatch(change -> latestOf(Fence.hash(change)) > time);
+  }
+
+  void note(long arrivalNanos, List<Change> changes) {
+    for (Change change : changes) {
+      long id = Fence.hash(change);
+      recent.put(id, Math.max(latestOf(id), arrivalNanos - startNanos));
+      if (recent.size() == REMEMBERED_IDS) {
+        latestForgotten =
+            LongStream.of(older.values().toArray()).reduce(latestForgotten, Math::max);
+        older = recent;
+        recent = new LongLongHashMap();
+      }
+    }
+  }
+
+  private long latestOf(long id) {
+    return recent.getOrDefault(id, older.getOrDefault(id, Long.MIN_VALUE));
+  }
+}
