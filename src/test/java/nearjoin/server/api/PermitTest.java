@@ -44,8 +44,7 @@ class PermitTest {
       // Without a token, no line would be saved until megabytes had come.
       String target = "/v1/offices/north/records?fencing_token=" + office.store().fencingToken();
       HttpURLConnection call =
-          (HttpURLConnection)
-              uri(office.port(), target).toURL().openConnection();
+          (HttpURLConnection) uri(office.port(), target).toURL().openConnection();
       call.setRequestProperty("Authorization", "Bearer " + office.secret());
       call.setDoOutput(true);
       call.setChunkedStreamingMode(0);
