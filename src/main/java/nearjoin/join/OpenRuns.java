@@ -31,7 +31,18 @@ public interface OpenRuns {
   void report(Status standing);
 
   /** A published run, with what its {@link Join.Outcome} left. */
-  record Base(long run, Result result, byte[] checkpoint) {}
+  record Base(long run, Result result, byte[] checkpoint, Map<String, BaseCutoff> cutoffs) {}
+
+  /**
+   * An office's cutoff in the base.
+   *
+   * @param survived the last write up to it that no accepted loss has taken since
+   */
+  record BaseCutoff(Position position, long survived) {
+    public boolean isIntact() {
+      return survived == position.sequence();
+    }
+  }
 
   /**
    * The open runs. They share their settings and offices.

@@ -52,7 +52,6 @@ public final class History {
   final List<Read> reads = new ArrayList<>();
   final List<Audit> audits = new ArrayList<>();
   final List<InterimRead> interimReads = new ArrayList<>();
-  final Set<String> lostWork = new TreeSet<>();
   final VerdictRecord verdicts = new VerdictRecord();
 
   /** By run, the records that may have been erased from it before its outcome was read. */
@@ -95,11 +94,6 @@ public final class History {
 
   public synchronized List<ModelRule> rules() {
     return rules;
-  }
-
-  /** An office without its working files begins afresh, so its old pairs need not carry over. */
-  public synchronized void lostWork(String office) {
-    lostWork.add(office);
   }
 
   /** Each different one that was read. */

@@ -94,8 +94,7 @@ final class InterimChecker {
   }
 
   private boolean carriesOver(String name) {
-    return !history.lostWork.contains(officeOf(name))
-        && versionsSinceBase(name).equals(atBase(name).toList());
+    return versionsSinceBase(name).equals(atBase(name).toList());
   }
 
   private List<Edit> versionsSinceBase(String name) {

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import nearjoin.faults.Folders;
-import nearjoin.history.History;
 
 /** Takes offices away for whole nights, at a chosen step of the join, and brings them back. */
 final class Absences implements Steps {
@@ -38,7 +37,6 @@ final class Absences implements Steps {
   private record Absence(Kind kind, int returnNight) {}
 
   private final SimulatedCluster cluster;
-  private final History history;
   private final Path copies;
   private final Consumer<String> diary;
   private final Map<String, Absence> absences = new TreeMap<>();
@@ -49,9 +47,8 @@ final class Absences implements Steps {
   /** For those that have yet to leave, how many of their steps of the join are left. */
   private final Map<String, Integer> stepsLeft = new TreeMap<>();
 
-  Absences(SimulatedCluster cluster, History history, Path copies, Consumer<String> diary) {
+  Absences(SimulatedCluster cluster, Path copies, Consumer<String> diary) {
     this.cluster = cluster;
-    this.history = history;
     this.copies = copies;
     this.diary = diary;
   }
@@ -159,9 +156,6 @@ final class Absences implements Steps {
     }
     if (kind != Kind.DOWN && kind != Kind.WORK_WIPED) {
       rolledBack.add(office);
-    }
-    if (kind != Kind.DOWN && kind != Kind.CELLS_ROLLED_BACK) {
-      history.lostWork(office);
     }
   }
 

@@ -62,7 +62,7 @@ final class OverlapScenario implements AutoCloseable {
     history = new History(offices);
     cluster = new SimulatedCluster(folder.resolve("nodes"), offices, VOTERS, seed);
     clients = new Clients(cluster.service(), history, Simulation.PACE);
-    absences = new Absences(cluster, history, folder.resolve("old"), diary);
+    absences = new Absences(cluster, folder.resolve("old"), diary);
     cluster.network().setFaults(random.nextInt(3) == 0 ? Simulation.BAD_LINKS : Faults.NONE);
     cluster.useSignatures(random.nextInt(1, MOST_CELLS + 1));
     cluster.watch(absences);
@@ -146,7 +146,6 @@ final class OverlapScenario implements AutoCloseable {
     List<String> present = offices.stream().filter(it -> !absences.away().contains(it)).toList();
     for (String office : reviewers.tryToErase(present)) {
       diary.accept("a record of " + office + " was to be erased");
-      history.lostWork(office);
     }
   }
 

@@ -2,9 +2,12 @@ package nearjoin.cluster.coordinator;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
+import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.InterimResult;
@@ -41,7 +44,8 @@ record LoggedOpenRuns(
           return voter
               .log()
               .read(state -> CheckpointTie.checkpointOf(run, Protocol.SIGNATURES, state))
-              .map(checkpoint -> new Base(run, base.result(), checkpoint));
+              .map(
+                  checkpoint -> new Base(run, base.result(), checkpoint, cutoffsOf(base.report())));
         });
   }
 
@@ -81,6 +85,24 @@ record LoggedOpenRuns(
   @Override
   public void report(Status status) {
     board.report(status, voter.log().read(state -> state.runs().withoutCutoff(attempt).isEmpty()));
+  }
+
+  private Map<String, BaseCutoff> cutoffsOf(RunReport base) {
+    List<AcceptedLoss> losses = voter.log().read(LogState::losses);
+    Map<String, BaseCutoff> cutoffs = new TreeMap<>();
+    base.cutoffs()
+        .forEach(
+            (office, cutoff) -> {
+              long survived =
+                  losses.stream()
+                      .filter(
+                          it ->
+                              it.office().equals(office) && it.incarnation() > cutoff.incarnation())
+                      .mapToLong(AcceptedLoss::survivingSequence)
+                      .reduce(cutoff.sequence(), Math::min);
+              cutoffs.put(office, new BaseCutoff(cutoff, survived));
+            });
+    return cutoffs;
   }
 
   private Window window(LogState state) {

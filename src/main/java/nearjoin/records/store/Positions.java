@@ -4,7 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /** How a {@link Position} moves on. */
-final class Positions {
+public final class Positions {
   static final Position START = new Position(0, 0, 0, 0, 0);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -24,7 +24,7 @@ final class Positions {
         before.dataBytes() + moreDataBytes);
   }
 
-  static Position inIncarnation(Position position, int incarnation) {
+  public static Position inIncarnation(Position position, int incarnation) {
     return new Position(
         incarnation,
         position.sequence(),

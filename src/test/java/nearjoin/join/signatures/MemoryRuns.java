@@ -91,10 +91,19 @@ final class MemoryRuns implements OpenRuns {
         .ifPresent(
             run -> {
               Result result = apply(completed.outcome().deltas());
-              base = new Base(run.number(), result, completed.outcome().checkpoint());
+              Map<String, BaseCutoff> cutoffs = new TreeMap<>();
+              run.cutoffs()
+                  .forEach((office, at) -> cutoffs.put(office, new BaseCutoff(at, at.sequence())));
+              base = new Base(run.number(), result, completed.outcome().checkpoint(), cutoffs);
               published.add(new Published(run, settings, result, completed.outcome().notes()));
               open.removeIf(other -> other.number() <= run.number());
             });
+  }
+
+  synchronized void acceptLoss(String office, long survived) {
+    base.cutoffs()
+        .computeIfPresent(
+            office, (_, was) -> new BaseCutoff(was.position(), Math.min(was.survived(), survived)));
   }
 
   /** As after the voters were restored from a backup. */

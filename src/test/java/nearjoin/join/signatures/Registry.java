@@ -37,6 +37,7 @@ final class Registry {
   private final Map<String, Map<String, Set<String>>> live = new TreeMap<>();
   private final Map<String, List<Change>> pending = new TreeMap<>();
   private final Map<String, Map<String, Set<String>>> atCuts = new ConcurrentHashMap<>();
+  private final Map<String, List<Runnable>> history = new TreeMap<>();
   private final List<List<String>> templates = new ArrayList<>();
   private int stamps;
 
@@ -50,6 +51,7 @@ final class Registry {
 
   /** The order of the words is part of the content, but not of the token set. */
   void put(String office, String id, List<String> words) {
+    historyOf(office).add(() -> put(office, id, words));
     recordsOf(office).put(id, new HashSet<>(words));
     Map<String, String> values = new TreeMap<>(Map.of("text", String.join(" ", words)));
     if (forRules) {
@@ -61,6 +63,7 @@ final class Registry {
   }
 
   void delete(String office, String id) {
+    historyOf(office).add(() -> delete(office, id));
     recordsOf(office).remove(id);
     change(office, Change.delete(id));
   }
@@ -103,10 +106,23 @@ final class Registry {
     }
   }
 
+  int writes(String office) {
+    return historyOf(office).size();
+  }
+
+  /** Makes the office's first writes again, on an empty store. */
+  void replay(String office, int writes) {
+    List<Runnable> first = history.remove(office).subList(0, writes);
+    live.remove(office);
+    pending.remove(office);
+    first.forEach(Runnable::run);
+    cut(office);
+  }
+
   Position cut(String office) {
     stores.get(office).write(Objects.requireNonNullElse(pending.remove(office), List.of()));
     Position position = stores.get(office).position();
-    atCuts.put(office + " " + position.sequence(), Map.copyOf(recordsOf(office)));
+    atCuts.put(office + " " + position, Map.copyOf(recordsOf(office)));
     return position;
   }
 
@@ -162,7 +178,7 @@ final class Registry {
         .forEach(
             (office, cutoff) ->
                 atCuts
-                    .get(office + " " + cutoff.sequence())
+                    .get(office + " " + cutoff)
                     .forEach(
                         (id, words) -> {
                           names.add(office + " " + id);
@@ -254,6 +270,10 @@ final class Registry {
 
   private Map<String, Set<String>> recordsOf(String office) {
     return live.computeIfAbsent(office, _ -> new TreeMap<>());
+  }
+
+  private List<Runnable> historyOf(String office) {
+    return history.computeIfAbsent(office, _ -> new ArrayList<>());
   }
 
   private <T> T pick(List<T> items) {

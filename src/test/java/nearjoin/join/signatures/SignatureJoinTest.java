@@ -156,42 +156,6 @@ class SignatureJoinTest {
   }
 
   @Test
-  void aPairWithAnAbsentOfficeOutlastsTheOthersWorkingFiles() {
-    records.put("c", "x", DEED);
-    records.put("d", "y", DEED);
-    records.put("e", "z", DEED);
-    rig.runExactly();
-    // Afresh, it names the record by this write.
-    records.put("c", "x", DEED);
-    List<String> published = Registry.pairsOf(rig.runExactly().result());
-    rig.stop("d");
-    rig.restart("c", Folders::wipe);
-    records.put("c", "alone", Registry.words("alone", 60));
-
-    long run = rig.begin(true);
-
-    assertThat(Registry.pairsOf(rig.awaitInterim(run, "d").result()))
-        .containsExactlyInAnyOrderElementsOf(published);
-    rig.start("d");
-    rig.awaitComplete(run);
-  }
-
-  @ExpectedToFail(bug = 8)
-  @Test
-  void aPairOutlastsLostWorkThoughTheAbsentOfficeGaveItsCutoff() {
-    records.put("c", "x", DEED);
-    records.put("d", "y", DEED);
-    rig.runExactly();
-    rig.restart("c", Folders::wipe);
-    records.put("c", "alone", Registry.words("alone", 60));
-    List.of("a", "b").forEach(owner -> rig.network.cut(owner, "d"));
-
-    List<String> interim = Registry.pairsOf(rig.awaitInterim(rig.begin(true), "d").result());
-
-    assertThat(interim).contains("c x, d y: 60/60");
-  }
-
-  @Test
   void aBlocksMemberThatIsCorrectedKeepsItsPairsWithAnAbsentOffice() {
     for (int i = 0; i < 200; i++) {
       records.put(OFFICES.get(i % 3), "copy" + i, DEED);

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
 import nearjoin.config.Timing;
+import nearjoin.faults.Folders;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.runtime.LiveRules;
 import nearjoin.join.signatures.runtime.SignatureContext;
@@ -71,8 +72,7 @@ final class SignatureRig implements AutoCloseable {
   }
 
   void add(String office) {
-    stores.put(
-        office, RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office))));
+    stores.put(office, open(office));
     start(office);
   }
 
@@ -126,6 +126,18 @@ final class SignatureRig implements AutoCloseable {
   void restart(String office, Consumer<Path> meanwhile) {
     stop(office);
     meanwhile.accept(work(office));
+    start(office);
+  }
+
+  /** The office goes on with its first writes alone, as after a restore and an accepted loss. */
+  void acceptLoss(String office, int survivingWrites) {
+    stop(office);
+    stores.get(office).close();
+    Folders.wipe(folder.resolve(office));
+    stores.put(office, open(office));
+    registry.replay(office, survivingWrites);
+    stores.get(office).beginIncarnation(1);
+    runs.acceptLoss(office, stores.get(office).position().sequence());
     start(office);
   }
 
@@ -206,6 +218,7 @@ final class SignatureRig implements AutoCloseable {
         .filter(run -> run > 0)
         .forEach(run -> everTrue.addAll(registry.pairs(offered.cutoffs().get(run), settings)));
     assertThat(difference(found, everTrue)).as("false pairs in %s", interim).isEmpty();
+    assertThat(found).doesNotHaveDuplicates();
     if (interim.lackingCells().isEmpty()) {
       latest.keySet().removeAll(interim.lackingOffices());
       assertThat(difference(registry.pairs(latest, settings), found))
@@ -253,6 +266,10 @@ final class SignatureRig implements AutoCloseable {
       await("the attempt's end", () -> !attempt.isAlive());
       attempt = null;
     }
+  }
+
+  private RecordStore open(String office) {
+    return RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office)));
   }
 
   private void cut(String office) {

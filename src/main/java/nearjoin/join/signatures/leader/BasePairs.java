@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.results.Blocks;
 import nearjoin.results.RecordRef;
@@ -13,22 +12,22 @@ import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Published pairs that an interim result lists again, since one end has a new name and the other
- * end's office is not there to verify it.
+ * Published pairs that an interim result lists again, since one end has changed and the other end's
+ * office is not there to verify the new version.
  */
 final class BasePairs {
   /** A block holds its pairs at no cost. Listed, those of a large one would fill the heap. */
   private static final long MOST_FROM_BLOCKS = 1_000_000;
 
-  private final Accounts accounts;
+  private final BaseNames names;
   private final Result base;
   private final BlockArrivals arrivals;
   private final List<FindingsPage.Pairs> pairs = new ArrayList<>();
   private final LongObjectHashMap<RecordRef> records = new LongObjectHashMap<>();
   private long fromBlocks;
 
-  BasePairs(Accounts accounts, Result base, BlockArrivals arrivals) {
-    this.accounts = accounts;
+  BasePairs(BaseNames names, Result base, BlockArrivals arrivals) {
+    this.names = names;
     this.base = base;
     this.arrivals = arrivals;
   }
@@ -37,6 +36,7 @@ final class BasePairs {
   void keep(int record, LongPredicate partnerPasses) {
     ResultRecords all = base.records();
     RecordRef own = all.ref(record);
+    long version = names.versionOf(own);
     // One that joins its block again is paired with the other members by its tokens.
     boolean listedOnly = arrivals.rejoins(own) || fromBlocks > MOST_FROM_BLOCKS;
     List<Result.Partner> partners =
@@ -44,15 +44,16 @@ final class BasePairs {
     fromBlocks += base.blockOf(record) == Blocks.NONE ? 0 : partners.size();
     for (Result.Partner partner : partners) {
       RecordRef other = all.ref(partner.record());
-      if (accounts.numberOf(other.office()) >= 0
-          && partnerPasses.test(versionOf(other))
+      long partnersVersion = names.versionOf(other);
+      if (partnersVersion != BaseNames.NO_VERSION
+          && partnerPasses.test(partnersVersion)
           && !arrivals.joins(own, other)) {
-        records.put(versionOf(own), own);
-        records.put(versionOf(other), other);
+        records.put(version, own);
+        records.put(partnersVersion, other);
         pairs.add(
             new FindingsPage.Pairs(
-                new long[] {versionOf(own)},
-                new long[] {versionOf(other)},
+                new long[] {version},
+                new long[] {partnersVersion},
                 new int[] {partner.score().overlap()},
                 new int[] {partner.score().union()}));
       }
@@ -66,9 +67,5 @@ final class BasePairs {
   /** Null unless a kept pair has this end. */
   @Nullable RecordRef record(long version) {
     return records.get(version);
-  }
-
-  private long versionOf(RecordRef record) {
-    return VersionId.of(accounts.numberOf(record.office()), record.sequence());
   }
 }

@@ -13,7 +13,12 @@ import nearjoin.results.query.Result;
  * @param run 0 if they start from nothing
  * @param whyNothing why they do, or empty
  */
-record Baseline(long run, Result result, PublishedState state, String whyNothing) {
+record Baseline(
+    long run,
+    Result result,
+    PublishedState state,
+    Map<String, OpenRuns.BaseCutoff> cutoffs,
+    String whyNothing) {
   static Baseline of(OpenRuns runs, MatchSettings settings) {
     OpenRuns.Base base = runs.base().orElse(null);
     if (base == null) {
@@ -21,7 +26,7 @@ record Baseline(long run, Result result, PublishedState state, String whyNothing
     }
     return PublishedState.decode(base.checkpoint()).stream()
         .filter(state -> state.settings() == SampleRequest.digestOf(settings))
-        .map(state -> new Baseline(base.run(), base.result(), state, ""))
+        .map(state -> new Baseline(base.run(), base.result(), state, base.cutoffs(), ""))
         .findAny()
         .orElseGet(
             () ->
@@ -40,6 +45,6 @@ record Baseline(long run, Result result, PublishedState state, String whyNothing
   }
 
   private static Baseline nothing(String why) {
-    return new Baseline(0, Result.EMPTY, new PublishedState(0, Map.of(), List.of()), why);
+    return new Baseline(0, Result.EMPTY, new PublishedState(0, Map.of(), List.of()), Map.of(), why);
   }
 }

@@ -3,9 +3,7 @@ package nearjoin.join.signatures.leader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import nearjoin.join.shared.Components;
-import nearjoin.join.shared.VersionId;
 import nearjoin.results.Blocks;
 
 /**
@@ -15,17 +13,10 @@ import nearjoin.results.Blocks;
  */
 record BlockGroup(List<Integer> baseBlocks, long[] newcomers) {
   /** In the union below, a base block appears as one negative member. */
-  static List<BlockGroup> allOf(Accounts accounts, Baseline base) {
-    Blocks blocks = base.result().blocks();
-    boolean[] afresh = new boolean[accounts.offices.size()];
-    IntStream.range(0, afresh.length)
-        .forEach(i -> afresh[i] = accounts.offices.get(i).isAfresh(base));
+  static List<BlockGroup> allOf(Accounts accounts, BaseNames names) {
     LongUnaryOperator nodeOf =
         version -> {
-          int block =
-              afresh[VersionId.office(version)]
-                  ? Blocks.NONE
-                  : blocks.blockOf(accounts.homeOf(version).office, VersionId.sequence(version));
+          int block = names.blockOf(version);
           return block == Blocks.NONE ? version : ~block;
         };
     Components merged = new Components();

@@ -3,6 +3,7 @@ package nearjoin.join.signatures.leader;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,19 +35,21 @@ import org.jspecify.annotations.Nullable;
 final class DeltaBuilder {
   private final Accounts accounts;
   private final Baseline base;
+  private final BaseNames names;
   private final List<List<LoggedCutoff>> cuts;
   private final List<ResultDelta.BlockChange> blocks;
   private final BlockArrivals arrivals;
   private final BasePairs fromBase;
 
   /** Each office's cuts begin with that of the first open run. */
-  DeltaBuilder(Accounts accounts, Baseline base, List<List<LoggedCutoff>> cuts) {
+  DeltaBuilder(Accounts accounts, Baseline base, BaseNames names, List<List<LoggedCutoff>> cuts) {
+    this.names = names;
     this.accounts = accounts;
     this.base = base;
     this.cuts = cuts;
     blocks = blocks();
     arrivals = new BlockArrivals(blocks, base.result().blocks());
-    fromBase = new BasePairs(accounts, base.result(), arrivals);
+    fromBase = new BasePairs(names, base.result(), arrivals);
   }
 
   ResultDelta build() {
@@ -53,9 +57,9 @@ final class DeltaBuilder {
     Map<String, long[]> dead = new TreeMap<>();
     for (int office = 0; office < cuts.size(); office++) {
       OfficeAccount account = accounts.offices.get(office);
-      if (!account.isAfresh(base)) {
+      if (names.carriesOver(office)) {
         dropped.remove(account.office);
-        dead.put(account.office, account.deadBy(runAt(cuts.get(office).size())));
+        dead.put(account.office, names.deadBy(office, runAt(cuts.get(office).size())));
       }
     }
 
@@ -63,13 +67,8 @@ final class DeltaBuilder {
     for (int office = 0; office < cuts.size(); office++) {
       if (cuts.get(office).size() > fewestCuts) {
         for (long name : dead.getOrDefault(accounts.offices.get(office).office, new long[0])) {
-          keepPairsWithOfficesBehind(VersionId.of(office, name), dropped);
+          keepPairsWithOfficesBehind(office, name);
         }
-      }
-    }
-    for (int office = 0; office < cuts.size() && fewestCuts == 0; office++) {
-      if (accounts.offices.get(office).isAfresh(base)) {
-        keepPairsWithOfficesAtBase(office, dropped);
       }
     }
     return new ResultDelta(base.run() == 0, dropped, dead, listed(), blocks);
@@ -77,43 +76,31 @@ final class DeltaBuilder {
 
   private ChosenPairs found() {
     return ChosenPairs.allOf(accounts.pages().map(FindingsPage::pairs).toList())
-        .where((a, b) -> isAlive(a, reachedByBoth(a, b)) && isAlive(b, reachedByBoth(a, b)));
+        .where(
+            (a, b) ->
+                isAlive(a, reachedByBoth(a, b))
+                    && isAlive(b, reachedByBoth(a, b))
+                    && !carriesOver(a, b));
   }
 
-  private void keepPairsWithOfficesBehind(long version, Set<String> dropped) {
-    int record =
-        base.result().records().find(accounts.homeOf(version).office, VersionId.sequence(version));
-    if (record != RecordTable.ABSENT) {
+  /** An office that is afresh has its published pairs found again. */
+  private boolean carriesOver(long a, long b) {
+    return (names.isRenamed(a) || names.isRenamed(b)) && names.isInBase(a) && names.isInBase(b);
+  }
+
+  private void keepPairsWithOfficesBehind(int office, long nameInBase) {
+    ResultRecords records = base.result().records();
+    int record = records.find(accounts.offices.get(office).office, nameInBase);
+    long version =
+        record == RecordTable.ABSENT ? BaseNames.NO_VERSION : names.versionOf(records.ref(record));
+    if (version != BaseNames.NO_VERSION) {
       fromBase.keep(
           record,
           other -> {
             long run = runAt(reachedByBoth(version, other));
-            return !dropped.contains(accounts.homeOf(other).office)
-                && !isDeadBy(version, run)
-                && !isDeadBy(other, run);
+            return !names.isDeadBy(version, run) && !names.isDeadBy(other, run);
           });
     }
-  }
-
-  /**
-   * An office that starts afresh cannot say which of its records have changed, so only pairs that
-   * are as of the base can stay. After a loss, an old name may be another record's.
-   */
-  private void keepPairsWithOfficesAtBase(int office, Set<String> dropped) {
-    if (cuts.get(office).stream().allMatch(cut -> cut.position().incarnation() == 0)) {
-      LongPredicate isAtBase =
-          other ->
-              cuts.get(VersionId.office(other)).isEmpty()
-                  && !dropped.contains(accounts.homeOf(other).office);
-      base.result()
-          .records()
-          .ofOffice(accounts.offices.get(office).office)
-          .forEach(record -> fromBase.keep(record, isAtBase));
-    }
-  }
-
-  private boolean isDeadBy(long version, long run) {
-    return accounts.homeOf(version).isDeadBy(VersionId.sequence(version), run);
   }
 
   /** Leaves out a pair whose id an absent office has yet to give, or that a block has anew. */
@@ -169,23 +156,28 @@ final class DeltaBuilder {
     OfficeAccount account = accounts.offices.get(office);
     int from = ~Arrays.binarySearch(versions, VersionId.of(office, 0));
     int to = ~Arrays.binarySearch(versions, VersionId.of(office + 1, 0));
-    long[] names = Arrays.stream(versions, from, to).map(VersionId::sequence).distinct().toArray();
-    LongObjectHashMap<RecordRef> asked = new LongObjectHashMap<>(names.length);
-    account.named.refs(account.office, names).forEach(ref -> asked.put(ref.sequence(), ref));
-    OfficeRecords.Builder records = new OfficeRecords.Builder(account.office);
-    for (long name : names) {
-      records.add(asked.getOrDefault(name, fromBase.record(VersionId.of(office, name))));
+    long[] own = Arrays.stream(versions, from, to).map(VersionId::sequence).distinct().toArray();
+    LongObjectHashMap<RecordRef> asked = new LongObjectHashMap<>(own.length);
+    account.named.refs(account.office, own).forEach(ref -> asked.put(ref.sequence(), ref));
+    RecordRef[] refs = new RecordRef[own.length];
+    for (int i = 0; i < own.length; i++) {
+      long version = VersionId.of(office, own[i]);
+      RecordRef kept = fromBase.record(version);
+      refs[i] = kept != null ? kept : names.inResult(version, asked.get(own[i]));
     }
+    Arrays.sort(refs, Comparator.comparingLong(RecordRef::sequence));
+    OfficeRecords.Builder records = new OfficeRecords.Builder(account.office);
+    Arrays.stream(refs).forEach(records::add);
     return records.build();
   }
 
   private int find(RecordTable records, long version) {
-    return records.find(accounts.homeOf(version).office, VersionId.sequence(version));
+    return records.find(accounts.homeOf(version).office, names.nameInResult(version));
   }
 
   private List<ResultDelta.BlockChange> blocks() {
     List<ResultDelta.BlockChange> changes = new ArrayList<>();
-    for (BlockGroup group : BlockGroup.allOf(accounts, base)) {
+    for (BlockGroup group : BlockGroup.allOf(accounts, names)) {
       long[] members =
           Arrays.stream(group.newcomers())
               .filter(
@@ -198,13 +190,17 @@ final class DeltaBuilder {
         List<String> pivot =
             MissingRecords.pivotOf(group, members, accounts, base, _ -> false).orElseThrow();
         List<ResultDelta.Member> added =
-            Arrays.stream(members)
-                .mapToObj(version -> Objects.requireNonNull(tokensOf(version)).around(pivot))
-                .toList();
+            Arrays.stream(members).mapToObj(version -> memberOf(version, pivot)).toList();
         changes.add(new ResultDelta.BlockChange(group.baseBlocks(), pivot, added));
       }
     }
     return changes;
+  }
+
+  private ResultDelta.Member memberOf(long version, List<String> pivot) {
+    ResultDelta.Member member = Objects.requireNonNull(tokensOf(version)).around(pivot);
+    return new ResultDelta.Member(
+        names.inResult(version, member.record()), member.missing(), member.extra());
   }
 
   private NamedVersions.@Nullable Tokens tokensOf(long version) {

@@ -32,7 +32,10 @@ final class InterimOffers {
   }
 
   void offerIfDue(OpenRuns.Window window, boolean rests) throws InterruptedException {
-    if (!rests) {
+    if (rests) {
+      rules.forEach(rule -> rule.successors.ask(rule.covered));
+    }
+    if (!rests || !rules.stream().allMatch(rule -> rule.successors.isAtRest())) {
       busyNanos = System.nanoTime();
     }
     if (System.nanoTime() - busyNanos < node.ticks(AFTER_TICKS).toNanos()) {
@@ -57,7 +60,8 @@ final class InterimOffers {
     SortedMap<Integer, String> lackingCells = lackingCells(run);
     List<Object> lacks = List.of(lacking, lackingCells, run);
     if (rules.stream().anyMatch(rule -> rule.changedSinceInterim) || !lacks.equals(lackedByLast)) {
-      Map<String, ResultDelta> deltas = cores.compute(() -> RuleSession.deltas(rules, reached));
+      Map<String, ResultDelta> deltas =
+          cores.compute(() -> RuleSession.byRule(rules, rule -> rule.interimDelta(reached)));
       runs.publishInterim(
           new OpenRuns.Interim(run, deltas, behind, List.copyOf(lacking), lackingCells));
       rules.forEach(rule -> rule.changedSinceInterim = false);
@@ -68,7 +72,7 @@ final class InterimOffers {
 
   /** How many of the open runs. The result has an office as of one cutoff under all rules. */
   private int reachedBy(int office) {
-    return rules.stream().mapToInt(rule -> rule.covered.get(office).size()).min().orElseThrow();
+    return rules.stream().mapToInt(rule -> rule.reachedBy(office)).min().orElseThrow();
   }
 
   private boolean owesNames(int office) {

@@ -135,8 +135,8 @@ final class LeaderSession implements AutoCloseable {
     runs.report(
         new OpenRuns.Status(
             timeline.reach(Timeline.Phase.RESULT).toString(), "", owners(), Map.of()));
-    int[] reached = window.offices().stream().mapToInt(_ -> index + 1).toArray();
-    Map<String, ResultDelta> deltas = cores.compute(() -> RuleSession.deltas(rules, reached));
+    Map<String, ResultDelta> deltas =
+        cores.compute(() -> RuleSession.byRule(rules, rule -> rule.completeDelta(index)));
     byte[] checkpoint =
         PublishedState.encode(rules.stream().map(rule -> rule.stateAt(run)).toList());
     Map<String, String> notes = RunNotes.of(rules, run, window, timeline);

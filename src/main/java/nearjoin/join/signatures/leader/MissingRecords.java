@@ -69,7 +69,7 @@ final class MissingRecords {
               .toArray();
       byOffice.add(new OfOffice(unknown, new ArrayList<>()));
     }
-    BlockGroup.allOf(accounts, base)
+    BlockGroup.allOf(accounts, BaseNames.inCompleteRun(accounts, base))
         .forEach(
             group -> add(group, Arrays.stream(group.newcomers()).filter(alive).toArray(), isAway));
     byOffice.forEach(needs -> needs.members().sort(Comparator.comparingLong(Member::name)));

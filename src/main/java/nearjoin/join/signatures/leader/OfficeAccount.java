@@ -10,6 +10,7 @@ import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CutStatement;
 import nearjoin.join.signatures.messages.LoggedCutoff;
 import nearjoin.join.signatures.messages.OfficeStatement;
+import org.jspecify.annotations.Nullable;
 
 /** What one office has told this leader: what it owes, and which of its names have died. */
 final class OfficeAccount {
@@ -22,6 +23,9 @@ final class OfficeAccount {
 
   /** The statement no longer holds, since the office has lost something. */
   boolean outdated;
+
+  /** Null unless it is afresh, and has been asked for an interim result. */
+  @Nullable Successors successors;
 
   OfficeAccount(String office) {
     this.office = office;
@@ -36,6 +40,7 @@ final class OfficeAccount {
     }
     if (another) {
       named.clear();
+      successors = null;
     }
     for (CutStatement cut : statement.cuts()) {
       cuts.add(cut);
@@ -49,6 +54,7 @@ final class OfficeAccount {
 
   /** Forgets the deaths that a published run holds. */
   void rebase(long baseRun) {
+    successors = null;
     inForceAt(baseRun).ifPresent(base -> cuts.removeIf(cut -> cut.run() < base.run()));
     Arrays.stream(deaths.keys().toArray())
         .filter(name -> deaths.get(name) <= baseRun)
@@ -96,6 +102,10 @@ final class OfficeAccount {
 
   boolean hasCut(long hash) {
     return cuts.stream().anyMatch(cut -> cut.hash() == hash);
+  }
+
+  CutStatement first() {
+    return cuts.getFirst();
   }
 
   Optional<CutStatement> last() {

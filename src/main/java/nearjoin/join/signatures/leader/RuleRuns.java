@@ -40,7 +40,13 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
   @Override
   public Optional<Base> base() {
     return all.base()
-        .map(base -> new Base(base.run(), base.result().ofRule(rule.rule()), base.checkpoint()));
+        .map(
+            base ->
+                new Base(
+                    base.run(),
+                    base.result().ofRule(rule.rule()),
+                    base.checkpoint(),
+                    base.cutoffs()));
   }
 
   @Override

@@ -3,6 +3,8 @@ package nearjoin.join.signatures.leader;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.join.OpenRuns;
@@ -20,6 +22,7 @@ final class RuleSession implements AutoCloseable {
   final Statements statements;
   final Cells cells;
   final IdFetcher idFetcher;
+  final SuccessorFetcher successors;
   private final RuleRuns runs;
 
   /** For each office, the cuts of the open runs that its statement covers. */
@@ -40,6 +43,8 @@ final class RuleSession implements AutoCloseable {
     this.accounts = accounts;
     rule = runs.rule().rule();
     idFetcher = new IdFetcher(node, mailbox, accounts, base, this::noteChange);
+    successors =
+        new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
     statements = new Statements(node, mailbox, accounts, base, liveSlots, this::noteChange);
     cells = new Cells(node, runs, mailbox, accounts, layout, this::noteChange);
   }
@@ -67,17 +72,30 @@ final class RuleSession implements AutoCloseable {
                         && idFetcher.hasAll(office, covered.get(office).get(index)));
   }
 
-  /** By rule, with each office as of so many of the open runs. */
-  static Map<String, ResultDelta> deltas(List<RuleSession> sessions, int[] reached) {
-    return sessions.stream().collect(Collectors.toMap(it -> it.rule, it -> it.delta(reached)));
+  /**
+   * How many of the open runs an interim result can have the office as of. One that is afresh stays
+   * as of the base until it has said which of its published pairs still hold.
+   */
+  int reachedBy(int office) {
+    return successors.isOwedBy(accounts.offices.get(office)) ? 0 : covered.get(office).size();
   }
 
-  private ResultDelta delta(int[] reached) {
-    List<List<LoggedCutoff>> cuts =
-        IntStream.range(0, reached.length)
-            .mapToObj(office -> covered.get(office).subList(0, reached[office]))
-            .toList();
-    return new DeltaBuilder(accounts, base, cuts).build();
+  /** Takes the run's index among the open ones. */
+  ResultDelta completeDelta(int index) {
+    BaseNames names = BaseNames.inCompleteRun(accounts, base);
+    return new DeltaBuilder(accounts, base, names, cuts(_ -> index + 1)).build();
+  }
+
+  /** With each office as of so many of the open runs. */
+  ResultDelta interimDelta(int[] reached) {
+    List<List<LoggedCutoff>> cuts = cuts(office -> reached[office]);
+    return new DeltaBuilder(accounts, base, BaseNames.inInterim(accounts, base, cuts), cuts)
+        .build();
+  }
+
+  static Map<String, ResultDelta> byRule(
+      List<RuleSession> sessions, Function<RuleSession, ResultDelta> delta) {
+    return sessions.stream().collect(Collectors.toMap(it -> it.rule, delta));
   }
 
   PublishedState stateAt(long run) {
@@ -94,6 +112,13 @@ final class RuleSession implements AutoCloseable {
     statements.close();
     cells.close();
     idFetcher.close();
+    successors.close();
+  }
+
+  private List<List<LoggedCutoff>> cuts(IntUnaryOperator reached) {
+    return IntStream.range(0, covered.size())
+        .mapToObj(office -> covered.get(office).subList(0, reached.applyAsInt(office)))
+        .toList();
   }
 
   private void noteChange() {

@@ -17,6 +17,7 @@ import nearjoin.join.signatures.messages.PrepareRequest;
 import nearjoin.join.signatures.messages.Questions;
 import nearjoin.join.signatures.messages.SampleRequest;
 import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.join.signatures.messages.SuccessorRequest;
 import nearjoin.join.signatures.plan.OwnerCapacity;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Sampler;
@@ -72,6 +73,8 @@ public final class OfficeService {
     }
     peers.serve(SignatureRoutes.IDS, (_, message) -> ids(IdRequest.decode(message)));
     peers.serve(SignatureRoutes.MEMBERS, (_, message) -> members(MemberRequest.decode(message)));
+    peers.serve(
+        SignatureRoutes.SUCCESSORS, (_, message) -> successors(SuccessorRequest.decode(message)));
   }
 
   /** Ends the lineage, so that the next run has all of this office's signatures made again. */
@@ -155,6 +158,21 @@ public final class OfficeService {
           }
           return cores.compute(
               () -> answer.apply(new NamedRecords(versions(now), now.plan().settings())));
+        });
+  }
+
+  private byte[] successors(SuccessorRequest request) throws InterruptedException {
+    return state.read(
+        NO_CELL,
+        plans,
+        now -> {
+          Lineage.Entry first = now.state().lineage().entries().getFirst();
+          if (first.hash() != request.cutHash()) {
+            throw GuardedState.notPrepared();
+          }
+          Rewrites rewrites = new Rewrites(node.snapshots(), now.plan().settings(), files);
+          return SuccessorRequest.encodeAnswer(
+              cores.compute(() -> rewrites.successors(request, first.cut().position())));
         });
   }
 

@@ -4,14 +4,17 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.shared.Ids;
 import nearjoin.join.shared.TokenisingScan;
 import nearjoin.join.signatures.messages.LoggedCutoff;
+import nearjoin.join.signatures.messages.SuccessorRequest;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
 import nearjoin.records.store.Snapshot;
 import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
@@ -86,6 +89,30 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
         new Lineage.Deaths(deadNames, died.length - rewritten.cardinality()),
         aliases.after(cut.run(), died, sequences.toArray(), names.toArray()),
         files);
+  }
+
+  /** See {@link SuccessorRequest}. At a lineage's first cut, a name is a sequence number. */
+  List<Long> successors(SuccessorRequest request, Position firstCut) {
+    Snapshot now = store.at(firstCut);
+    Position since = request.since();
+    // A loss of later writes leaves the history up to there as it was.
+    Snapshot before =
+        since == null ? now : store.at(Positions.inIncarnation(since, firstCut.incarnation()));
+    Tokeniser tokeniser = new Tokeniser(settings);
+    return request.ids().stream()
+        .map(
+            id ->
+                now.get(id)
+                    .filter(
+                        it -> before.get(id).filter(old -> isSame(old, it, tokeniser)).isPresent())
+                    .map(Version::sequence)
+                    .orElse(0L))
+        .toList();
+  }
+
+  private static boolean isSame(Version one, Version other, Tokeniser tokeniser) {
+    return one.sequence() == other.sequence()
+        || contentOf(one, tokeniser).hash() == contentOf(other, tokeniser).hash();
   }
 
   /** Covers all that a result knows of a version: its id, its kind and its tokens. */

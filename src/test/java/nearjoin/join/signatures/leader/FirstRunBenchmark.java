@@ -45,7 +45,7 @@ final class FirstRunBenchmark {
   private static final int PAIRS_IN_A_PAGE = 50_000;
   private static final int IDS_IN_AN_ANSWER = 25_000;
   private static final Baseline NOTHING =
-      new Baseline(0, Result.EMPTY, new PublishedState(0, Map.of(), List.of()), "");
+      new Baseline(0, Result.EMPTY, new PublishedState(0, Map.of(), List.of()), Map.of(), "");
 
   private FirstRunBenchmark() {}
 
@@ -100,7 +100,11 @@ final class FirstRunBenchmark {
         .parallel()
         .forEach(at -> giveIds(accounts.offices.get(at), needs.byOffice.get(at).ids()));
     LoggedCutoff all = new LoggedCutoff(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
-    return new DeltaBuilder(accounts, NOTHING, Collections.nCopies(OFFICES.size(), List.of(all)))
+    return new DeltaBuilder(
+            accounts,
+            NOTHING,
+            BaseNames.inCompleteRun(accounts, NOTHING),
+            Collections.nCopies(OFFICES.size(), List.of(all)))
         .build();
   }
 

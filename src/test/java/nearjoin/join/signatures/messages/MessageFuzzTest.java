@@ -84,6 +84,10 @@ class MessageFuzzTest {
                 List.of(new Bundle.Item(3, new byte[] {1}), new Bundle.Item(0, new byte[200]))),
             Bundle::encode,
             Bundle::decode),
+        Message.of(
+            new SuccessorRequest(-3, POSITION, List.of("x", "y")),
+            SuccessorRequest::encode,
+            SuccessorRequest::decode),
         Message.of(new BatchRequest(2, 0, -9), BatchRequest::encode, BatchRequest::decode),
         Message.of(
             new BatchPage(11, List.of(new byte[] {1}, new byte[3])),

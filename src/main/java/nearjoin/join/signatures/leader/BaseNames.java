@@ -1,0 +1,118 @@
+package nearjoin.join.signatures.leader;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import nearjoin.join.shared.VersionId;
+import nearjoin.join.signatures.messages.LoggedCutoff;
+import nearjoin.results.Blocks;
+import nearjoin.results.RecordRef;
+import nearjoin.results.RecordTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ties the versions of the findings to the base's records. They have the same names, unless their
+ * office is afresh. A complete run drops such an office's records. An interim result keeps those
+ * that are unchanged, under their old names, since their pairs may not be verified again yet.
+ */
+final class BaseNames {
+  static final long NO_VERSION = -1;
+
+  private final Accounts accounts;
+  private final Baseline base;
+  private final boolean[] dropped;
+  private final @Nullable Successors[] successors;
+
+  private BaseNames(Accounts accounts, Baseline base) {
+    this.accounts = accounts;
+    this.base = base;
+    dropped = new boolean[accounts.offices.size()];
+    successors = new Successors[dropped.length];
+    IntStream.range(0, dropped.length)
+        .forEach(office -> dropped[office] = accounts.offices.get(office).isAfresh(base));
+  }
+
+  static BaseNames inCompleteRun(Accounts accounts, Baseline base) {
+    return new BaseNames(accounts, base);
+  }
+
+  /** An office without cuts is taken as of the base, whatever it has named since. */
+  static BaseNames inInterim(Accounts accounts, Baseline base, List<List<LoggedCutoff>> cuts) {
+    BaseNames names = new BaseNames(accounts, base);
+    for (int office = 0; office < cuts.size(); office++) {
+      if (cuts.get(office).isEmpty()) {
+        names.dropped[office] = false;
+      } else if (names.dropped[office]) {
+        names.successors[office] = accounts.offices.get(office).successors;
+        names.dropped[office] = names.successors[office] == null;
+      }
+    }
+    return names;
+  }
+
+  boolean carriesOver(int office) {
+    return !dropped[office];
+  }
+
+  boolean isRenamed(long version) {
+    return successors[VersionId.office(version)] != null;
+  }
+
+  /** The base's names, ascending, that are dead by a run. */
+  long[] deadBy(int office, long run) {
+    long[] dead = accounts.offices.get(office).deadBy(run);
+    Successors renamed = successors[office];
+    return renamed == null ? dead : renamed.deadWith(dead);
+  }
+
+  boolean isDeadBy(long version, long run) {
+    Successors renamed = successors[VersionId.office(version)];
+    long name = VersionId.sequence(version);
+    return accounts.homeOf(version).isDeadBy(name, run)
+        || (renamed != null && run > base.run() && renamed.hasEnded(name));
+  }
+
+  /** {@link #NO_VERSION} for a record of the base that was lost, or that does not carry over. */
+  long versionOf(RecordRef record) {
+    int office = accounts.numberOf(record.office());
+    if (office < 0 || dropped[office]) {
+      return NO_VERSION;
+    }
+    Successors renamed = successors[office];
+    long name = renamed == null ? record.sequence() : renamed.newName(record.sequence());
+    return name == Successors.NONE ? NO_VERSION : VersionId.of(office, name);
+  }
+
+  boolean isInBase(long version) {
+    return recordOf(version) != RecordTable.ABSENT;
+  }
+
+  int blockOf(long version) {
+    int record = recordOf(version);
+    return record == RecordTable.ABSENT ? Blocks.NONE : base.result().blockOf(record);
+  }
+
+  long nameInResult(long version) {
+    long old = nameInBase(version);
+    return old == Successors.NONE ? VersionId.sequence(version) : old;
+  }
+
+  RecordRef inResult(long version, RecordRef record) {
+    return isRenamed(version)
+        ? new RecordRef(record.office(), nameInResult(version), record.id(), record.kind())
+        : record;
+  }
+
+  private int recordOf(long version) {
+    long old = nameInBase(version);
+    return old == Successors.NONE
+        ? RecordTable.ABSENT
+        : base.result().records().find(accounts.homeOf(version).office, old);
+  }
+
+  private long nameInBase(long version) {
+    int office = VersionId.office(version);
+    Successors renamed = successors[office];
+    long name = VersionId.sequence(version);
+    return dropped[office] ? Successors.NONE : renamed == null ? name : renamed.oldName(name);
+  }
+}
