@@ -9,12 +9,14 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.results.ResultHeap;
 import nearjoin.simulation.InMemoryIfRoomy;
 import nearjoin.simulation.QuietLogs;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -87,6 +89,40 @@ class ManyCandidatesTest {
         hung.release();
         rig.away.remove("c");
       }
+    }
+  }
+
+  /** Long records fill the owner's room with their tokens, and short ones with their number. */
+  @ParameterizedTest
+  @CsvSource({"5, 12000", "400, 500"})
+  void pairsThatWaitForAnAbsentOfficeLeaveRoomForOthers(
+      int size, int count, @TempDir(factory = InMemoryIfRoomy.class) Path folder) {
+    try (SignatureRig rig = new SignatureRig(folder, OFFICES, 1, 1)) {
+      rig.owners = List.of("a");
+      rig.heap = new ResultHeap(40 << 20);
+      rig.restart("a", _ -> {});
+      List<List<String>> deeds = Stream.generate(() -> words(size)).limit(count).toList();
+      deeds.forEach(deed -> List.of("c", "d").forEach(office -> put(rig, office, deed)));
+      rig.runExactly();
+
+      rig.stop("d");
+      deeds.forEach(deed -> put(rig, "b", deed));
+      rig.awaitInterim(rig.begin(true), "d");
+      List<String> late = words(size);
+      List.of("b", "e").forEach(office -> put(rig, office, late));
+      long run = rig.begin(true);
+      rig.await(
+          "an interim result that lacks no cell",
+          () ->
+              rig.runs.offered.getLast().interim().run() == run
+                  && rig.runs.offered.getLast().interim().lackingCells().isEmpty());
+      assertThat(rig.runs.offered.getLast().interim().lackingOffices()).contains("d");
+      rig.requireSound(rig.runs.offered.getLast());
+
+      rig.restart("a", _ -> {});
+      takeTurn(rig, "d", "b");
+      rig.start("b");
+      rig.awaitComplete(run);
     }
   }
 

@@ -51,10 +51,6 @@ final class Backlog {
     return kept;
   }
 
-  boolean isEmpty() {
-    return parts.isEmpty();
-  }
-
   long[] take() {
     ByteReader in = new ByteReader(files.get(parts.remove().ids()));
     LongArrayList ids = new LongArrayList();

@@ -33,6 +33,9 @@ final class CellSession implements AutoCloseable {
   /** Saving answers may take one part in so many of the time. */
   private static final int TIME_PER_COMMIT = 5;
 
+  /** Undecided pairs may take one part in so many of the heap, under all rules together. */
+  private static final int HEAP_PER_VERIFIER = 10;
+
   private final SignatureContext node;
   private final Plan plan;
   private final ComputePool cores;
@@ -122,7 +125,8 @@ final class CellSession implements AutoCloseable {
         || (all.newCount() >= Math.max(MANY_NEW, all.count() / 2) && isTransferLong())) {
       join();
     }
-    dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(node.rules().count());
+    state.verifier.setRoom(node.heap().heapBytes() / HEAP_PER_VERIFIER / node.rules().count());
+    dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(this::isAway);
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
     // Calls may have fallen silent only since, and then the other offices have not been asked.
     idle = quiet && calls.isQuiet() && !state.hasNew();
@@ -194,9 +198,10 @@ final class CellSession implements AutoCloseable {
             assignment.cell(),
             state,
             source,
-            office -> calls.isAway(state.sources.numbered(office).office),
+            this::isAway,
             office -> calls.isLate(state.sources.numbered(office).office));
-    if (!round.isEmpty()) {
+    // Even a round without questions shows whether an office is back.
+    if (!round.isEmpty() || (calls.isAway(source.office) && state.hasDeferredFor(source))) {
       calls.start(
           source.office,
           () -> round.ask(node, cores),
@@ -222,7 +227,7 @@ final class CellSession implements AutoCloseable {
       commit();
     }
     report(0, progress(CellProgress.Stage.JOIN, 0));
-    CellProgress.Counts counts = state.counts();
+    CellProgress.Counts counts = state.counts(this::isAway);
     DoubleConsumer progress =
         done ->
             board.post(
@@ -296,7 +301,7 @@ final class CellSession implements AutoCloseable {
       return progress(
           CellProgress.Stage.SIGNATURES, (int) (100 - 100 * behind / assignment.offices().size()));
     } else {
-      long candidates = Math.max(1, state.counts().candidates());
+      long candidates = Math.max(1, state.counts(this::isAway).candidates());
       return progress(
           CellProgress.Stage.VERIFY,
           Math.clamp(100 - 100 * state.undecided() / candidates, 0, 100));
@@ -309,7 +314,7 @@ final class CellSession implements AutoCloseable {
             office ->
                 isBehind(office)
                     || state.sources.of(office).filter(state::hasQuestionsFor).isPresent());
-    return new CellProgress(stage, percent, "", awaited, state.counts());
+    return new CellProgress(stage, percent, "", awaited, state.counts(this::isAway));
   }
 
   private boolean isTransferLong() {
@@ -324,6 +329,10 @@ final class CellSession implements AutoCloseable {
     List<Assignment.Head> heads =
         assignment.offices().getOrDefault(office, Assignment.Owed.UNKNOWN).heads();
     return !heads.isEmpty() && heads.getLast().hash() != headOf(office);
+  }
+
+  private boolean isAway(int source) {
+    return calls.isAway(state.sources.numbered(source).office);
   }
 
   private boolean isCurrent(Source source) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
@@ -23,9 +24,6 @@ import nearjoin.join.signatures.verify.PairVerifier;
  * candidates that they gave. For one thread.
  */
 final class CellState implements AutoCloseable {
-  /** An undecided pair takes about 400 bytes of heap. */
-  private static final long MOST_UNDECIDED = Runtime.getRuntime().maxMemory() / 4000;
-
   final Sources sources = new Sources();
   final List<Step> steps = new ArrayList<>();
   final CrowdGroups clusters = new CrowdGroups();
@@ -35,6 +33,7 @@ final class CellState implements AutoCloseable {
   private final Plan plan;
   private final ManifestFolder files;
   private final Backlog backlog;
+  private final DeferredPairs deferred;
   private long baseRun;
   private long firstOpenRun;
   private long candidates;
@@ -45,6 +44,7 @@ final class CellState implements AutoCloseable {
     this.plan = plan;
     this.files = files;
     backlog = new Backlog(files);
+    deferred = new DeferredPairs(files, plan.settings().threshold());
     findings = new FindingsLog(files);
     verifier = new PairVerifier(plan.settings().threshold(), findings::add);
     ByteReader saved = files.read().orElse(null);
@@ -103,6 +103,7 @@ final class CellState implements AutoCloseable {
       step.crowded.remove(gone);
     }
     verifier.drop(gone, baseRun);
+    deferred.drop(gone, baseRun);
     clusters.restart(gone);
     findings.restart(it -> it.run() > baseRun && !gone.test(it.idA()) && !gone.test(it.idB()));
   }
@@ -134,18 +135,32 @@ final class CellState implements AutoCloseable {
     }
   }
 
-  /** Moves candidates into verification while it has room. Returns whether there were any. */
-  boolean admitCandidates(int rulesSharingTheHeap) {
-    boolean any = false;
-    for (;
-        !backlog.isEmpty() && verifier.undecided() < MOST_UNDECIDED / rulesSharingTheHeap;
-        any = true) {
-      long[] pairs = backlog.take();
-      for (int step = steps.size() - 1; step >= 0; step--) {
-        pairs = admit(pairs, step);
-      }
+  /**
+   * Moves candidates into verification while it has room, and makes room by deferring those that
+   * wait for offices that are away. Returns whether any have moved.
+   */
+  boolean admitCandidates(IntPredicate isAway) {
+    boolean any = verifier.isFullOfTokens() && verifier.setAside(isAway, deferred::add);
+    for (; waitingForRoom(isAway) > 0 && makeRoom(isAway); any = true) {
+      deferred.take(isAway).ifPresentOrElse(verifier::read, this::admitFromBacklog);
     }
     return any;
+  }
+
+  private long waitingForRoom(IntPredicate isAway) {
+    return backlog.size() + deferred.size(isAway.negate());
+  }
+
+  private boolean makeRoom(IntPredicate isAway) {
+    return verifier.hasRoom()
+        || (!verifier.canMove(isAway) && verifier.setAside(isAway, deferred::add));
+  }
+
+  private void admitFromBacklog() {
+    long[] pairs = backlog.take();
+    for (int step = steps.size() - 1; step >= 0; step--) {
+      pairs = admit(pairs, step);
+    }
   }
 
   /** Admits the pairs whose ends both have a signature of this step, and returns the others. */
@@ -173,28 +188,37 @@ final class CellState implements AutoCloseable {
 
   boolean hasQuestionsFor(Source source) {
     return steps.stream().anyMatch(step -> step.crowded.awaits(source.number))
-        || verifier.awaits(source.number);
+        || verifier.awaits(source.number)
+        || hasDeferredFor(source);
+  }
+
+  boolean hasDeferredFor(Source source) {
+    return deferred.size(office -> office == source.number) > 0;
   }
 
   /**
    * The first run in which a pair of the batches received so far may be alive and not yet found.
    */
   long firstUndecidedRun() {
-    long first = Math.min(backlog.firstRun(), verifier.firstUndecidedRun());
+    long first =
+        Math.min(Math.min(backlog.firstRun(), deferred.firstRun()), verifier.firstUndecidedRun());
     return steps.stream().mapToLong(Step::firstUndecidedRun).reduce(first, Math::min);
   }
 
   long undecided() {
-    return verifier.undecided() + backlog.size();
+    return verifier.undecided() + backlog.size() + deferred.size(_ -> true);
   }
 
-  CellProgress.Counts counts() {
+  CellProgress.Counts counts(IntPredicate isAway) {
+    long unasked = verifier.isFullOfTokens() ? verifier.undecided() : 0;
     return new CellProgress.Counts(
-        steps.getFirst().table.count(), candidates, crowded, backlog.size());
+        steps.getFirst().table.count(), candidates, crowded, waitingForRoom(isAway) + unasked);
   }
 
   void commit() {
-    files.commit(this::write, Stream.concat(backlog.blobs(), findings.blobs()));
+    files.commit(
+        this::write,
+        Stream.of(backlog.blobs(), deferred.blobs(), findings.blobs()).flatMap(blobs -> blobs));
     steps.forEach(step -> step.table.prune());
   }
 
@@ -227,6 +251,7 @@ final class CellState implements AutoCloseable {
     verifier.write(out);
     clusters.write(out);
     findings.write(out);
+    deferred.write(out);
   }
 
   private void read(ByteReader in) {
@@ -237,5 +262,9 @@ final class CellState implements AutoCloseable {
     verifier.read(in);
     clusters.read(in);
     findings.read(in);
+    // A manifest of release 0.4.0 ends here.
+    if (in.remaining() > 0) {
+      deferred.read(in);
+    }
   }
 }

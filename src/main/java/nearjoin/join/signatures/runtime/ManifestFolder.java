@@ -25,7 +25,9 @@ import nearjoin.common.identity.Stamp;
  * their content's hash. Each file is checked whenever it is read.
  */
 public final class ManifestFolder {
-  private static final FileFormat MANIFEST = new FileFormat("join manifest", 1);
+  /** Version 2 adds an owner's deferred pairs, which an older release would lose. */
+  private static final FileFormat MANIFEST = new FileFormat("join manifest", 2, 1);
+
   private static final FileFormat BLOB = new FileFormat("join blob", 1);
   private static final String BLOB_PREFIX = "blob-";
 

@@ -2,7 +2,9 @@ package nearjoin.join.signatures.verify;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.shared.PowerSums;
@@ -95,8 +97,33 @@ final class Candidate {
         };
   }
 
+  /**
+   * Whether this end's whole token set is wanted. It is if the other end's home is away: the pair
+   * can then be decided whenever that home is back, whoever else is up.
+   */
+  boolean wantsTokensOf(Subject end, IntPredicate isAway) {
+    Subject other = other(end);
+    return end.tokens == null
+        && (stage == Stage.TOKENS
+            || (awaits(other) && !isLastQuestion() && isAway.test(SignatureId.office(other.id))));
+  }
+
+  /** Whether a home that is not away has anything to add. */
+  boolean canMove(IntPredicate isAway) {
+    return Stream.of(end(0), end(1))
+        .anyMatch(
+            end ->
+                !isAway.test(SignatureId.office(end.id))
+                    && (awaits(end) || wantsTokensOf(end, isAway)));
+  }
+
+  /** One of the offices that it waits for. */
+  int awaitedOffice() {
+    return SignatureId.office(end(awaits(end(0)) ? 0 : 1).id);
+  }
+
   /** Whether the answers now awaited nearly always decide the pair. */
-  boolean isLastQuestion() {
+  private boolean isLastQuestion() {
     return stage == Stage.REMAINDERS && wantedSums > 0;
   }
 

@@ -29,8 +29,7 @@ public final class PairQuestions {
   }
 
   /**
-   * Adds what the subject's pairs wait for. If a partner's home is away, that is the whole token
-   * set: the pair can then be decided whenever that home is back, whoever else is up.
+   * Adds what the subject's pairs wait for.
    *
    * @param isLate also of an office that is only silent, for which no other office's pairs may wait
    * @param takesTurns see {@link SharedCheck#inTurn}
@@ -41,8 +40,7 @@ public final class PairQuestions {
       IntPredicate isLate,
       long mostTokens,
       boolean takesTurns) {
-    if (subject.tokens == null
-        && subject.candidates.stream().anyMatch(it -> needsTokens(it, subject, isAway))) {
+    if (subject.candidates.stream().anyMatch(it -> it.wantsTokensOf(subject, isAway))) {
       forTokens.add(subject);
       tokensRead += subject.size;
       return;
@@ -77,13 +75,5 @@ public final class PairQuestions {
     return Stream.concat(forChecks.stream().map(shared -> shared.subject), forTokens.stream())
         .distinct()
         .toList();
-  }
-
-  private static boolean needsTokens(Candidate pair, Subject end, IntPredicate isAway) {
-    Subject other = pair.other(end);
-    return pair.stage() == Candidate.Stage.TOKENS
-        || (pair.awaits(other)
-            && !pair.isLastQuestion()
-            && isAway.test(SignatureId.office(other.id)));
   }
 }

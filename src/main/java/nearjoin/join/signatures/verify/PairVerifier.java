@@ -1,12 +1,16 @@
 package nearjoin.join.signatures.verify;
 
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.join.signatures.messages.Answers;
@@ -20,17 +24,67 @@ public final class PairVerifier {
   /** With fewer of an office's records in doubt, a further message costs more than it saves. */
   private static final int MANY_SUBJECTS = 100;
 
+  /** The heap that an undecided pair takes, apart from whole token sets. */
+  private static final int PAIR_BYTES = 400;
+
+  /** A part that is set aside takes at most about this share of the room when it comes back. */
+  private static final int PARTS_OF_THE_ROOM = 4;
+
+  private static final int MOST_PART_BYTES = 64 << 20;
+
+  /**
+   * Pairs that wait for one office, with all that has been answered about them.
+   *
+   * @param run the first to which one of them matters
+   * @param encoded for {@link #read}
+   */
+  public record Part(int office, long run, int pairs, byte[] encoded) {}
+
   private final Threshold threshold;
   private final PairFilter filter;
   private final Consumer<Match> matches;
   private final NavigableMap<Long, Subject> subjects = new TreeMap<>();
   private final NavigableMap<Long, Integer> pairsByRun = new TreeMap<>();
   private int pairs;
+  private long tokenBytes;
+  private long roomBytes = Long.MAX_VALUE;
 
   public PairVerifier(Threshold threshold, Consumer<Match> matches) {
     this.threshold = threshold;
     this.matches = matches;
     filter = new PairFilter(threshold);
+  }
+
+  /** So much heap is for the pairs, and as much again for whole token sets. */
+  public void setRoom(long bytes) {
+    roomBytes = bytes;
+  }
+
+  public boolean hasRoom() {
+    return pairs < roomBytes / PAIR_BYTES && !isFullOfTokens();
+  }
+
+  /** It then asks only about the partners of the token sets that it holds. */
+  public boolean isFullOfTokens() {
+    return tokenBytes > roomBytes;
+  }
+
+  /** Whether an office that is not away has anything to add to any pair. */
+  public boolean canMove(IntPredicate isAway) {
+    return subjects.values().stream()
+        .anyMatch(end -> end.candidates.stream().anyMatch(pair -> pair.canMove(isAway)));
+  }
+
+  /**
+   * Gives up the pairs that wait only for offices that are away. Returns whether there were any.
+   */
+  public boolean setAside(IntPredicate isAway, Consumer<Part> parts) {
+    Map<Integer, List<Candidate>> byOffice =
+        all().stream()
+            .filter(pair -> !pair.canMove(isAway))
+            .collect(Collectors.groupingBy(Candidate::awaitedOffice));
+    byOffice.forEach((office, waiting) -> setAside(office, waiting, parts));
+    return !byOffice.isEmpty();
   }
 
   public int undecided() {
@@ -54,12 +108,17 @@ public final class PairVerifier {
   public PairQuestions questions(
       int office, IntPredicate isAway, IntPredicate isLate, long mostTokens) {
     PairQuestions questions = new PairQuestions();
-    boolean takesTurns = ofOffice(office).stream().skip(MANY_SUBJECTS).findAny().isPresent();
+    // A record must not wait for the turn of one that is passed over.
+    boolean takesTurns =
+        !isFullOfTokens() && ofOffice(office).stream().skip(MANY_SUBJECTS).findAny().isPresent();
     for (Subject subject : ofOffice(office)) {
       if (questions.tokensRead() >= mostTokens) {
         break;
       }
-      questions.add(subject, isAway, isLate, mostTokens, takesTurns);
+      if (!isFullOfTokens()
+          || subject.candidates.stream().anyMatch(pair -> pair.other(subject).tokens != null)) {
+        questions.add(subject, isAway, isLate, mostTokens, takesTurns);
+      }
     }
     return questions;
   }
@@ -70,9 +129,12 @@ public final class PairVerifier {
   }
 
   public void accept(PairQuestions asked, Answers answers) {
-    asked
-        .accept(answers)
-        .forEach(subject -> List.copyOf(subject.candidates).forEach(this::advance));
+    for (Subject subject : asked.accept(answers)) {
+      if (!subject.candidates.isEmpty()) {
+        countTokens(subject);
+        List.copyOf(subject.candidates).forEach(this::advance);
+      }
+    }
   }
 
   /** Drops the pairs that have such an end, or that the base run has decided. */
@@ -84,12 +146,53 @@ public final class PairVerifier {
   }
 
   public void write(ByteWriter out) {
-    out.list(subjects.values(), subject -> subject.write(out)).list(all(), pair -> pair.write(out));
+    encode(subjects.values(), all(), out);
   }
 
+  /** Adds the pairs to those that it has. */
   public void read(ByteReader in) {
-    in.list(() -> Subject.read(in)).forEach(subject -> subjects.put(subject.id, subject));
-    in.list(() -> Candidate.read(in, id -> subject(id, 0), filter)).forEach(this::link);
+    for (Subject saved : in.list(() -> Subject.read(in))) {
+      // One that is here already takes no tokens, since answers about it may be on their way.
+      Subject subject = subjects.computeIfAbsent(saved.id, _ -> saved);
+      subject.name = Math.max(subject.name, saved.name);
+      countTokens(subject);
+    }
+    List<Candidate> read = in.list(() -> Candidate.read(in, id -> subject(id, 0), filter));
+    read.forEach(this::link);
+    read.forEach(this::advance);
+  }
+
+  private void setAside(int office, List<Candidate> waiting, Consumer<Part> parts) {
+    for (int from = 0, to = 0; from < waiting.size(); from = to) {
+      Set<Subject> ends = new LinkedHashSet<>();
+      long bytes = 0;
+      do {
+        Candidate pair = waiting.get(to++);
+        bytes += PAIR_BYTES;
+        for (Subject end : List.of(pair.end(0), pair.end(1))) {
+          bytes += ends.add(end) ? end.tokenBytes : 0;
+        }
+      } while (to < waiting.size()
+          && bytes < Math.min(roomBytes / PARTS_OF_THE_ROOM, MOST_PART_BYTES));
+
+      List<Candidate> some = waiting.subList(from, to);
+      long run = some.stream().mapToLong(pair -> pair.run).min().orElseThrow();
+      parts.accept(
+          new Part(office, run, some.size(), encode(ends, some, new ByteWriter()).toBytes()));
+      some.forEach(this::unlink);
+    }
+  }
+
+  private static ByteWriter encode(
+      Collection<Subject> ends, List<Candidate> pairs, ByteWriter out) {
+    return out.list(ends, end -> end.write(out)).list(pairs, pair -> pair.write(out));
+  }
+
+  private void countTokens(Subject subject) {
+    if (subject.tokens != null && subject.tokenBytes == 0) {
+      subject.tokenBytes = subject.tokens.heapBytes();
+      tokenBytes += subject.tokenBytes;
+    }
   }
 
   private Collection<Subject> ofOffice(int office) {
@@ -132,6 +235,7 @@ public final class PairVerifier {
       end.candidates.remove(pair);
       if (end.candidates.isEmpty()) {
         subjects.remove(end.id);
+        tokenBytes -= end.tokenBytes;
       }
     }
     pairsByRun.compute(pair.run, (_, count) -> count == null || count == 1 ? null : count - 1);

@@ -17,6 +17,9 @@ import nearjoin.records.tokens.TokenSet;
 
 /** A token set as verification sees it. An office and an owner get the same answers from it. */
 public final class SortedTokens {
+  /** An array's header and padding, its reference and its hash. */
+  private static final int TOKEN_HEAP_BYTES = 32;
+
   private final byte[][] texts;
   private final long[] hashes;
 
@@ -73,6 +76,10 @@ public final class SortedTokens {
       j += order >= 0 ? 1 : 0;
     }
     return common;
+  }
+
+  long heapBytes() {
+    return Arrays.stream(texts).mapToLong(text -> TOKEN_HEAP_BYTES + text.length).sum();
   }
 
   List<String> list() {

@@ -17,6 +17,9 @@ final class Subject {
   long name = NO_NAME;
   @Nullable SortedTokens tokens;
 
+  /** What its verifier has counted for the tokens. */
+  long tokenBytes;
+
   Subject(long id, int size) {
     this.id = id;
     this.size = size;

@@ -2,8 +2,10 @@ package nearjoin.join.signatures.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +37,7 @@ class PairVerifierTest {
   private final Map<Long, TokenSet> records = new HashMap<>();
   private final List<Match> expected = new ArrayList<>();
   private final List<Match> found = new ArrayList<>();
+  private long roomBytes = Long.MAX_VALUE;
 
   /** Offices come and go, answers arrive late, and the owner restarts from what it saved. */
   @ParameterizedTest
@@ -51,19 +54,53 @@ class PairVerifierTest {
     verifyAmidFaults(plan(threshold), new Random(seed), 2000);
   }
 
+  /** Pairs are set aside while answers about them are on their way, and come back among others. */
+  @ParameterizedTest
+  @CsvSource({"0.6, 10, 0", "0.8, 11, 0", "0.8, 12, 2000", "0.3, 13, 500"})
+  void soDoesItInLittleRoom(String threshold, int seed, int atOnce) throws InterruptedException {
+    roomBytes = 20_000;
+    verifyAmidFaults(plan(threshold), new Random(seed), atOnce);
+  }
+
+  @Test
+  void wholeTokenSetsAreFetchedOnlyWhileThereIsRoom() throws InterruptedException {
+    Plan plan = plan("0.8");
+    PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
+    verifier.setRoom(1);
+    Homes homes = new Homes(plan, records::get);
+    Random random = new Random(1);
+    addCopies(plan, verifier, random, 1, 0);
+    homes.ask(verifier, 0, office -> office > 0);
+
+    addCopies(plan, verifier, random, 1, 0);
+    homes.ask(verifier, 0, office -> office > 0);
+    assertThat(homes.tokenSets()).isOne();
+
+    assertThat(verifier.setAside(office -> office > 0, _ -> {})).isTrue();
+    homes.ask(verifier, 0, office -> office > 0);
+    assertThat(homes.tokenSets()).isEqualTo(2);
+  }
+
   private void verifyAmidFaults(Plan plan, Random random, int atOnce) {
+    Deque<PairVerifier.Part> aside = new ArrayDeque<>();
     PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
     for (int i = 0; i < atOnce; i++) {
       addCopies(plan, verifier, random, 1 + random.nextInt(4), random.nextInt(plan.steps()));
     }
     Homes homes = new Homes(plan, records::get);
     Runnable[] inFlight = new Runnable[OFFICES];
-    for (int turn = 0; turn < 400 || verifier.undecided() > 0; turn++) {
+    for (int turn = 0; turn < 400 || verifier.undecided() > 0 || !aside.isEmpty(); turn++) {
+      verifier.setRoom(roomBytes);
       if (turn < 400) {
         addCopies(plan, verifier, random, 1 + random.nextInt(12), random.nextInt(plan.steps()));
       }
       int office = random.nextInt(OFFICES);
       int away = random.nextInt(8 * OFFICES);
+      if (roomBytes < Long.MAX_VALUE && turn < 400 && random.nextInt(5) == 0) {
+        verifier.setAside(other -> other == away % OFFICES, aside::add);
+      } else if (!aside.isEmpty()) {
+        verifier.read(new ByteReader(aside.remove().encoded()));
+      }
       if (inFlight[office] == null) {
         inFlight[office] = homes.send(verifier, office, other -> other == away);
       } else {
