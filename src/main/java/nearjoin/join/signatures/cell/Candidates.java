@@ -18,6 +18,9 @@ final class Candidates implements PairSink {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int CROWDED = 0;
 
+  /** So many pairs cost about the kilobyte that one more member of a large cluster may. */
+  static final int HUB_PAIRS = 256;
+
   /** A share of the pairs and of the counts, with a lock of its own. */
   private static final class Stripe {
     final LongHashSet pairs = new LongHashSet();
@@ -59,6 +62,27 @@ final class Candidates implements PairSink {
     count(other);
   }
 
+  /**
+   * Call it once all pairs are in. A cluster that lies mostly in one office gives that office's
+   * rows only a few pairs in each join, so they are crowded for being the partners of a hub.
+   */
+  void crowdPartnersOfHubs() {
+    long[] pairs = pairs();
+    IntIntHashMap counts = new IntIntHashMap();
+    for (long pair : pairs) {
+      int row = crowdedEndOf(pair);
+      if (isCrowded(row)) {
+        counts.addTo(row, 1);
+      }
+    }
+    long[] ofHubs =
+        Arrays.stream(pairs).filter(pair -> counts.get(crowdedEndOf(pair)) >= HUB_PAIRS).toArray();
+    for (long pair : ofHubs) {
+      markCrowded(RowPairs.low(pair));
+      markCrowded(RowPairs.high(pair));
+    }
+  }
+
   /** Those with an end that is not crowded, as {@link RowPairs}. */
   long[] pairs() {
     LongArrayList all = new LongArrayList();
@@ -80,10 +104,19 @@ final class Candidates implements PairSink {
     Stripe stripe = stripe(row);
     synchronized (stripe) {
       if (stripe.counts.addTo(row, 1) >= crowdLimit) {
-        WORDS.getAndBitwiseOr(crowded, row >>> 6, 1L << row);
+        markCrowded(row);
         stripe.counts.remove(row);
       }
     }
+  }
+
+  private void markCrowded(int row) {
+    WORDS.getAndBitwiseOr(crowded, row >>> 6, 1L << row);
+  }
+
+  /** Either end, if neither is crowded. */
+  private int crowdedEndOf(long pair) {
+    return isCrowded(RowPairs.low(pair)) ? RowPairs.low(pair) : RowPairs.high(pair);
   }
 
   private boolean isPassedOver(long pair) {

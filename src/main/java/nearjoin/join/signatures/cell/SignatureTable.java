@@ -115,6 +115,7 @@ public final class SignatureTable implements AutoCloseable {
   /**
    * Returns every pair in doubt that has two offices and a new end, unless both ends are crowded
    * when the call returns. A signature with {@code crowdLimit} such pairs becomes crowded for good.
+   * So do all partners of a crowded one that would be left with hundreds of pairs.
    *
    * @param progress is told the share that is done, on the calling thread
    */

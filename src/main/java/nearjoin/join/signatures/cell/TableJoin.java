@@ -16,6 +16,7 @@ record TableJoin(RowStore store, Threshold threshold, Tuning tuning) {
     BitSet old = store.live().get(0, store.firstNewRow());
     Candidates candidates = new Candidates(store.crowded(), store.endRow(), crowdLimit);
     new BlockJoin(store, fresh, old, threshold, candidates, tuning).run(progress);
+    candidates.crowdPartnersOfHubs();
     BitSet crowded = candidates.crowded();
     crowded.andNot(store.crowded());
     long[] pairs = RowPairs.toIds(candidates.pairs(), store);

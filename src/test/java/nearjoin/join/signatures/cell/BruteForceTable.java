@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import nearjoin.join.signatures.signature.PairFilter;
 import nearjoin.join.signatures.signature.SignatureId;
 import nearjoin.join.signatures.signature.SignatureList;
@@ -59,14 +60,26 @@ final class BruteForceTable {
       counts.merge(pair.low, 1, Integer::sum);
       counts.merge(pair.high, 1, Integer::sum);
     }
+    Set<Long> before = Set.copyOf(crowded);
+    counts.keySet().stream().filter(id -> counts.get(id) >= crowdLimit).forEach(crowded::add);
+    pairs.removeIf(this::isPassedOver);
+    pairs.stream()
+        .filter(pair -> crowded.contains(pair.low) || crowded.contains(pair.high))
+        .collect(Collectors.groupingBy(pair -> crowded.contains(pair.low) ? pair.low : pair.high))
+        .values()
+        .stream()
+        .filter(ofOne -> ofOne.size() >= Candidates.HUB_PAIRS)
+        .flatMap(List::stream)
+        .forEach(pair -> crowded.addAll(List.of(pair.low, pair.high)));
+    pairs.removeIf(this::isPassedOver);
     long[] newlyCrowded =
-        indexes.keySet().stream()
-            .filter(id -> counts.getOrDefault(id, 0) >= crowdLimit && crowded.add(id))
-            .mapToLong(id -> id)
-            .toArray();
-    pairs.removeIf(pair -> crowded.contains(pair.low) && crowded.contains(pair.high));
+        crowded.stream().filter(id -> !before.contains(id)).mapToLong(id -> id).sorted().toArray();
     fresh.clear();
     return new Joined(pairs, newlyCrowded);
+  }
+
+  private boolean isPassedOver(Pair pair) {
+    return crowded.contains(pair.low) && crowded.contains(pair.high);
   }
 
   Set<Pair> inDoubt(Set<Long> some, Set<Long> all) {
