@@ -2,6 +2,7 @@ package nearjoin.cluster.coordinator;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.cluster.log.BackgroundTask;
@@ -17,6 +18,7 @@ public final class Coordinator implements AutoCloseable {
   private final ResultStore results;
   private final Joins joins;
   private final Deadlines deadlines;
+  private final RunPacing pacing;
   private final BackgroundTask task;
   private volatile @Nullable Driving driving;
 
@@ -26,6 +28,7 @@ public final class Coordinator implements AutoCloseable {
     this.context = context;
     this.results = results;
     this.joins = joins;
+    pacing = new RunPacing(context.timing());
     deadlines = new Deadlines(context.clock());
     task = new BackgroundTask(context.self() + " coordinates", context.timing(), this::runOnce);
     task.start();
@@ -71,10 +74,19 @@ public final class Coordinator implements AutoCloseable {
               boolean begins =
                   queued.isPresent()
                       && (!state.runs().underWay()
-                          || now.filter(it -> it.run() == queued.getAsLong() || isHeldUp(it))
+                          || now.filter(
+                                  it ->
+                                      it.run() == queued.getAsLong()
+                                          || (isHeldUp(it) && mayJoin(queued.getAsLong(), state)))
                               .isPresent());
               return begins ? queued : state.runs().resumable();
             });
+  }
+
+  private boolean mayJoin(long run, LogState state) {
+    ProgressBoard board = Objects.requireNonNull(driving).driver().board();
+    long newest = state.runs().unfinished().getLast().run();
+    return pacing.admits(run, newest, board.hasOfferedInterim(), board.age());
   }
 
   private static boolean isHeldUp(Progress progress) {

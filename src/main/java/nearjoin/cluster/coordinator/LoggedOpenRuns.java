@@ -80,6 +80,7 @@ record LoggedOpenRuns(
             interim.lackingOffices(),
             interim.lackingCells());
     voter.log().append(new Entry.OfferInterim(attempt, facts));
+    board.noteInterim();
   }
 
   @Override

@@ -35,6 +35,8 @@ final class ProgressBoard implements Waits {
    */
   private final Map<String, Long> inheritedSince = new TreeMap<>();
 
+  private final long startNanos = System.nanoTime();
+  private volatile boolean hasOfferedInterim;
   private String detail = "";
   private String phase = CUTOFF;
   private List<String> owners = List.of();
@@ -63,6 +65,18 @@ final class ProgressBoard implements Waits {
 
   synchronized Absences absences() {
     return new Absences(Set.copyOf(awaited.keySet()), Set.copyOf(everAwaited));
+  }
+
+  Duration age() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  boolean hasOfferedInterim() {
+    return hasOfferedInterim;
+  }
+
+  void noteInterim() {
+    hasOfferedInterim = true;
   }
 
   synchronized Progress progress() {
