@@ -2,7 +2,6 @@ package nearjoin.records.sources;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,8 @@ public final class TokenCensus {
   /**
    * The last count.
    *
-   * @param withoutTokens a {@link BitSet} of sequence numbers
+   * @param withoutTokens a {@link SequenceSet} in one page, as release 0.4.0 kept it. Now empty
+   * @param pagesWithoutTokens the same in many
    * @param witnesses for each field that is not missing, a live version that has it. Release 0.4.0
    *     kept none
    */
@@ -43,8 +43,16 @@ public final class TokenCensus {
       @JsonProperty("settings") MatchSettings settings,
       @JsonProperty("position") Position position,
       @JsonProperty("without_tokens") byte[] withoutTokens,
+      @JsonProperty("pages_without_tokens") @Nullable Map<Long, byte[]> pagesWithoutTokens,
       @JsonProperty("missing_fields") List<String> missingFields,
-      @JsonProperty("witnesses") @Nullable Map<String, Long> witnesses) {}
+      @JsonProperty("witnesses") @Nullable Map<String, Long> witnesses) {
+    SequenceSet without() {
+      SequenceSet all = new SequenceSet();
+      all.addAll(0, withoutTokens);
+      Optional.ofNullable(pagesWithoutTokens).ifPresent(pages -> pages.forEach(all::addAll));
+      return all;
+    }
+  }
 
   private final JsonFile<Count> file;
   private final RecordStore store;
@@ -75,14 +83,14 @@ public final class TokenCensus {
     Optional<Count> last =
         file.read().filter(count -> count.rules.equals(rules) && precedes(count.position, cutoff));
     long counted = last.map(count -> count.position.sequence()).orElse(0L);
-    BitSet without = last.map(count -> BitSet.valueOf(count.withoutTokens)).orElse(new BitSet());
+    SequenceSet without = last.map(Count::without).orElseGet(SequenceSet::new);
 
     Snapshot records = store.at(cutoff);
     FieldSearch search = new FieldSearch(settings);
     last.map(Count::witnesses).ifPresent(witnesses -> search.recheck(witnesses, records));
     if (!without.isEmpty()) {
       for (long dead : records.diedAfter(counted)) {
-        without.clear(Math.toIntExact(dead));
+        without.remove(dead);
       }
     }
     List<Tokeniser> tokenisers = settings.byRule().stream().map(Tokeniser::new).toList();
@@ -91,7 +99,7 @@ public final class TokenCensus {
         _ -> true,
         version -> {
           if (tokenisers.stream().noneMatch(it -> it.hasTokens(version.fields()))) {
-            without.set(Math.toIntExact(version.sequence()));
+            without.add(version.sequence());
           }
           search.see(version);
         });
@@ -107,9 +115,10 @@ public final class TokenCensus {
     List<String> missing = List.copyOf(search.missing);
     if (cutoff.sequence() > counted || last.map(Count::witnesses).isEmpty()) {
       file.tryToWrite(
-          new Count(rules, settings, cutoff, without.toByteArray(), missing, search.witnesses));
+          new Count(
+              rules, settings, cutoff, new byte[0], without.toPages(), missing, search.witnesses));
     }
-    return new InputReport(sources, without.cardinality(), missing);
+    return new InputReport(sources, without.size(), missing);
   }
 
   /** Looks for one live version with each named field. */

@@ -3,6 +3,7 @@ package nearjoin.results.coding;
 import static nearjoin.common.codec.MixingCoder.magnitude;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.MixingCoder;
 
@@ -42,6 +43,11 @@ public record Versions(int[] starts, long[] sequences) {
   }
 
   public static Versions read(MixingCoder in) {
+    return read(in, _ -> {});
+  }
+
+  /** Tells {@code admit} how many there are, before it takes the heap for them. */
+  public static Versions read(MixingCoder in, IntConsumer admit) {
     int[] starts = new int[in.field(Fields.COUNT).count(0) + 1];
     for (int office = 1; office < starts.length; office++) {
       starts[office] = starts[office - 1] + in.field(Fields.COUNT).count(0) + 1;
@@ -49,6 +55,7 @@ public record Versions(int[] starts, long[] sequences) {
         throw ByteReader.malformed("too many versions");
       }
     }
+    admit.accept(starts[starts.length - 1]);
     Versions versions = new Versions(starts, new long[starts[starts.length - 1]]);
     versions.codeSequences(in);
     return versions;

@@ -53,17 +53,16 @@ public record FindingsPage(Pairs pairs, List<long[]> groups) {
   /**
    * For a reader whose heap may be too small for the page.
    *
-   * @param admit hears how many versions the page names, before its pairs and groups are read
+   * @param admit hears how many versions the page names, before any of them is read
    */
   public static FindingsPage decode(byte[] message, IntConsumer admit) {
     ByteReader in = Versioned.reader(message, 1, FindingsPage.class);
     long[] offices = Gaps.read(in);
     MixingCoder coded = MixingCoder.reader(in.raw(in.remaining()));
-    Versions versions = Versions.read(coded);
+    Versions versions = Versions.read(coded, admit);
     if (versions.offices() != offices.length) {
       throw ByteReader.malformed("versions of " + versions.offices() + " offices");
     }
-    admit.accept(versions.size());
     long[] named = new long[versions.size()];
     Arrays.setAll(
         named, at -> VersionId.of((int) offices[versions.officeOf(at)], versions.sequences()[at]));
