@@ -10,6 +10,6 @@ Fix: a worklist streams its pairs. Pages of over 1,000 rows share a quarter of t
 
 Cost: a worklist with fields walks its pairs three times, not twice.
 
-Test: `PageMemoryTest`. Streaming has no test with slow readers. The script exits 0.
+Test: `PageMemoryTest`. `WorklistStreamingTest` counts the pairs that a download has read when its first rows leave. The script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@ Fix: `FittingPrefix` also bounds it by 6.4 MB of text, and the leader counts tha
 
 Cost: none, but such text is still slow to code.
 
-Test: `FittingPrefixTest`; no test runs such a block. The script exits 0, after 364 s of its 420 on a busy machine.
+Test: `BoundedJoinTest.aBlocksMembersArriveInAnswersOfBoundedText` counts the answers for 20 MB of text. The script exits 0, after 364 s of its 420 on a busy machine.
 
 Status: fixed

@@ -10,6 +10,6 @@ Fix: `DeathsById` chains deaths by their id's hash. The leader's search for an i
 
 Cost: about 6 bytes of heap for each dead version.
 
-Test: `DeathsByIdTest`, of the new class. Both scripts exit 0.
+Test: `DeathsByIdTest` counts the deaths that a search looks at. The leader's sorted array has no such test. Both scripts exit 0.
 
 Status: fixed

@@ -10,6 +10,6 @@ Fix: rounds start at 32 pairs, shrink when one takes 5 s, and are flushed, so a 
 
 Cost: see bug 139.
 
-Test: `LongWorklistTest` covers the rounds, but no test has a thin link. The script exits 0.
+Test: `WorklistStreamingTest` counts the records that are fetched before the first rows are flushed. No test has a thin link. The script exits 0.
 
 Status: fixed

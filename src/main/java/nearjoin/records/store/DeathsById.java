@@ -30,10 +30,13 @@ final class DeathsById {
 
   /** Those with this hash from a number on, ascending. */
   IntStream from(int first, int idHash) {
+    return inBucket(first, idHash).filter(death -> idHashes.get(death) == idHash).sorted();
+  }
+
+  /** All that {@link #from} has to look at. */
+  IntStream inBucket(int first, int idHash) {
     return IntStream.iterate(
-            newestInBucket[bucketOf(idHash)], death -> death >= first, earlierInBucket::get)
-        .filter(death -> idHashes.get(death) == idHash)
-        .sorted();
+        newestInBucket[bucketOf(idHash)], death -> death >= first, earlierInBucket::get);
   }
 
   private void link(int death) {

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.json.Json;
+import nearjoin.join.signatures.messages.SignatureRoutes;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.ResultHeap;
@@ -88,6 +91,25 @@ class BoundedJoinTest {
         }
       }
       assertThat(rig.runExactly().result().summary().pairs()).isEqualTo(100);
+    }
+  }
+
+  /** The long word is in the pivot, so the answers are small, and only their number shows it. */
+  @Test
+  void aBlocksMembersArriveInAnswersOfBoundedText() {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      write(rig, "a", 0, 100, _ -> deed(1) + " " + "y".repeat(200_000));
+      write(rig, "b", 0, 25, _ -> deed(1) + " " + "y".repeat(200_000));
+      AtomicInteger answers = new AtomicInteger();
+      rig.network.intercept(
+          (_, to, route) -> {
+            answers.addAndGet(to.equals("a") && route.equals(SignatureRoutes.MEMBERS) ? 1 : 0);
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+
+      assertThat(pairsOfARun(rig)).isEqualTo(2500);
+      // One for the pivot, and then 20 MB of text.
+      assertThat(answers.get()).isGreaterThanOrEqualTo(4);
     }
   }
 

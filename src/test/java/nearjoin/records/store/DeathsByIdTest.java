@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class DeathsByIdTest {
   @Test
@@ -22,16 +21,15 @@ class DeathsByIdTest {
     }
   }
 
-  /** A scan for each id would take a million million steps. */
   @Test
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aMillionIdsAreFoundAmongAMillionDeaths() {
+  void anIdIsFoundInAFewStepsHoweverManyHaveDied() {
     DeathsById deaths = new DeathsById();
-    int[] hashes = IntStream.range(0, 1_000_000).map(id -> IdTable.hash("id" + id)).toArray();
+    int[] hashes = IntStream.range(0, 200_000).map(id -> IdTable.hash("id" + id)).toArray();
     IntStream.of(hashes).forEach(deaths::add);
-    assertThat(
-            IntStream.range(0, hashes.length)
-                .allMatch(at -> deaths.from(0, hashes[at]).anyMatch(it -> it == at)))
-        .isTrue();
+
+    for (int at = 0; at < hashes.length; at += 100) {
+      assertThat(deaths.from(0, hashes[at]).toArray()).contains(at);
+      assertThat(deaths.inBucket(0, hashes[at]).count()).isLessThan(40);
+    }
   }
 }
