@@ -45,6 +45,7 @@ class ManyNightsTest {
   private static final long SEED = Long.getLong("seed", 1);
   private static final Duration IDLE = Duration.ofSeconds(Long.getLong("idle.seconds", 180));
   private static final boolean CALM = Boolean.getBoolean("calm");
+  private static final String PROTOCOL = System.getProperty("protocol", "signatures");
   private static final List<DayKind> WEEK =
       List.of(ORDINARY, CORRECTIONS, ORDINARY, DRIFT, CORRECTIONS, ORDINARY, NO_CHANGE);
 
@@ -80,6 +81,7 @@ class ManyNightsTest {
     PacketFilter packets = namespace.filterOn(local.ports());
     try (Operator operator = new Operator(folder.resolve("cluster"), folder.resolve("days"))) {
       operator.up();
+      operator.ask("settings", "--protocol", PROTOCOL);
       Almanac almanac = new Almanac(operator, folder.resolve("attic"));
       NightLog log = new NightLog(operator);
       for (int night = 0; night <= NIGHTS; night++) {
