@@ -4,12 +4,12 @@
 
 **How it showed.** In a first run, with the owner down for 20 s, a new leader moved its cell after 10 ticks instead of 900.
 
-**Cause.** Only the leader's memory knows that an owner holds work.
+**Cause.** Only the leader's memory knew that an owner held work, and how often its cell had moved.
 
-**Fix.** None yet. The run log should keep that an owner has worked, and how often its cell has moved.
+**Fix.** Both are a value that the run log keeps for the join (`CellHistory`). A leader of 0.4.0 ignores it.
 
-**Cost.** The result is right, but the cell's signatures are sent again.
+**Cost.** One small entry for each cell in a run from nothing, and one for each move.
 
-**Test.** `SignatureJoinTest.aNewLeaderLeavesACellWithTheOwnerThatHoldsItsWork` is expected to fail.
+**Test.** `SignatureJoinTest.aNewLeaderLeavesACellWithTheOwnerThatHoldsItsWork`. It slept for three seconds, and now counts the new leader's tries. The tester's script exits 0.
 
-Status: open
+Status: fixed

@@ -18,6 +18,6 @@ After an accepted loss that reaches below the base's cutoff, there is nothing to
 
 **Cost.** The ids of that office's published records travel once, compressed, and only if the run has to wait. Not measured.
 
-**Test.** `AfreshInterimTest`. Its case of a partner that leaves after its cutoff was expected to fail before, and did. `InterimChecker` no longer excuses lost work.
+**Test.** `AfreshInterimTest`. Its case of a partner that leaves after its cutoff was expected to fail before, and did. `InterimChecker` no longer excuses lost work. `known_W3_interim_drops_a_published_pair` exits 0.
 
 Status: fixed

@@ -93,8 +93,10 @@ final class InterimChecker {
             .anyMatch(two -> BruteForce.pairs(two, request).contains(pair));
   }
 
+  /** An erased record leaves every result, whichever cutoff it has its office as of. */
   private boolean carriesOver(String name) {
-    return versionsSinceBase(name).equals(atBase(name).toList());
+    return !history.erased().perhaps().contains(name)
+        && versionsSinceBase(name).equals(atBase(name).toList());
   }
 
   private List<Edit> versionsSinceBase(String name) {

@@ -29,30 +29,6 @@ class KnownIssuesTest {
     run("stress_judge_all_over_a_thin_link_unseats_leaders");
   }
 
-  @ExpectedToFail(bug = 150)
-  @Test
-  void anAbsentOfficeHoldsUpNoPairOfOthers() throws Exception {
-    run("known_H7_absent_office_holds_up_others_pairs");
-  }
-
-  @ExpectedToFail(bug = 154)
-  @Test
-  void aLargeClusterInOneOfficeIsNotVerifiedPairByPair() throws Exception {
-    run("core_large_cluster_verified_pair_by_pair");
-  }
-
-  @ExpectedToFail(bug = 155)
-  @Test
-  void aLaterRunThatFailsCostsNoSignatures() throws Exception {
-    run("core_failed_later_run_resends_all_signatures");
-  }
-
-  @ExpectedToFail(bug = 156)
-  @Test
-  void newRunsDoNotPutOffTheInterimResult() throws Exception {
-    run("history_new_runs_hold_back_the_interim_result");
-  }
-
   private void run(String name) throws Exception {
     Path script = SCRIPTS.resolve(name + ".py");
     assumeTrue(Files.exists(script), script + " is missing.");

@@ -84,6 +84,10 @@ final class MemoryRuns implements OpenRuns {
     }
   }
 
+  synchronized void fail(long run) {
+    open.removeIf(it -> it.number() == run);
+  }
+
   synchronized void publish(OverlappingJoin.Completed completed) {
     open.stream()
         .filter(run -> run.number() == completed.run())

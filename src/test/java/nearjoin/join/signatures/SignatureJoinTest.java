@@ -7,19 +7,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.faults.Folders;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.join.signatures.plan.Plan;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.query.Result;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One story for each rule of the protocol. Offices a and b own the cells, and e leads. */
 class SignatureJoinTest {
@@ -155,6 +159,26 @@ class SignatureJoinTest {
         .doesNotContain("c x, e z: 60/60");
   }
 
+  @ParameterizedTest
+  @CsvSource({"c, verify", "d, verify", "d, ids"})
+  void norIsItGoneIfTheOfficeLeavesDuringTheRun(String corrects, String leavesAt) {
+    records.put("c", "x", DEED);
+    records.put("d", "x", DEED);
+    long base = rig.runExactly().run().number();
+    records.put(corrects, "x", DEED.subList(1, 60));
+    rig.network.intercept(
+        (_, to, route) ->
+            to.equals("d") && route.phase().equals(leavesAt)
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+
+    MemoryRuns.Offered offered = rig.awaitInterim(rig.begin(true), "d");
+
+    assertThat(Registry.pairsOf(offered.result())).contains("c x, d x: 60/60");
+    assertThat(offered.interim().behind()).containsExactly(Map.entry("d", base));
+    rig.requireSound(offered);
+  }
+
   @Test
   void aBlocksMemberThatIsCorrectedKeepsItsPairsWithAnAbsentOffice() {
     for (int i = 0; i < 200; i++) {
@@ -222,17 +246,64 @@ class SignatureJoinTest {
     assertThat(rig.runs.published).extracting(it -> it.run().number()).contains(first);
   }
 
-  @ExpectedToFail(bug = 215)
   @Test
-  void aNewLeaderLeavesACellWithTheOwnerThatHoldsItsWork() throws InterruptedException {
+  void aNewLeaderLeavesACellWithTheOwnerThatHoldsItsWork() {
     rig.stop("d");
     rig.awaitInterim(rig.begin(true), "d");
+    byte[] owners = rig.runs.kept("owners").orElseThrow();
+
+    rig.stopAttempt();
     rig.stop("a");
+    AtomicInteger calls = new AtomicInteger();
+    rig.network.intercept(
+        (_, to, route) -> {
+          calls.addAndGet(to.equals("a") && route.equals(SignatureRoutes.ASSIGN) ? 1 : 0);
+          return MemoryNetwork.Verdict.DELIVER;
+        });
     rig.lead("c");
+    // The pauses between so many tries outlast the grace of an owner without work.
+    rig.await(
+        "many tries, or a move",
+        () -> calls.get() > 25 || !Arrays.equals(rig.runs.kept("owners").orElseThrow(), owners));
 
-    Thread.sleep(3000);
+    assertThat(rig.runs.kept("owners").orElseThrow()).isEqualTo(owners);
+  }
 
-    assertThat(rig.runs.offered.getLast().interim().lackingCells().values()).containsExactly("a");
+  @Test
+  void aLaterRunThatFailsCostsNoSignatures() {
+    rig.runExactly();
+    records.randomDay(20, 500);
+    rig.runExactly();
+    long ofTwoRuns = rig.bytes("signatures");
+    rig.stop("d");
+    long waiting = rig.begin(true);
+    rig.awaitInterim(waiting, "d");
+    List.of("c", "e").forEach(office -> records.put(office, "x", DEED));
+    long failing = rig.begin(false);
+    rig.awaitInterim(failing, "d");
+    long before = rig.bytes("signatures");
+
+    rig.stopAttempt();
+    rig.runs.fail(failing);
+    rig.start("d");
+    rig.lead(rig.leader());
+
+    assertThat(pairs(rig.awaitComplete(waiting))).doesNotContain("c x, e x: 60/60");
+    assertThat(pairs(rig.runExactly())).contains("c x, e x: 60/60");
+    assertThat(rig.bytes("signatures") - before).isLessThan(ofTwoRuns / 20);
+  }
+
+  @Test
+  void aLargeClusterInOneOfficeIsNotVerifiedPairByPair() {
+    for (int i = 0; i < 600; i++) {
+      records.put("c", "copy" + i, nearCopy(i));
+    }
+    rig.runExactly();
+
+    for (int night = 0; night < 2; night++) {
+      records.put("d", "copy" + night, nearCopy(600 + night));
+      assertThat(rig.runExactly().notes()).containsEntry("candidates", "0");
+    }
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CellProgress;
@@ -43,7 +42,7 @@ final class Cells implements AutoCloseable {
   private final Accounts accounts;
   private final Runnable onChange;
   private final List<CellClient> clients = new ArrayList<>();
-  private final int[] moves;
+  private final CellHistory history;
   private Layout layout;
 
   Cells(
@@ -59,8 +58,11 @@ final class Cells implements AutoCloseable {
     this.accounts = accounts;
     this.layout = layout;
     this.onChange = onChange;
-    moves = new int[layout.plan().cells()];
-    IntStream.range(0, moves.length).forEach(cell -> clients.add(clientOf(cell)));
+    history = new CellHistory(runs, layout);
+    for (int cell = 0; cell < layout.plan().cells(); cell++) {
+      accounts.cells.get(cell).hasState |= history.hasWorked(cell, layout.owner(cell));
+      clients.add(clientOf(cell));
+    }
   }
 
   Layout layout() {
@@ -73,6 +75,9 @@ final class Cells implements AutoCloseable {
   void follow(OpenRuns.Window window, Baseline base, List<List<LoggedCutoff>> covered, boolean more)
       throws InterruptedException {
     for (int cell = 0; cell < clients.size(); cell++) {
+      if (base.run() == 0 && accounts.cells.get(cell).hasState) {
+        history.noteWork(cell, layout.owner(cell));
+      }
       moveIfDue(cell, window, covered);
       SortedMap<String, Assignment.Owed> owed = new TreeMap<>();
       for (int office = 0; office < covered.size(); office++) {
@@ -153,7 +158,7 @@ final class Cells implements AutoCloseable {
     Duration away = account.absence(clients.get(cell).failure().isPresent());
     if (!retired
         && (away.isZero()
-            || moves[cell] == MOST_MOVES
+            || history.movesDuring(window.newestBegun(), cell) >= MOST_MOVES
             || away.compareTo(waitFor(account, window)) < 0)) {
       return;
     }
@@ -174,7 +179,7 @@ final class Cells implements AutoCloseable {
               .orElse(best.getFirst());
       LOG.log(Level.WARNING, "Cell {0} moves from {1} to {2}.", cell, owner, next.office());
       layout = layout.moved(cell, next, runs);
-      moves[cell]++;
+      history.noteMove(window.newestBegun(), cell);
       account.beginAgain();
       clients.set(cell, clientOf(cell)).close();
       onChange.run();

@@ -43,10 +43,13 @@ final class InterimOffers {
     }
     long run = window.runs().getLast().number();
     long baseRun = rules.stream().mapToLong(rule -> rule.base.run()).max().orElseThrow();
-    int[] reached = IntStream.range(0, window.offices().size()).map(this::reachedBy).toArray();
     SortedMap<String, Long> behind = new TreeMap<>();
     SortedSet<String> lacking = new TreeSet<>();
     rules.forEach(rule -> lacking.addAll(rule.cells.awaited().keySet()));
+    int[] reached =
+        IntStream.range(0, window.offices().size())
+            .map(office -> reachedBy(office, lacking.contains(window.offices().get(office))))
+            .toArray();
     for (int office = 0; office < reached.length; office++) {
       String name = window.offices().get(office);
       if (reached[office] < window.runs().size()) {
@@ -58,7 +61,7 @@ final class InterimOffers {
       }
     }
     SortedMap<Integer, String> lackingCells = lackingCells(run);
-    List<Object> lacks = List.of(lacking, lackingCells, run);
+    List<Object> lacks = List.of(lacking, behind, lackingCells, run);
     if (rules.stream().anyMatch(rule -> rule.changedSinceInterim) || !lacks.equals(lackedByLast)) {
       Map<String, ResultDelta> deltas =
           cores.compute(() -> RuleSession.byRule(rules, rule -> rule.interimDelta(reached)));
@@ -71,8 +74,11 @@ final class InterimOffers {
   }
 
   /** How many of the open runs. The result has an office as of one cutoff under all rules. */
-  private int reachedBy(int office) {
-    return rules.stream().mapToInt(rule -> rule.reachedBy(office)).min().orElseThrow();
+  private int reachedBy(int office, boolean ownersAwaitIt) {
+    return rules.stream()
+        .mapToInt(rule -> rule.reachedBy(office, ownersAwaitIt))
+        .min()
+        .orElseThrow();
   }
 
   private boolean owesNames(int office) {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.Assignment;
 import nearjoin.join.signatures.messages.CutStatement;
@@ -84,16 +86,27 @@ final class OfficeAccount {
             .toList();
   }
 
+  /**
+   * It includes the cuts of later runs that have failed. The owner may have their batches already,
+   * and would take any earlier hash for that of another chain.
+   */
   Assignment.Owed owed(int cell, List<LoggedCutoff> covered) {
+    if (covered.isEmpty()) {
+      return Assignment.Owed.UNKNOWN;
+    }
+    SortedSet<Long> runs = new TreeSet<>();
+    covered.forEach(cut -> runs.add(cut.run()));
+    cuts.forEach(cut -> runs.add(cut.run()));
+
     List<Assignment.Head> heads = new ArrayList<>();
-    for (LoggedCutoff cut : covered) {
-      long hash = inForceAt(cut.run()).orElseThrow().heads()[cell];
+    for (long run : runs.tailSet(covered.getFirst().run())) {
+      long hash = inForceAt(run).orElseThrow().heads()[cell];
       if (!heads.isEmpty() && heads.getLast().hash() == hash) {
         heads.removeLast();
       }
-      heads.add(new Assignment.Head(cut.run(), hash));
+      heads.add(new Assignment.Head(run, hash));
     }
-    return heads.isEmpty() ? Assignment.Owed.UNKNOWN : new Assignment.Owed(lineage, heads);
+    return new Assignment.Owed(lineage, heads);
   }
 
   Optional<CutStatement> inForceAt(long run) {

@@ -76,8 +76,20 @@ final class RuleSession implements AutoCloseable {
    * How many of the open runs an interim result can have the office as of. One that is afresh stays
    * as of the base until it has said which of its published pairs still hold.
    */
-  int reachedBy(int office) {
-    return successors.isOwedBy(accounts.offices.get(office)) ? 0 : covered.get(office).size();
+  int reachedBy(int office, boolean ownersAwaitIt) {
+    if (successors.isOwedBy(accounts.offices.get(office))) {
+      return 0;
+    }
+    List<LoggedCutoff> own = covered.get(office);
+    if (base.run() == 0) {
+      return own.size();
+    }
+    // A corrected record's published pair would go before its new one is verified and named.
+    long undecided = ownersAwaitIt ? cells.firstUndecided() : Long.MAX_VALUE;
+    return (int)
+        own.stream()
+            .takeWhile(cut -> cut.run() < undecided && idFetcher.hasAll(office, cut))
+            .count();
   }
 
   /** Takes the run's index among the open ones. */

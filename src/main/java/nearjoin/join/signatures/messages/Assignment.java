@@ -36,12 +36,12 @@ public record Assignment(
    * What one office owes the cell.
    *
    * @param lineage 0 if the leader has no statement from it
-   * @param heads the chain's hash in the open runs, oldest first
+   * @param heads the chain's hash from the first open run on, oldest first
    */
   public record Owed(long lineage, List<Head> heads) {
     public static final Owed UNKNOWN = new Owed(0, List.of());
 
-    /** The last open run for which a chain with this hash holds all that is owed, or 0. */
+    /** The last run for which a chain with this hash holds all that is owed, or 0. */
     public long lastRunHeldBy(long hash) {
       return heads.stream()
           .filter(it -> it.hash() == hash)
@@ -51,7 +51,7 @@ public record Assignment(
     }
   }
 
-  /** A chain's hash, and the last open run in which it has that hash. */
+  /** A chain's hash, and the last run in which it has that hash. */
   public record Head(long lastRun, long hash) {}
 
   /** This one under a token, with only the offices that differ from an earlier one's. */
