@@ -31,6 +31,6 @@ The price is by arithmetic: a term takes nine bytes instead of one, so about 30 
 - **Silence passed for agreement.** A voter learnt the members from its log once no voter that answered disputed it. One that started alone with a foreign log so spread the foreign members, and runs failed.
   Four of 100 fresh seeds had that symptom. We guessed that the foreign log had won the founding, and made the fault wait for the first write. Then 2 of 400 scenarios failed alike, one of them well after founding.
   A voter now waits until most voters hold its history, or it has caught up. Waiting for the catch-up alone was not tried, since a voter may need its log's addresses to reach the others. `DivergedLogTest` fails without that rule.
-  The fault still waits for the first write: until then, two empty voters beside a full one are just what a lawful recovery looks like.
+  Before the founding, two empty voters beside a full one are just what a lawful recovery looks like, so they [wait for an operator](bugs/248.md).
 - **Two against one was no majority.** In one of about 1,700 seeds a voter got a foreign log during a replacement, while the fourth voter was still empty, and all waited for an operator.
   Half the voters now outvote a log if another voter is empty. With an odd number of voters nothing changes.

@@ -2,6 +2,8 @@
 
 | Lead | Outcome |
 |---|---|
-| One lost manifest may stop all sweeps and erasures | So it does, by the code, and on purpose: any file may belong to that result. It ends when a copy turns up or the run is no longer kept. Erasures are refused meanwhile, and nothing is lost |
+| One lost manifest stopped all sweeps and erasures | Fixed. Only files of pages can be parts of that result, so a sweep keeps those and deletes the rest. An erasure sets them aside, and its receipt names the folder. `SweeperTest` |
+| `restore --adopt` and the mirror's copy of the roster | Fixed; by the code. One that broke off could leave the old cluster's roster in folders that the new one's node starts on. The copies now go before the folders change hands. `ForeignFilesTest` |
+| After one exception in `Follower.rewrite`, a voter never stood for election again | Fixed; by the code. It reopens its log once it hears from a leader. At once would be worse, since a starting voter cannot vote without one. `RaftLinkTest` |
 | A voter that joined during runs had a `set-aside` folder | [A bug](bugs/233.md) |
 | Surviving voters may be unable to move to a new authority | They move through a backup, with [`voter restore --adopt`](bugs/165.md) |

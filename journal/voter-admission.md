@@ -35,7 +35,7 @@ The price: with one of three voters dead, restarting a second stops the cluster 
   Until then it asks on another route, and only logs that name it may back it.
 - **That vote was not stored, and should have been.** The argument took a list of voters without the old list beside it as proof that the change was committed. But a new Ratis leader
   logs such a list at once. Waiting to hear from every voter of the roster also closed the gap, and stuck within 35 seeds: a newcomer that was never told of its seat does not answer.
-  So the vote now goes to a small file. What remains takes two lost disks of five, each in a window of milliseconds of one replacement.
+  So the vote now goes to a small file. For two lost disks of five, the floor [skips terms](bugs/7.md).
 - **A floor that only an unelectable voter reached.** If the entry that adds or removes a voter survives on that voter alone, its log is the best, and Ratis never lets it stand.
   This was known for the newcomer, by reasoning, and thought to need a lost disk. A power cut is enough, since a leader sends entries before it has synced them.
   `ReplacementStoriesTest` left the cluster without a leader in both cases. The floor now passes over such a voter: a majority of the group with it always leaves an intact disk besides.

@@ -8,8 +8,8 @@ Cause: the numbers were skipped up to that of the first office that objected.
 
 Fix: the leader first asks all offices that have not given a cutoff, and skips the highest.
 
-Cost: the failure can come one `patience` later. An office that is down at that moment, and alone has seen a higher number, still costs a run; the runbook says to start all.
+Cost: the failure can come one `patience` later. If an office is down at that moment, 100 more numbers are skipped, since it may alone have seen higher ones.
 
-Test: `LostVotersTest.onlyOneRunFailsThoughOfficesHaveSeenDifferentNumbers`. Script: exits 0.
+Test: `LostVotersTest.onlyOneRunFailsThoughOfficesHaveSeenDifferentNumbers`, and the one after it. Script: exits 0.
 
 Status: fixed

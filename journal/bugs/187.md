@@ -1,15 +1,21 @@
-# 187. A former lone voter on a new disk founded a second run log
+# 187. Former voters on new disks founded a second run log
 
-Found by: the second tester of the operator's tools.
+**Found by** the second tester of the operator's tools.
 
-How it showed: it served "No run is complete yet", and refused the real voter.
+**How it showed.** A former only voter served "No run is complete yet", and refused the real voter. By the code, three replaced founders did the same.
 
-Cause: without a roster it went by `founding.json`, and an only voter founds at once.
+**Cause.** Without a roster a node goes by `founding.json`, and the voters named there found at once.
 
-Fix: the roster is kept in the mirror too, since `founding.json` may list nobody else. For the loss of both copies, an only voter without a log first asks all members that it knows for a newer roster (`Founding`). If it has records but no roster and none answers, it waits, or is given `voter trust`.
+**Fix.** The roster is kept in the mirror too and, once the voters are not those of `founding.json`, beside the node's key, which a node cannot start without (`RosterFiles`). A start takes the newest copy, so an old data disk does no harm either.
+Voters without a log first ask the members (`Founding`). An only voter takes their word, and waits if it has records and none answers. Several take it if they have records, and otherwise wait and name the other voters.
 
-Cost: that wait. A former lone voter that loses both disks, and can reach no member of its `founding.json`, cannot be told from a first founding.
+**Tried or considered.** The first fix had only the mirror's copy, and so failed with both disks. Waiting for a member at every founding would stop the first one, whose members enrol later.
+Stepping down when the real voter calls would let any member's key take over the run log.
 
-Test: `LostVotersTest.aFormerLoneVoterOnANewDiskFoundsNoSecondLog`. Script: exits 0.
+**Cost.** One more small file. A founding can wait 20 s longer for a member whose address is silent. To begin anew under the same authority and voters, after a replacement, that file must go too.
 
-Status: fixed as it was shown. The README's known issues have what remains.
+**What no node can know.** If all three copies are lost or from before the replacement, on every founder, and no other member answers, then all that the founders can see is as on the first day.
+
+**Test.** `FormerVotersTest` and `LostVotersTest.aFormerLoneVoterOnANewDiskFoundsNoSecondLog`. The script exits 0.
+
+Status: fixed

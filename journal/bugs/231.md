@@ -1,13 +1,18 @@
-# 231. An only voter's role cannot go back to an office with a run log from before a restore
+# 231. An only voter's role could not go back to an office with a run log from before a restore
 
 **Found by** the tester of the operator's fixes.
 
-**How it showed.** With one voter: `voter replace A B`; restore B by "All voters are lost"; `voter replace B A`. The last exits 5 and stays half done, and `status --check` exits 0. It works if A's `run-log` folder is moved away first.
+**How it showed.** With one voter: `voter replace A B`; restore B by "All voters are lost"; `voter replace B A`. The last exited 5 and stayed half done, and `status --check` exited 0.
 
-**Cause.** By the tester's reading, an only voter begins no epoch, so both logs lie in epoch 0 and pass for one history. Equal terms and indexes could then also match by chance.
+**Cause.** An only voter begins no epoch, so both logs lay in epoch 0 and passed for one history.
 
-**Tried or considered.** Nothing was built. Either an only voter begins an epoch at its founding, or an office sets its old log aside when it is made a voter again. Both change how voters start, and need some thousands of seeds.
+**Fix.** An office marks its log when it learns that it does not vote (`FormerLog`). If it is later added to an only voter, it sets that log aside and starts empty. `status` warns of a half-done replacement.
 
-**Test.** `FormerLoneVoterTest` is expected to fail. The script is `operator3_former_voter_with_a_log_from_before_a_restore`.
+**Tried or considered.** An epoch at an only voter's founding misses a log that was rolled back within one epoch. One at each of its starts would raise the roster's version, so that a former voter on an old disk could outrank its successor.
+Moving the log away as soon as the office stops voting would lose the only log to a roster that is merely old.
 
-Status: open (no fix tried)
+**Cost.** Handing an only voter's role back always leaves a `run-log.diverged-N` to delete.
+
+**Test.** `FormerVotersTest`, the first two, and `LostVotersTest.aHalfDoneReplacementOfALostVoterIsGivenUp`. The script exits 0.
+
+Status: fixed

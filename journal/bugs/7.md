@@ -1,12 +1,18 @@
-# 7. Two lost disks of five during a replacement allow a double vote
+# 7. Two lost disks of five during a replacement allowed a double vote
 
-**Found by** reasoning about [the floor](../voter-admission.md). It has not been seen on processes or in the simulation.
+**Found by** reasoning about [the floor](../voter-admission.md). It was never seen on processes or in the simulation.
 
-**Cause.** A starting voter's floor covers the terms of the voters that the best log names. If only the lost disks named the newcomer, its term is not among them, and a vote for it can be cast again.
+**Cause.** A starting voter's floor covers the terms of the voters that the best log names. If only the lost disks named the newcomer, its term was not among them, and a vote for it could be cast again.
 
-**Tried or considered.** Waiting for every voter of the roster was tried before 0.4.0, and stuck within 35 seeds, since a newcomer that was never told of its seat does not answer.
-Left to try: when a voter of the roster is unheard and some disk is empty, raise the floor's term by far more than an election can reach. That unseats a live leader, and so needs some thousands of seeds. It was not built.
+**Fix.** Where two or more of five voters are starting or empty, and none leads in the highest term, the floor lies 256 terms higher. A candidate raises its term only after a majority's pre-vote, and any request that reaches an intact voter raises that one's term too.
 
-**Test.** `RecoveryProtocolTest.theFloorCoversAVoteForANewcomerThatOnlyLostDisksNamed` shows that the floor allows the second vote. It does not play out the election.
+No live leader is unseated, and none need be. If its log names the newcomer, the floor waits for that. If not, a majority has elected it without the newcomer's entry, and can no longer get that entry; a newcomer gets votes only from logs that name it.
 
-Status: open (the fix above is untried)
+**Tried or considered.** Waiting for every voter of the roster stuck within 35 seeds, since a newcomer that was never told of its seat does not answer. Skipping whenever a voter of the roster is unheard rests on a roster that the lost disks may have forgotten too.
+A new epoch would set an intact voter's uncommitted tail aside.
+
+**Cost.** At most one more election when two of five voters restart and one of them led. Until all nodes are upgraded, only an empty disk counts, and not one that is rolled back.
+
+**Test.** `RecoveryProtocolTest.theFloorCoversAVoteForANewcomerThatOnlyLostDisksNamed`, which failed before, and the one after it. They check the floor, and do not play out the election.
+
+Status: fixed

@@ -76,12 +76,10 @@ final class RestoreCommand extends Subcommand {
     NodeConfig config = readConfig();
     List<Path> folders = List.of(NodeContext.storeFolder(config.data()), config.mirror());
     Restore own = new Restore(Disk.REAL, config.stamp(), folders);
-    Restore restore = adopt ? own.adopting() : own;
+    Restore restore =
+        adopt ? own.adopting(() -> ClusterCopies.delete(config.data(), config.mirror())) : own;
     Position position =
         file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
-    if (adopt) {
-      ClusterCopies.delete(config.data(), config.mirror());
-    }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));
     terminal.flush();

@@ -76,6 +76,7 @@ abstract class StoredCluster {
                 BootstrapConfig.read(config.founding()),
                 config.data(),
                 config.mirror(),
+                config.data(),
                 network.join(config.office()),
                 network.traffic(config.office()),
                 new Peers(),

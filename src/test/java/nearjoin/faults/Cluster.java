@@ -3,6 +3,7 @@ package nearjoin.faults;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.history.ReviewService;
 import nearjoin.history.Service;
@@ -12,11 +13,6 @@ public interface Cluster {
   Service service();
 
   ReviewService review();
-
-  /** Until then a run log of the same authority and voters cannot be told from its own. */
-  default boolean isFounded() {
-    return true;
-  }
 
   /** The node sends and saves nothing more once this returns. */
   void crash(String office);
@@ -49,6 +45,11 @@ public interface Cluster {
 
   /** A stopped voter's run log from another cluster. */
   Path foreignRunLog();
+
+  /** What the node tells an operator. Only a cluster that supports foreign run logs is asked. */
+  default Optional<String> problemOf(String office) throws InterruptedException {
+    throw new UnsupportedOperationException();
+  }
 
   Path dataFolder(String office);
 

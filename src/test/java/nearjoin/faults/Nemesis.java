@@ -119,8 +119,7 @@ public final class Nemesis {
   private boolean fits(Fault fault, String victim) {
     return switch (fault) {
       case WRONG_CLOCK -> runMayFail;
-      case FOREIGN_LOG ->
-          !copyHarmedTonight && cluster.isFounded() && cluster.service().voters().contains(victim);
+      case FOREIGN_LOG -> !copyHarmedTonight && cluster.service().voters().contains(victim);
       default -> true;
     };
   }
@@ -131,6 +130,7 @@ public final class Nemesis {
       case WIPE, ROLL_BACK, DAMAGE -> harm(fault, victim, random);
       case FOREIGN_LOG -> {
         copyHarmedTonight = true;
+        moveLogAwayIfAsked(victim);
         yield crash(
             victim, () -> Folders.replace(folder(victim, Part.RUN_LOG), cluster.foreignRunLog()));
       }
@@ -179,6 +179,38 @@ public final class Nemesis {
         yield cut((from, to) -> side.contains(from) != side.contains(to));
       }
     };
+  }
+
+  /**
+   * Before the founding, one log beside empty voters looks like the last of a lost cluster. The
+   * voters must not adopt it, and say which folder to move. This is the operator who does that.
+   */
+  private void moveLogAwayIfAsked(String voter) {
+    CountDownLatch tonight = healing;
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (!tonight.await(100, TimeUnit.MILLISECONDS) && !movesLogAway(voter)) {
+              // Looks again.
+            }
+          } catch (InterruptedException _) {
+            // Nothing waits for this thread.
+          }
+        });
+  }
+
+  private boolean movesLogAway(String voter) throws InterruptedException {
+    boolean asked =
+        cluster.problemOf(voter).orElse("").contains("If so, stop " + voter + " and move its");
+    synchronized (this) {
+      if (!asked || !isNight() || !stricken.add(voter)) {
+        return false;
+      }
+      note("the operator moves the run log of " + voter + " away");
+      undoLater(
+          voter, Duration.ZERO, crash(voter, () -> Folders.wipe(folder(voter, Part.RUN_LOG))));
+      return true;
+    }
   }
 
   private Undo crash(String victim, Runnable whileDown) {

@@ -57,8 +57,6 @@ final class DirectService implements Service {
   private final List<RunReport> reports = new CopyOnWriteArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
 
-  private volatile boolean saved;
-
   DirectService(SimulatedCluster cluster, List<String> voters) {
     this.cluster = cluster;
     this.voters = new CopyOnWriteArrayList<>(voters);
@@ -72,7 +70,6 @@ final class DirectService implements Service {
         node -> {
           node.requireWritable();
           node.store().write(changes);
-          saved = true;
           node.awaitReported();
           return node.store().position().sequence();
         });
@@ -96,11 +93,6 @@ final class DirectService implements Service {
     }
     reports.add(report);
     return Optional.of(facts(report));
-  }
-
-  /** A new office takes no write before it has checked in with the voters. */
-  boolean hasSaved() {
-    return saved;
   }
 
   /** Those of the finished runs. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.FaultyDisk;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.Protocol;
 import nearjoin.faults.Cluster;
@@ -252,8 +253,12 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   }
 
   @Override
-  public boolean isFounded() {
-    return service.hasSaved();
+  public Optional<String> problemOf(String office) throws InterruptedException {
+    try {
+      return ask(office, Node::problem);
+    } catch (NearjoinException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
   }
 
   @Override

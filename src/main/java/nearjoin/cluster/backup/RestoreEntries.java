@@ -16,7 +16,7 @@ import nearjoin.cluster.log.Roster;
  */
 record RestoreEntries(Roster now, Collection<String> founders, SavedState saved, long atMillis) {
   /**
-   * @param foreign whether the backup is another cluster's, whose addresses may no longer hold
+   * @param foreign whether the backup is another cluster's, and so has this one's members already
    */
   List<Entry> inOrder(boolean foreign) {
     Roster then = saved.state().roster();
@@ -25,9 +25,6 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
       entries.addAll(changesSinceFounding(then));
     }
     entries.addAll(Entry.Restore.partsOf(saved.snapshot(), atMillis));
-    if (foreign) {
-      now.members().values().forEach(member -> entries.add(new Entry.PutMember(member)));
-    }
     return entries;
   }
 

@@ -3,6 +3,7 @@ package nearjoin.cluster.backup;
 import java.nio.file.Path;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Roster;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
@@ -28,14 +29,17 @@ public record SavedState(ClusterId cluster, byte[] snapshot) {
 
   /**
    * What is restored into a cluster. A new authority counts generations from 0 again, so the old
-   * one's would revoke its certificates.
+   * one's would revoke its certificates, and the old cluster's addresses may no longer hold.
+   *
+   * @param now the target's roster. The outcome is the same before and after the restore
    */
-  SavedState restoredInto(ClusterId target) {
+  SavedState restoredInto(ClusterId target, Roster now) {
     if (target.equals(cluster)) {
       return this;
     }
     LogState state = state();
-    return state.forgetGenerations() ? new SavedState(cluster, ControlCodec.encode(state)) : this;
+    state.moveInto(now);
+    return new SavedState(cluster, ControlCodec.encode(state));
   }
 
   /** Names the backup in the run log. */

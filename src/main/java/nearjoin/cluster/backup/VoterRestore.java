@@ -7,6 +7,7 @@ import java.util.Optional;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.Replication;
@@ -58,7 +59,7 @@ public final class VoterRestore {
           "The backup is of cluster %s, and this is %s. Nothing was changed. If this cluster takes that one's place, add --adopt."
               .formatted(saved.cluster(), cluster));
     }
-    String digest = saved.restoredInto(cluster).digest();
+    String digest = asRestored(saved).digest();
     context
         .log()
         .readConfirmed(
@@ -89,7 +90,7 @@ public final class VoterRestore {
   public void finish(SavedState offered, boolean adopt, Collection<Long> lacking, long atMillis)
       throws InterruptedException {
     check(offered, adopt);
-    SavedState saved = offered.restoredInto(cluster);
+    SavedState saved = asRestored(offered);
     gatherResults(saved, lacking);
     String backup = saved.digest();
     Optional<Roster> before =
@@ -105,6 +106,10 @@ public final class VoterRestore {
     }
     new Replication(context, Waits.briefly(context.timing()))
         .spread(SECURE, context.log().applied());
+  }
+
+  private SavedState asRestored(SavedState offered) throws InterruptedException {
+    return offered.restoredInto(cluster, context.log().readConfirmed(LogState::roster));
   }
 
   /** The files may lie on several voters, or have been lost with one. */

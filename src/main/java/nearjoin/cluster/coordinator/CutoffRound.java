@@ -21,6 +21,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.Standing;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
@@ -31,6 +32,9 @@ import nearjoin.records.tokens.MatchSettings;
 
 /** Asks every office for its cutoff, and logs the answers in batches. It skips no office. */
 final class CutoffRound {
+  /** More runs than an absent office can be expected to have seen alone. */
+  private static final long UNHEARD_RUNS = 100;
+
   private final VoterContext context;
   private final Attempt attempt;
   private final ProgressBoard board;
@@ -142,10 +146,10 @@ final class CutoffRound {
   private NearjoinException skipSeenNumbers(String office, long seen) throws InterruptedException {
     skipping.lockInterruptibly();
     try {
+      Replies<Cutoff> replies = Parallel.askEach(missing(), this::cutoffOf);
       long highest =
-          Parallel.askEach(missing(), this::cutoffOf).answers().values().stream()
-              .mapToLong(Cutoff::lastRun)
-              .reduce(seen, Math::max);
+          replies.answers().values().stream().mapToLong(Cutoff::lastRun).reduce(seen, Math::max)
+              + (replies.failures().isEmpty() ? 0 : UNHEARD_RUNS);
       String reason =
           "The run log has gone back: %s has seen run %d already. Run again, for a higher number."
               .formatted(office, seen);

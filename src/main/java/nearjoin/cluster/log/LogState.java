@@ -337,11 +337,9 @@ public final class LogState {
     }
   }
 
-  /** Only for a backup's state, before it is logged. Returns whether that has changed it. */
-  public boolean forgetGenerations() {
-    Roster before = roster;
-    roster = roster.withoutGenerations();
-    return !roster.equals(before);
+  /** Only for another cluster's backup, before it is logged in the one with this roster. */
+  public void moveInto(Roster other) {
+    roster = roster.movedInto(other);
   }
 
   private void adopt(byte[] snapshot, Entry.Adopt last) {

@@ -120,11 +120,14 @@ public record Roster(
         : new Roster(version + 1, changed, revoked, clusterVersion);
   }
 
-  Roster withoutGenerations() {
+  /** As another cluster takes it over: with that one's members, and no generations revoked. */
+  Roster movedInto(Roster other) {
+    SortedMap<String, Member> merged = new TreeMap<>(members);
+    merged.putAll(other.members);
+    merged.replaceAll((_, member) -> member.withVoter(false));
     Set<String> kept = new TreeSet<>(revoked);
-    return kept.removeIf(Revocations::isGeneration)
-        ? new Roster(version, members, kept, clusterVersion)
-        : this;
+    kept.removeIf(Revocations::isGeneration);
+    return new Roster(version, merged, kept, clusterVersion);
   }
 
   Roster revoking(String serial) {

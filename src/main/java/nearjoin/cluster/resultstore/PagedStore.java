@@ -54,6 +54,10 @@ public final class PagedStore {
     this.folder = folder;
   }
 
+  static boolean isFileName(String name) {
+    return name.endsWith(SUFFIX);
+  }
+
   public static String fileName(String digest) {
     return BlobStore.requireDigest(digest) + SUFFIX;
   }

@@ -71,16 +71,20 @@ final class ResultSweeper {
     replacements.put(digest, replaced);
   }
 
-  /** Returns whether no file is left that may be of a result which an erasure has replaced. */
+  /**
+   * Returns whether no file is left that may be of a result which an erasure has replaced. Call it
+   * once every voter has been asked for the missing manifests.
+   */
   boolean sweepAfterErasure() {
     newestInterim = null;
     // A restore that is under way notices that its files are gone.
     restoring.clear();
-    return sweep() && sparedFiles.isEmpty() && restoring.isEmpty();
+    sweep().forEach(files.sweeper()::setAside);
+    return sparedFiles.isEmpty() && restoring.isEmpty();
   }
 
-  /** Returns whether it could tell which files are wanted. */
-  boolean sweep() {
+  /** Returns the files that stay only because a kept result's manifest is missing. */
+  Set<String> sweep() {
     Optional<Sweeper.Mark> mark = files.sweeper().mark();
     View view = log.read(state -> view(state.runs(), state.lastEndedEpoch(), mark));
     Holdings named = view.named();
@@ -105,12 +109,10 @@ final class ResultSweeper {
     wanted.addAll(replacements.keySet());
     Optional.ofNullable(newestInterim).ifPresent(wanted::add);
     Set<String> paged = new HashSet<>();
+    boolean lacksManifest = false;
     for (String result : wanted) {
       Optional<Set<String>> parts = results.filesOf(result);
-      if (parts.isEmpty() && named.results().contains(result)) {
-        // Any file may be one of its own, and a copy of its manifest may still turn up.
-        return false;
-      }
+      lacksManifest |= parts.isEmpty() && named.results().contains(result);
       parts.ifPresent(paged::addAll);
     }
     results.closeAllBut(wanted);
@@ -123,8 +125,16 @@ final class ResultSweeper {
     wanted.addAll(named.files());
     wanted.addAll(sparedFiles.keySet());
     paged.forEach(digest -> wanted.add(PagedStore.fileName(digest)));
-    files.sweeper().sweep(wanted, view.mark(), view.passedMark() || (beganEmpty && mark.isEmpty()));
-    return true;
+    boolean deletes = view.passedMark() || (beganEmpty && mark.isEmpty());
+    Set<String> doubtful = new HashSet<>();
+    if (lacksManifest && deletes) {
+      // Any pages may be that result's, and a copy of its manifest may still turn up.
+      files.sweeper().list().stream().filter(PagedStore::isFileName).forEach(doubtful::add);
+      doubtful.removeAll(wanted);
+      wanted.addAll(doubtful);
+    }
+    files.sweeper().sweep(wanted, view.mark(), deletes);
+    return doubtful;
   }
 
   private Set<Long> unfinished() {

@@ -117,12 +117,16 @@ public final class Sweeper {
     }
   }
 
-  private void setAside(String name) throws IOException {
+  void setAside(String name) {
     Path aside = folder.resolve(SET_ASIDE);
-    disk.createFolder(aside);
-    disk.rename(folder.resolve(name), aside.resolve(name));
-    disk.syncFolder(aside);
-    disk.syncFolder(folder);
+    try {
+      disk.createFolder(aside);
+      disk.rename(folder.resolve(name), aside.resolve(name));
+      disk.syncFolder(aside);
+      disk.syncFolder(folder);
+    } catch (IOException e) {
+      throw DiskErrors.cannotWrite(folder, e);
+    }
     LOG.log(Level.WARNING, "The run log does not know {0}. It is kept in {1}.", name, aside);
   }
 

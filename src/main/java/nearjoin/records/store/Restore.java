@@ -11,6 +11,7 @@ import nearjoin.common.disk.SealedInput;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a stopped office's records back. It deletes no acknowledged write: what it cannot keep in
@@ -28,20 +29,25 @@ public final class Restore {
   }
 
   private final StoreFolders folders;
-  private final boolean adopts;
+  private final @Nullable Runnable beforeAdoption;
 
   public Restore(Disk disk, Stamp stamp, List<Path> folders) {
-    this(new StoreFolders(disk, stamp, List.copyOf(folders)), false);
+    this(new StoreFolders(disk, stamp, List.copyOf(folders)), null);
   }
 
-  private Restore(StoreFolders folders, boolean adopts) {
+  private Restore(StoreFolders folders, @Nullable Runnable beforeAdoption) {
     this.folders = folders;
-    this.adopts = adopts;
+    this.beforeAdoption = beforeAdoption;
   }
 
-  /** Takes this office's backup and folders although they are from another cluster. */
-  public Restore adopting() {
-    return new Restore(folders, true);
+  /**
+   * Takes this office's backup and folders although they are from another cluster.
+   *
+   * @param beforeAdoption runs once nothing can be refused any more, but before a node of the new
+   *     cluster can start on the folders
+   */
+  public Restore adopting(Runnable beforeAdoption) {
+    return new Restore(folders, beforeAdoption);
   }
 
   /** Returns the position that the store has afterwards. */
@@ -66,7 +72,7 @@ public final class Restore {
   }
 
   private Position recover(List<Recovery.Spare> spares, Mode mode) {
-    if (!adopts) {
+    if (beforeAdoption == null) {
       folders.requireOwn();
     }
     if (mode == Mode.REPLACE) {
@@ -84,7 +90,8 @@ public final class Restore {
       CompressionLibrary.load(folders.paths().getFirst());
       ErasedVersions.deleteLiveOnes(log);
     }
-    if (adopts) {
+    if (beforeAdoption != null) {
+      beforeAdoption.run();
       folders.delete(folders.stamps());
     }
     folders.claim();
@@ -95,7 +102,7 @@ public final class Restore {
     try (SealedInput in = Backup.sealed(folders.disk(), backupFile).open()) {
       Backup backup = Backup.read(in);
       LogHeader.checkOffice(backup.office(), folders.office(), backupFile);
-      if (backup.cluster() != null && !adopts) {
+      if (backup.cluster() != null && beforeAdoption == null) {
         folders.requireOwn(new Stamp(backup.cluster(), backup.office()), backupFile);
       }
       folders.edit(

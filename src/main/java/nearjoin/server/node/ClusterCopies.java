@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.DiskErrors;
 
 /** The files in which a node keeps what its cluster has said. */
 public final class ClusterCopies {
@@ -14,12 +15,19 @@ public final class ClusterCopies {
   private ClusterCopies() {}
 
   /** For a stopped node that moves to another cluster, where they are worse than none. */
-  public static void delete(Path data, Path mirror) throws IOException {
-    Disk.REAL.delete(mirror.resolve(ROSTER));
-    Disk.REAL.syncFolder(mirror);
-    for (String name : List.of(CREDENTIALS, ADDRESSES, ROSTER)) {
-      Disk.REAL.delete(data.resolve(name));
+  public static void delete(Path data, Path mirror) {
+    delete(mirror, List.of(ROSTER));
+    delete(data, List.of(CREDENTIALS, ADDRESSES, ROSTER));
+  }
+
+  private static void delete(Path folder, List<String> names) {
+    try {
+      for (String name : names) {
+        Disk.REAL.delete(folder.resolve(name));
+      }
+      Disk.REAL.syncFolder(folder);
+    } catch (IOException e) {
+      throw DiskErrors.cannotWrite(folder, e);
     }
-    Disk.REAL.syncFolder(data);
   }
 }

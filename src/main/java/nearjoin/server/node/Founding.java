@@ -1,9 +1,11 @@
 package nearjoin.server.node;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Roster;
@@ -11,6 +13,7 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a voter without a run log begins one from. The founding file names the voters of the first
@@ -23,6 +26,9 @@ final class Founding {
   private final boolean knownDisk;
   private volatile boolean trusted;
 
+  /** A member's roster with other voters than the founding file's. It outlasts their silence. */
+  private @Nullable Roster dispute;
+
   /**
    * @param knownDisk whether the node has records or a roster, so that this is not its first day
    */
@@ -32,14 +38,20 @@ final class Founding {
     this.knownDisk = knownDisk;
   }
 
-  /**
-   * For a node that has no log. Several voters wait for each other, but an only one would found at
-   * once, so this throws {@code NOT_READY} while it may be one no longer.
-   */
+  /** For a node that has no log. Throws {@code NOT_READY} while others may be the voters by now. */
   void askBeforeOpening() throws InterruptedException {
     Roster known = roster.get();
+    if (known.voters().equals(List.of(context.office()))) {
+      askAsOnlyVoter(known);
+    } else if (known.version() == 0) {
+      askAsFounder(known);
+    }
+  }
+
+  /** Several voters wait for each other, but an only one would found at once. */
+  private void askAsOnlyVoter(Roster known) throws InterruptedException {
     Set<String> members = others(known.members().keySet());
-    if (!known.voters().equals(List.of(context.office())) || members.isEmpty()) {
+    if (members.isEmpty()) {
       return;
     }
     boolean hasRoster = roster.isSaved() || known.version() > 0;
@@ -50,6 +62,33 @@ final class Founding {
                   + " may be the voter by now. Start one; if all are lost for good, trust this voter.")
               .formatted(context.office()));
     }
+  }
+
+  /** The founders may all be back on empty disks, while their successors hold the log. */
+  private void askAsFounder(Roster known) throws InterruptedException {
+    roster.refreshFrom(others(known.voters()));
+    if (dispute == null && roster.get().version() == 0) {
+      Set<String> members = others(known.members().keySet());
+      known.voters().forEach(members::remove);
+      dispute =
+          roster.askForNewer(members).values().stream()
+              .flatMap(news -> Stream.ofNullable(news.roster()))
+              .max(Comparator.comparingLong(Roster::version))
+              .filter(newest -> !newest.voters().equals(known.voters()))
+              .orElse(null);
+    }
+    if (dispute == null || trusted || roster.get().version() > 0) {
+      return;
+    } else if (!knownDisk) {
+      // On the first day, a member's key must not make voters.
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          ("%s has neither a run log nor a roster, and other offices say that the voters are %s. Mark"
+                  + " those as the voters in its founding file, and restart it; if they are lost for"
+                  + " good, trust this voter.")
+              .formatted(context.office(), String.join(", ", dispute.voters())));
+    }
+    roster.adopt(dispute);
   }
 
   /**

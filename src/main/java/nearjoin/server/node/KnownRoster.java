@@ -4,17 +4,15 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.concurrent.Parallel;
-import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Address;
@@ -26,8 +24,7 @@ final class KnownRoster implements Supplier<Roster> {
   private static final System.Logger LOG = System.getLogger(KnownRoster.class.getName());
 
   private final NodeContext context;
-  private final SealedFile file;
-  private final SealedFile mirrored;
+  private final RosterFiles files;
   private final AddressEdits edits;
   private final VoterSearch search;
   private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
@@ -38,16 +35,14 @@ final class KnownRoster implements Supplier<Roster> {
   KnownRoster(NodeContext context) {
     this.context = context;
     search = new VoterSearch(context);
-    file = new SealedFile(context.disk(), context.rosterFile(), new FileFormat("roster", 1));
-    mirrored =
-        new SealedFile(
-            context.disk(), context.mirror().resolve(ClusterCopies.ROSTER), file.format());
+    files = new RosterFiles(context);
     roster = Roster.founding(context.founders());
-    Optional<Roster> saved = read(file);
+    Optional<Roster> saved = files.fromDataFolder();
     edits = new AddressEdits(context, saved);
     tellTransport();
-    // The founding file may list none of the present members, so a new data disk needs the copy.
-    saved.or(() -> read(mirrored)).ifPresent(this::use);
+    saved.ifPresent(this::use);
+    files.newestSpare().filter(spare -> spare.version() > roster.version()).ifPresent(this::use);
+    unsaved = saved.filter(it -> it.version() < roster.version()).isPresent();
     NodeCalls.NEWER_ROSTER.serve(context.transport(), this::tell);
   }
 
@@ -101,24 +96,17 @@ final class KnownRoster implements Supplier<Roster> {
 
   /** Whether this disk has ever been part of the cluster. */
   boolean isSaved() {
-    return file.exists();
+    return files.isInDataFolder();
   }
 
   synchronized void save() {
-    file.write(ControlCodec.encode(roster));
+    files.save(roster);
     unsaved = false;
-    mirror();
   }
 
   /** Also for a roster that an earlier release saved, or a mirror that was replaced. */
-  synchronized void mirror() {
-    try {
-      if (roster.version() > 0 && !read(mirrored).equals(Optional.of(roster))) {
-        mirrored.write(ControlCodec.encode(roster));
-      }
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The next start tries again.", e.getMessage());
-    }
+  synchronized void saveSpares() {
+    files.saveSpares(roster);
   }
 
   /** Throws unless the disk holds the newest roster. Only then does this node count as told. */
@@ -198,19 +186,22 @@ final class KnownRoster implements Supplier<Roster> {
 
   /** Returns whether any has answered. */
   boolean refreshFrom(Collection<String> members) throws InterruptedException {
-    Collection<RosterNews> answers =
-        Parallel.askEach(
-                members,
-                member ->
-                    NodeCalls.NEWER_ROSTER.ask(
-                        context.transport(),
-                        member,
-                        roster.version(),
-                        context.timing().briefPatience()))
-            .answers()
-            .values();
+    Collection<RosterNews> answers = askForNewer(members).values();
     answers.forEach(this::adopt);
     return !answers.isEmpty();
+  }
+
+  /** Adopts none of the answers. */
+  Map<String, RosterNews> askForNewer(Collection<String> members) throws InterruptedException {
+    return Parallel.askEach(
+            members,
+            member ->
+                NodeCalls.NEWER_ROSTER.ask(
+                    context.transport(),
+                    member,
+                    roster.version(),
+                    context.timing().briefPatience()))
+        .answers();
   }
 
   void requireVoter(String caller) throws InterruptedException {
@@ -246,17 +237,6 @@ final class KnownRoster implements Supplier<Roster> {
       throw new NearjoinException(ErrorCode.NOT_READY, context.office() + " is not a member.");
     }
     return news(known, asker, knownVersion);
-  }
-
-  private static Optional<Roster> read(SealedFile file) {
-    try {
-      return file.exists()
-          ? Optional.of(ControlCodec.decode(file.read(), Roster.class))
-          : Optional.empty();
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, "{0} The voters will send the roster again.", e.getMessage());
-      return Optional.empty();
-    }
   }
 
   /** It holds at once, even on a full disk. */

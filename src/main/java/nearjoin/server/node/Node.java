@@ -59,14 +59,15 @@ public final class Node implements AutoCloseable {
   /** The transport stays the caller's to close. */
   public Node(NodeContext context) {
     this.context = context;
-    KnownRoster roster = new KnownRoster(context);
-    AnyVoter voters = new AnyVoter(context, roster);
     strays = new Strays(context.timing());
     meter = new TrafficMeter(office(), context.traffic());
     store =
         own(
             RecordStore.open(
                 context.disk(), context.stamp(), List.of(context.storeFolder(), context.mirror())));
+    // Only now has the store shown that the mirror is this node's.
+    KnownRoster roster = new KnownRoster(context);
+    AnyVoter voters = new AnyVoter(context, roster);
     inputs = OfficeInputs.open(context, store);
     own(new CarrierGuard(CarrierGuard.STALL));
     AuthorizingTransport.Screen membersOnly =
@@ -134,6 +135,7 @@ public final class Node implements AutoCloseable {
                   founding,
                   config.data(),
                   config.mirror(),
+                  Objects.requireNonNull(config.identity().key().toAbsolutePath().getParent()),
                   transport,
                   traffic,
                   peers,

@@ -17,6 +17,7 @@ import nearjoin.net.transport.Transport;
 /**
  * All that a node takes from outside, so that a whole cluster can run in one JVM.
  *
+ * @param keyFolder that of the node's key, which outlasts the loss of both other folders
  * @param traffic what the transport counts into
  * @param peers where the transport looks up addresses and revocations
  * @param disk for all files but the run log's, which Ratis writes by itself
@@ -26,6 +27,7 @@ public record NodeContext(
     BootstrapConfig founding,
     Path data,
     Path mirror,
+    Path keyFolder,
     Transport transport,
     Traffic traffic,
     Peers peers,

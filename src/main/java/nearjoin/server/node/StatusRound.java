@@ -26,7 +26,7 @@ import nearjoin.server.node.NodeCalls.Overview;
 import org.jspecify.annotations.Nullable;
 
 /** One question to every member, and the status that the answers add up to. It needs no quorum. */
-record StatusRound(Roster roster, Replies<Health> health) {
+record StatusRound(Roster roster, int foundingVoters, Replies<Health> health) {
   private static final Overview UNKNOWN =
       new Overview(false, 0, null, null, null, List.of(), Set.of(), null, null);
 
@@ -41,6 +41,7 @@ record StatusRound(Roster roster, Replies<Health> health) {
   static StatusRound ask(NodeContext context, Roster roster) throws InterruptedException {
     return new StatusRound(
         roster,
+        context.founding().voters().size(),
         Parallel.askEachUntilQuiet(
             roster.members().keySet(),
             QUIET,
@@ -164,6 +165,12 @@ record StatusRound(Roster roster, Replies<Health> health) {
       warnings.add(
           "No voter has the result of run %d. The next complete run takes its place."
               .formatted(own.lostRun()));
+    }
+    List<String> voters = roster.voters();
+    if (voters.size() % 2 == 0 && voters.size() != foundingVoters && voters.contains(office)) {
+      warnings.add(
+          "A replacement is half done: %s all vote. Repeat it, or undo it by swapping its two names."
+              .formatted(String.join(", ", voters)));
     }
     Progress progress = overview.progress();
     if (progress != null

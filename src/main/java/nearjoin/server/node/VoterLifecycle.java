@@ -36,6 +36,7 @@ final class VoterLifecycle implements AutoCloseable {
   private final AuthorizingTransport forMembers;
   private final AuthorizingTransport forAnyone;
   private final Founding founding;
+  private final FormerLog formerLog;
   private final BackgroundTask task;
   private final BackgroundTask search;
   private List<String> openedWith = List.of();
@@ -59,13 +60,15 @@ final class VoterLifecycle implements AutoCloseable {
     forMembers = new AuthorizingTransport(transport, roster::requireMember);
     forAnyone = new AuthorizingTransport(transport, _ -> {});
     task = new BackgroundTask(parts.office() + " as a voter", parts.timing(), this::step);
-    // Only now has the store shown that the mirror is this node's.
-    roster.mirror();
+    roster.saveSpares();
     founding = new Founding(parts, roster, knownDisk);
     search =
         new BackgroundTask(parts.office() + " looks for the voters", parts.timing(), this::search);
+    formerLog = new FormerLog(parts.office(), parts.runLogFolder());
+    formerLog.markUnlessVoter(roster.get());
     roster.onChange(
         () -> {
+          formerLog.markUnlessVoter(roster.get());
           task.wake();
           search.wake();
         });
@@ -115,6 +118,7 @@ final class VoterLifecycle implements AutoCloseable {
     Voter running = voter;
     if (running == null) {
       whyHalted = roster.whyOutdated().orElse(whyHalted);
+      formerLog.settle(roster.get());
       if (isVoter() && hasForeignLog() && founding.othersHaveTheLog()) {
         ForeignLog.setAside(
             parts.runLogFolder(), "This run log is that of a cluster with another authority.");
@@ -122,10 +126,13 @@ final class VoterLifecycle implements AutoCloseable {
       if (isVoter() && hasNoLog()) {
         founding.askBeforeOpening();
       }
-      if (isVoter() && whyHalted == null) {
+      if (isVoter() && !formerLog.isMarked() && whyHalted == null) {
         undisturbed(this::start);
       }
-    } else if (!isVoter() || !running.log().alive() || roster.whyOutdated().isPresent()) {
+    } else if (!isVoter()
+        || formerLog.isMarked()
+        || !running.log().alive()
+        || roster.whyOutdated().isPresent()) {
       whyHalted = running.log().whyHalted().or(roster::whyOutdated).orElse(null);
       if (isVoter() && whyHalted == null) {
         LOG.log(Level.WARNING, "{0} reopens its run log, which has stopped.", parts.office());

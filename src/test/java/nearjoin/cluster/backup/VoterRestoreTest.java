@@ -201,7 +201,10 @@ class VoterRestoreTest {
     VoterRestore restore = restoreInto(empty, new ClusterId(8));
 
     archive.forEachFile(restore::take);
-    restore.finish(archive.state(), true, List.of(), 1);
+    empty.log.loseAnswerTo(Entry.Restore.class);
+    assertFails(
+        ErrorCode.NOT_LEADER, "", () -> restore.finish(archive.state(), true, List.of(), 1));
+    restore.finish(archive.state(), true, List.of(), 2);
 
     assertThat(empty.keptPairs()).isEqualTo(lost.keptPairs());
     assertThat(VerdictFilesTest.reader(empty).all()).hasSize(310);

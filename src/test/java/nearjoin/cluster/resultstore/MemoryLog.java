@@ -3,18 +3,27 @@ package nearjoin.cluster.resultstore;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 
 /** The run log of a lone voter, with no Raft and no disk. It outlasts its voter's crashes. */
 public final class MemoryLog implements RunLog {
   private final LogState state;
   private long applied;
+  private Predicate<Entry> lostAnswer = _ -> false;
 
   MemoryLog(LogState state) {
     this.state = state;
+  }
+
+  /** The next such entry is applied, but its caller fails. */
+  public synchronized void loseAnswerTo(Class<? extends Entry> kind) {
+    lostAnswer = kind::isInstance;
   }
 
   synchronized MemoryLog copy() {
@@ -30,6 +39,10 @@ public final class MemoryLog implements RunLog {
   public synchronized void append(Entry entry) {
     state.apply(ControlCodec.decode(ControlCodec.encode(entry), Entry.class));
     applied++;
+    if (lostAnswer.test(entry)) {
+      lostAnswer = _ -> false;
+      throw new NearjoinException(ErrorCode.NOT_LEADER, "The answer was lost.");
+    }
   }
 
   @Override

@@ -22,6 +22,7 @@ import nearjoin.results.ListedPairs;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.query.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +70,33 @@ class SweeperTest {
 
     assertThat(folder.resolve("results").resolve(digest)).doesNotExist();
     assertThat(folder.resolve("results").resolve(Sweeper.SET_ASIDE)).doesNotExist();
+  }
+
+  @Test
+  void aLostManifestHoldsBackOnlyPagesAndAnErasureSetsThoseAside(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    MemoryLog log = LoneVoter.founded(List.of("north", "south"));
+    Path results = folder.resolve("results");
+    LoneVoter before = new LoneVoter(log, Disk.REAL, folder);
+    Result lost = before.publish(onePair());
+    before.publish(new ResultDelta(true, Set.of(), Map.of(), ListedPairs.NONE, List.of()));
+    Path manifest = Files.move(results.resolve(lost.digest()), folder.resolve("manifest"));
+    List<String> pages =
+        lost.segments().files().keySet().stream().map(PagedStore::fileName).toList();
+    LoneVoter voter = new LoneVoter(log, Disk.REAL, folder);
+    Attempt attempt = voter.begin();
+    String litter = voter.results.addFile(new byte[] {1, 2, 3});
+    log.submit(new Entry.Fail(attempt.run(), "cancelled", 1));
+
+    voter.sweep();
+    assertThat(results.resolve(litter)).doesNotExist();
+    assertThat(pages).isNotEmpty().allMatch(it -> Files.exists(results.resolve(it)));
+
+    voter.results.sweepAfterErasure();
+    assertThat(results.resolve(Sweeper.SET_ASIDE)).isNotEmptyDirectory();
+
+    Files.move(manifest, results.resolve(lost.digest()));
+    assertThat(voter.keptPairs().getFirst()).hasSize(1);
   }
 
   @Test

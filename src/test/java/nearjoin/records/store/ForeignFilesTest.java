@@ -7,6 +7,7 @@ import static nearjoin.records.store.StoreFixture.logIn;
 import static nearjoin.records.store.StoreFixture.put;
 import static nearjoin.records.store.StoreFixture.puts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,11 +85,20 @@ class ForeignFilesTest {
   void anotherClustersRecordsAreAdoptedOnlyOnRequest() throws IOException {
     Position theirs = runTrial(Origin.ANOTHER_CLUSTER);
     assertRefused(Origin.ANOTHER_CLUSTER, () -> real.restore().from(trialBackup, Mode.REPLACE));
-    real.restore().adopting().from(trialBackup, Mode.REPLACE);
+    real.restore().adopting(() -> {}).from(trialBackup, Mode.REPLACE);
     assertOpensAt(theirs);
 
     assertRefused(Origin.ANOTHER_CLUSTER, trial::open);
-    assertThat(trial.restore().adopting().withoutBackup(Mode.MERGE)).isEqualTo(theirs);
+    Restore brokenOff =
+        trial
+            .restore()
+            .adopting(
+                () -> {
+                  throw new IllegalStateException("The old cluster's roster is still there.");
+                });
+    assertThatIllegalStateException().isThrownBy(() -> brokenOff.withoutBackup(Mode.MERGE));
+    assertRefused(Origin.ANOTHER_CLUSTER, trial::open);
+    assertThat(trial.restore().adopting(() -> {}).withoutBackup(Mode.MERGE)).isEqualTo(theirs);
     trial.open().close();
   }
 

@@ -87,19 +87,25 @@ class DivergedLogTest extends VoterCluster {
     }
   }
 
-  @Test
-  void aNewClusterWaitsRatherThanAdoptALeftoverLog() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewClusterWaitsRatherThanAdoptALeftoverLog(boolean afterAStart) throws Exception {
     try (TestCluster trial = new TestCluster(folder.resolve("trial"), 3, 3).up();
         TestCluster cluster = new TestCluster(folder.resolve("own"), 3, 3)) {
       setDeadline(trial, "a", 77);
       trial.close();
+      if (afterAStart) {
+        cluster.start("a");
+        awaitProblem(cluster, "a", "waits for all voters");
+        cluster.stop("a");
+      }
       Path leftover =
           Files.createDirectories(cluster.folder("a").resolve("data")).resolve("run-log");
       Folders.replace(leftover, log(trial, "a"));
       VOTERS.forEach(cluster::start);
 
       for (String voter : VOTERS) {
-        awaitProblem(cluster, voter, "may be an earlier cluster's");
+        awaitProblem(cluster, voter, "may be an earlier cluster's. If so, stop a and");
       }
       cluster.stop("a");
       Folders.wipe(leftover);

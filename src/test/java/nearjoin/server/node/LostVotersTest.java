@@ -12,10 +12,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicBoolean;
-import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.net.transport.Address;
@@ -125,6 +124,8 @@ class LostVotersTest {
     found(5, 3);
     cluster.stop("c");
     stall("a", "c", "d");
+    assertThat(cluster.control("a").status().nodes().getFirst().warnings())
+        .anyMatch(it -> it.contains("half done"));
     cluster.stop("d");
 
     operator.replace("a", "d", "c");
@@ -165,6 +166,22 @@ class LostVotersTest {
 
   @Test
   void onlyOneRunFailsThoughOfficesHaveSeenDifferentNumbers() throws Exception {
+    restoreFromBeforeRunsThatOnlyBHasSeen();
+
+    assertThat(operator.runAtMostTwice("a").run()).isGreaterThan(4);
+  }
+
+  @Test
+  void alsoIfTheOfficeWithTheHighestNumberIsDownForIt() throws Exception {
+    restoreFromBeforeRunsThatOnlyBHasSeen();
+    cluster.stop("b");
+    RunReport first = cluster.awaitEnd("a", cluster.startRun("a", Duration.ofMinutes(1)));
+    assertThat(first.failure()).contains("has gone back");
+
+    assertThat(cluster.up().completeRun("a").run()).isGreaterThan(4);
+  }
+
+  private void restoreFromBeforeRunsThatOnlyBHasSeen() throws Exception {
     found(3, 1);
     operator.backUp("a");
     cluster.completeRun("a");
@@ -177,14 +194,6 @@ class LostVotersTest {
     cluster.start("c");
     operator.swapDataDisks(List.of("a"));
     operator.restore("a");
-    AtomicBoolean first = new AtomicBoolean(true);
-    cluster.network.intercept(
-        (_, callee, route) ->
-            callee.equals("b") && route.equals(OfficeCalls.CUTOFF.route()) && first.getAndSet(false)
-                ? LOSE_REQUEST
-                : DELIVER);
-
-    assertThat(operator.runAtMostTwice("a").run()).isEqualTo(5);
   }
 
   @Test
@@ -248,6 +257,7 @@ class LostVotersTest {
   private void loseDataAndRoster(String office) throws Exception {
     Folders.delete(cluster.parts(office).data());
     Files.deleteIfExists(cluster.parts(office).mirror().resolve(ClusterCopies.ROSTER));
+    Files.deleteIfExists(cluster.keyFolder(office).resolve(office + ".roster"));
   }
 
   private void restartWithoutRosters(List<String> voters) throws Exception {

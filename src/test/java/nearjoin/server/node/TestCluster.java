@@ -153,6 +153,7 @@ public final class TestCluster implements AutoCloseable {
             founding,
             folder(office).resolve("data"),
             folder(office).resolve("mirror"),
+            keyFolder(office),
             transport,
             network.traffic(office),
             new Peers(),
@@ -185,6 +186,11 @@ public final class TestCluster implements AutoCloseable {
   /** Holds the node's data and its mirror. */
   public Path folder(String office) {
     return folder.resolve(office);
+  }
+
+  /** On neither of its disks. */
+  public Path keyFolder(String office) {
+    return folder.resolve("keys").resolve(office);
   }
 
   /** Moves a stopped node's disks away, and returns where they went. */

@@ -3,6 +3,7 @@ package nearjoin.cluster.log.ratis;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
@@ -21,46 +22,69 @@ final class FollowedLog {
   /** A founding that breaks off can leave this many entries on a single voter. */
   private static final long UNFOUNDED_ENTRIES = 2;
 
-  /** The log was empty on this disk, so all that it holds has come from the cluster. */
-  private static final long BEGUN_HERE = 0;
-
   private final SealedFile file;
+  private final SealedFile inLog;
   private final boolean knownDisk;
+
+  /**
+   * Below 0 for a log that was empty on this disk, so that all it holds has come from the cluster.
+   * That number is random, and is in the log's folder too. The logs of epoch 0 have 0.
+   */
   private volatile Optional<Long> founding;
+
+  private volatile Optional<Long> begun;
 
   FollowedLog(LogSetup setup) {
     Path log = setup.folder();
     file = new SealedFile(Disk.REAL, log.resolveSibling("followed-" + log.getFileName()), FORMAT);
+    inLog = new SealedFile(Disk.REAL, log.resolve("begun"), FORMAT);
     knownDisk = setup.knownDisk();
-    founding = read();
+    founding = read(file);
+    begun = read(inLog);
   }
 
   /** Whether the rest of this disk has followed another log, or has never been in the cluster. */
   boolean doubts(PeerLogStatus log) {
     return log.last().index() >= UNFOUNDED_ENTRIES
         && founding
-            .map(it -> it != BEGUN_HERE && log.founding() != 0 && log.founding() != it)
+            .map(
+                it ->
+                    it < 0
+                        ? !founding.equals(begun)
+                        : it > 0 && log.founding() != 0 && log.founding() != it)
             .orElse(!knownDisk);
   }
 
-  /**
-   * Takes a log that is empty or has caught up. This only helps to tell logs apart, so a full disk
-   * need not keep the voter from working.
-   */
-  void note(PeerLogStatus own) {
-    if (!founding.equals(Optional.of(own.founding()))) {
-      founding = Optional.of(own.founding());
-      try {
-        file.write(new ByteWriter().number(own.founding()).toBytes());
-      } catch (NearjoinException e) {
-        LOG.log(Level.WARNING, e.getMessage());
-      }
+  void noteEmpty() {
+    if (begun.isEmpty() || !begun.equals(founding)) {
+      long number = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+      begun = founding = Optional.of(number);
+      write(inLog, number);
+      write(file, number);
     }
   }
 
-  private Optional<Long> read() {
+  void noteCaughtUp(PeerLogStatus own) {
+    if (!founding.equals(Optional.of(own.founding()))) {
+      founding = Optional.of(own.founding());
+      write(file, own.founding());
+    }
+  }
+
+  /** This only helps to tell logs apart, so a full disk need not keep the voter from working. */
+  private static void write(SealedFile file, long number) {
     try {
-      return file.exists() ? Optional.of(new ByteReader(file.read()).number()) : Optional.empty();
+      file.write(new ByteWriter().fixed(number, Long.BYTES).toBytes());
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, e.getMessage());
+    }
+  }
+
+  private static Optional<Long> read(SealedFile file) {
+    try {
+      return file.exists()
+          ? Optional.of(new ByteReader(file.read()).fixed(Long.BYTES))
+          : Optional.empty();
     } catch (NearjoinException e) {
       LOG.log(Level.WARNING, e.getMessage());
       return Optional.empty();

@@ -19,6 +19,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class Follower {
   private final OpenLog log;
   private volatile boolean rewriting;
+  private volatile boolean mustReopen;
 
   Follower(OpenLog log) {
     this.log = log;
@@ -29,7 +30,21 @@ final class Follower {
     return rewriting;
   }
 
+  /**
+   * After a rewrite that broke off, only a start, which reads the log, is sure to mend the list.
+   * That waits until a leader is heard, for a voter that starts cannot vote without one.
+   */
+  boolean mustReopen() {
+    return mustReopen;
+  }
+
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto reply = take(request);
+    mustReopen = mustReopen || (rewriting && reply.getResult() == AppendResult.SUCCESS);
+    return reply;
+  }
+
+  private AppendEntriesReplyProto take(AppendEntriesRequestProto request) throws IOException {
     List<LogEntryProto> entries = request.getEntriesList();
     if (entries.isEmpty() || entries.getFirst().getIndex() >= log.entries().getNextIndex()) {
       return deliver(request);
@@ -63,11 +78,11 @@ final class Follower {
     rewriting = true;
     AppendEntriesReplyProto reply =
         deliver(request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
-    if (reply.getResult() == AppendResult.SUCCESS) {
+    boolean stored = reply.getResult() == AppendResult.SUCCESS;
+    if (stored) {
       reply = deliver(request);
     }
-    // After a failure in between, only a start, which reads the log, is sure to mend the list.
-    rewriting = failedBefore;
+    rewriting = failedBefore || (stored && reply.getResult() != AppendResult.SUCCESS);
     return reply;
   }
 

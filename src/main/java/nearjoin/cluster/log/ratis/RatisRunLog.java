@@ -77,7 +77,7 @@ public final class RatisRunLog implements RunLog {
     }
     PeerLogStatus opened = server.status(false);
     if (opened.holdsNothing()) {
-      followed.note(opened);
+      followed.noteEmpty();
     }
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
     RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
@@ -271,7 +271,7 @@ public final class RatisRunLog implements RunLog {
     Optional<LogPosition> barrier = catchUp.commitBarrier();
     if (barrier.isPresent()) {
       awaitApplied(barrier.get());
-      followed.note(server.status(false));
+      followed.noteCaughtUp(server.status(false));
       caughtUp = true;
     }
     return caughtUp;

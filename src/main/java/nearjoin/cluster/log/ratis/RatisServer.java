@@ -47,6 +47,7 @@ final class RatisServer implements AutoCloseable {
   private final OpenLog log;
   private final LocalMembership membership;
   private final VoteFile votes;
+  private final Follower follower;
   private final Duration wait;
   private final long openedInEpoch;
   private volatile long termStoredAtNanos = System.nanoTime();
@@ -84,7 +85,7 @@ final class RatisServer implements AutoCloseable {
       log.syncFolders();
       membership = new LocalMembership(log);
       votes = new VoteFile(log.folder());
-      Follower follower = new Follower(log);
+      follower = new Follower(log);
       SnapshotInstaller snapshots = new SnapshotInstaller(log, follower);
       link.deliverTo(
           new Receivers(server, follower, snapshots, membership, votes, this::statusWhileAlive),
@@ -108,7 +109,9 @@ final class RatisServer implements AutoCloseable {
     if (!log.standsInUnstoredTerm()) {
       termStoredAtNanos = System.nanoTime();
     }
-    return !alive() || System.nanoTime() - termStoredAtNanos > wait.toNanos();
+    return !alive()
+        || follower.mustReopen()
+        || System.nanoTime() - termStoredAtNanos > wait.toNanos();
   }
 
   /** Does nothing unless the term lies in a later epoch than Ratis's own. */

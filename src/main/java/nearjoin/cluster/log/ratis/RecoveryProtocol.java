@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * floor's term begins a new epoch; see {@link Epochs}.
  */
 final class RecoveryProtocol {
+  /** Far more elections than a candidate can begin without a majority's hearing of one. */
+  private static final long UNSEEN_TERMS = 256;
+
   private volatile @Nullable Floor floor;
   private boolean floorIsCommitted;
   private boolean trusted;
@@ -72,7 +76,9 @@ final class RecoveryProtocol {
     if (doubt.isEmpty()) {
       List<PeerLogStatus> round = List.copyOf(statuses.values());
       if (lastRound != null) {
-        settleOn(inNewEpochIfNeeded(floorOf(lastRound, round), statuses));
+        settleOn(
+            inNewEpochIfNeeded(
+                aboveUnseenElections(floorOf(lastRound, round), statuses), statuses));
       }
       lastRound = round;
     }
@@ -108,6 +114,20 @@ final class RecoveryProtocol {
     } else if (!trusted && !floorIsCommitted && found.last().compareTo(old.last()) < 0) {
       floor = new Floor(old.term(), found.last());
     }
+  }
+
+  /**
+   * Two of five disks may be all that named a newcomer, which nobody then asks for its term. A
+   * leader in the highest term either names it too, or has a majority that will never back it.
+   */
+  private static Floor aboveUnseenElections(Floor floor, Map<String, PeerLogStatus> statuses) {
+    long forgetful =
+        statuses.values().stream().filter(it -> it.starting() || it.holdsNothing()).count();
+    boolean led =
+        statuses.values().stream().anyMatch(it -> it.leads() && it.term() == floor.term());
+    return forgetful >= 2 && votersAmong(statuses).size() >= 5 && !led
+        ? new Floor(floor.term() + UNSEEN_TERMS, floor.last())
+        : floor;
   }
 
   private static Floor inNewEpochIfNeeded(Floor floor, Map<String, PeerLogStatus> statuses) {
@@ -164,13 +184,14 @@ final class RecoveryProtocol {
         > voters.size() / 2) {
       return Optional.of("most voters have set a damaged log aside");
     }
-    List<PeerLogStatus> logs =
-        statuses.values().stream().filter(one -> !one.holdsNothing()).toList();
+    Map<String, PeerLogStatus> logs = new TreeMap<>(statuses);
+    logs.values().removeIf(PeerLogStatus::holdsNothing);
     if (!logs.isEmpty()
         && 2 * logs.size() < voters.size()
-        && logs.stream().allMatch(PeerLogStatus::doubted)) {
+        && logs.values().stream().allMatch(PeerLogStatus::doubted)) {
       return Optional.of(
-          "the only run log is on a disk that has not followed it, so it may be an earlier cluster's. If so, stop that voter and move its run-log folder away");
+          "the only run log is on a disk that has not followed it, so it may be an earlier cluster's. If so, stop %s and move its run-log folder away"
+              .formatted(String.join(" and ", logs.keySet())));
     }
     return Optional.empty();
   }

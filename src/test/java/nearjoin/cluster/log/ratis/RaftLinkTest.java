@@ -2,6 +2,7 @@ package nearjoin.cluster.log.ratis;
 
 import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.NOT_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,26 @@ class RaftLinkTest extends ScriptedLeader {
           appendAt(3).setLeaderTerm(TERM + 1).setLeaderCommit(3).addEntries(replacing).build());
       assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM + 1, 3));
       assertThat(follower.voters()).contains("d");
+    }
+  }
+
+  @Test
+  void aRewriteThatBrokeOffReopensTheLogOnceALeaderIsHeard() throws IOException {
+    try (RatisServer follower = follower(link(network.join("b")))) {
+      append(0, 3);
+      AppendEntriesRequestProto.Builder replacing =
+          appendAt(3).setLeaderTerm(TERM + 1).addEntries(votersAt(3, "a", "b").setTerm(TERM + 1));
+      AppendEntriesRequestProto.Builder failing = replacing.clone();
+      failing
+          .getServerRequestBuilder()
+          .getRaftGroupIdBuilder()
+          .setId(RaftGroupId.randomId().toByteString());
+
+      assertThatIOException().isThrownBy(() -> leader.appendEntries(failing.build()));
+      assertThat(follower.isStuck()).as("while its vote may be needed").isFalse();
+
+      leader.appendEntries(replacing.build());
+      assertThat(follower.isStuck()).isTrue();
     }
   }
 

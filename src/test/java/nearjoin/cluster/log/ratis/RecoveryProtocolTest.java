@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class RecoveryProtocolTest {
@@ -118,7 +117,6 @@ class RecoveryProtocolTest {
    * is left names f.
    */
   @Test
-  @ExpectedToFail(bug = 7)
   void theFloorCoversAVoteForANewcomerThatOnlyLostDisksNamed() {
     List<String> five = List.of("a", "b", "c", "d", "e");
     LogPosition last = new LogPosition(1, 4);
@@ -129,6 +127,25 @@ class RecoveryProtocolTest {
     boolean votesAgain = recovery.floor().filter(it -> it.allowsVote(2, false, last)).isPresent();
 
     assertThat(votesAgain).isFalse();
+    assertThat(recovery.term()).as("above any later election too").isGreaterThan(100);
+  }
+
+  @Test
+  void twoLostDisksOfFiveUnseatNoLeaderOfTheHighestTerm() {
+    List<String> five = List.of("a", "b", "c", "d", "e");
+    LogPosition last = new LogPosition(1, 4);
+    PeerLogStatus lost =
+        new PeerLogStatus(0, LogPosition.NONE, five, false, false, false, List.of(), 0);
+    PeerLogStatus leader = new PeerLogStatus(1, last, five, true, false, false, List.of(), 0);
+    PeerLogStatus behind = new PeerLogStatus(1, last, five, false, false, false, List.of(), 0);
+    PeerLogStatus ahead = new PeerLogStatus(2, last, five, false, false, false, List.of(), 0);
+
+    hearTwice(Map.of("a", lost, "b", lost, "c", leader, "d", behind, "e", behind));
+    assertThat(recovery.term()).isEqualTo(1);
+
+    recovery.trust();
+    hearTwice(Map.of("a", lost, "b", lost, "c", leader, "d", behind, "e", ahead));
+    assertThat(recovery.term()).as("under a deposed leader").isGreaterThan(100);
   }
 
   private Optional<String> hearTwice(Map<String, PeerLogStatus> statuses) {

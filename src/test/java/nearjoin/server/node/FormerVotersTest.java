@@ -1,0 +1,143 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import nearjoin.common.disk.Folders;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Offices that have handed their votes on, and come back with an old run log or with none. */
+@SideBySide
+class FormerVotersTest {
+  private static final List<String> FOUNDERS = List.of("a", "b", "c");
+  private static final List<String> SUCCESSORS = List.of("d", "e", "f");
+
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private Operator operator;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theRoleGoesBackToAnOfficeWhoseLogIsFromBeforeTheLoss() throws Exception {
+    found(2, 1);
+    for (int i = 0; i < 60; i++) {
+      persistently(() -> cluster.control("a").settings());
+    }
+    handOn("a", "b");
+    cluster.stop("b");
+    Folders.delete(cluster.parts("b").runLogFolder());
+    cluster.up();
+    persistently(() -> cluster.control("b").revoke("abc"));
+
+    handOn("b", "a");
+
+    assertHoldsRevocation("a");
+  }
+
+  @Test
+  void andToOneWhoseDataDiskIsFromItsTimeAsTheVoter() throws Exception {
+    found(2, 1);
+    cluster.stop("a");
+    Path old = cluster.copy("a").resolve("data");
+    cluster.up();
+    handOn("a", "b");
+    persistently(() -> cluster.control("b").revoke("abc"));
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").data());
+    Files.move(old, cluster.parts("a").data());
+
+    cluster.start("a");
+    assertThat(votersKnownTo("a")).containsExactly("b");
+    handOn("b", "a");
+
+    assertHoldsRevocation("a");
+  }
+
+  @Test
+  void anOnlyVoterThatLosesBothDisksRemembersItsSuccessor() throws Exception {
+    found(2, 1);
+    handOn("a", "b");
+    cluster.stop("a");
+    cluster.stop("b");
+    cluster.wipe("a");
+
+    cluster.start("a");
+
+    assertThat(votersKnownTo("a")).containsExactly("b");
+    cluster.up();
+    assertThat(cluster.completeRun("a").run()).isEqualTo(1);
+  }
+
+  @Test
+  void soDoThreeFounders() throws Exception {
+    replaceAndWipeFounders();
+    SUCCESSORS.forEach(cluster::stop);
+
+    FOUNDERS.forEach(cluster::start);
+
+    for (String founder : FOUNDERS) {
+      await(founder + " knows", () -> votersKnownTo(founder).equals(SUCCESSORS));
+    }
+    cluster.up();
+    assertThat(cluster.completeRun("a").run()).isEqualTo(2);
+  }
+
+  @Test
+  void foundersThatHaveKeptNothingWaitIfMembersNameOtherVoters() throws Exception {
+    replaceAndWipeFounders();
+    for (String founder : FOUNDERS) {
+      Folders.delete(cluster.keyFolder(founder));
+    }
+
+    cluster.start("a");
+
+    await(
+        "a waits", () -> cluster.node("a").problem().orElse("").contains("the voters are d, e, f"));
+    assertThat(cluster.parts("a").runLogFolder()).doesNotExist();
+    cluster.control("a").trustThisVoter();
+    await("a goes on", () -> cluster.node("a").runLog().isPresent());
+  }
+
+  private void replaceAndWipeFounders() throws Exception {
+    found(6, 3);
+    cluster.completeRun("a");
+    for (int seat = 0; seat < FOUNDERS.size(); seat++) {
+      handOn(FOUNDERS.get(seat), SUCCESSORS.get(seat));
+    }
+    for (String founder : FOUNDERS) {
+      cluster.stop(founder);
+      cluster.wipe(founder);
+    }
+  }
+
+  private void found(int offices, int voters) throws Exception {
+    cluster = new TestCluster(folder, offices, voters).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+  }
+
+  private void handOn(String leaving, String joining) throws Exception {
+    operator.replace(leaving, leaving, joining);
+    await(leaving + " has left", () -> !votersKnownTo(leaving).contains(leaving));
+  }
+
+  private List<String> votersKnownTo(String office) {
+    return cluster.node(office).peering().roster().get().voters();
+  }
+
+  private void assertHoldsRevocation(String voter) throws Exception {
+    assertThat(operator.voters(voter)).containsExactly(voter);
+    List<String> revoked =
+        cluster.node(voter).runLog().orElseThrow().read(it -> List.copyOf(it.roster().revoked()));
+    assertThat(revoked).containsExactly("abc");
+  }
+}
