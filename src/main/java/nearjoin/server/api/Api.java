@@ -36,8 +36,7 @@ public final class Api {
   }
 
   public static Router routes(Node node, NodeConfig config) {
-    AuditTrail trail =
-        new AuditTrail(config.data().resolve("trail"), config.mirror().resolve("trail"));
+    AuditTrail trail = node.trail();
     Router router = new Router(trail::add);
     router.logChangesIn(node::runLog);
     new TrailEndpoint(trail).addTo(router);

@@ -31,6 +31,7 @@ import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.Health;
+import nearjoin.server.trail.AuditTrail;
 import nearjoin.trial.Trials;
 
 /** A running node. It starts without waiting for any other; see {@link #problem}. */
@@ -54,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final Strays strays;
   private final MachineProbe vitals;
   private final Peering peering;
+  private final AuditTrail trail;
   private volatile Supplier<Optional<String>> credentialFileProblem = Optional::empty;
 
   /** The transport stays the caller's to close. */
@@ -118,6 +120,7 @@ public final class Node implements AutoCloseable {
     trials = own(new Trials(forVoters, store, context.traffic(), context.timing()));
     peering =
         new Peering(forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster);
+    trail = own(new TrailKeeper(context)).trail();
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 
@@ -181,6 +184,10 @@ public final class Node implements AutoCloseable {
 
   public SourceRegister sources() {
     return inputs.sources();
+  }
+
+  public AuditTrail trail() {
+    return trail;
   }
 
   public Peering peering() {

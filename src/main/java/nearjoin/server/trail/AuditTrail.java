@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's trail, on both its disks. An entry counts once either has it, and the trail is all that
- * they have together. What one lacks is copied from the other at the start, and when it works
- * again.
+ * they have together. What one lacks is copied from the other by {@link #catchUp}.
  */
 public final class AuditTrail {
   private static final System.Logger LOG = System.getLogger(AuditTrail.class.getName());
@@ -35,17 +34,23 @@ public final class AuditTrail {
 
   private final TrailCopy first;
   private final TrailCopy second;
-  private boolean oneFailed;
+  private final Runnable onGap;
+
+  /** The days that the copies may hold differently. Null until the disks have been listed. */
+  private @Nullable SortedSet<String> unequal;
 
   /** Takes entries one by one. */
   public interface Reader {
     void accept(TrailEntry entry) throws IOException;
   }
 
-  public AuditTrail(Path folder, Path mirror) {
+  /**
+   * @param onGap is run when a copy has missed an entry
+   */
+  public AuditTrail(Path folder, Path mirror, Runnable onGap) {
     first = new TrailCopy(folder);
     second = new TrailCopy(mirror);
-    repair();
+    this.onGap = onGap;
   }
 
   /** Returns once the entry is synced. Throws {@code DISK_FAILED} if neither disk takes it. */
@@ -59,12 +64,9 @@ public final class AuditTrail {
         failures.add(e);
       }
     }
-    boolean failedBefore = oneFailed;
-    oneFailed = !failures.isEmpty();
-    if (oneFailed && !failedBefore) {
+    if (!failures.isEmpty() && unequal != null && unequal.add(dayOf(entry.at()))) {
       LOG.log(Level.WARNING, "A copy of the audit trail cannot be written: " + failures);
-    } else if (failedBefore && !oneFailed) {
-      repair();
+      onGap.run();
     }
     if (failures.size() == 2) {
       throw new NearjoinException(
@@ -106,17 +108,33 @@ public final class AuditTrail {
     }
   }
 
-  private void repair() {
+  /** Gives each copy what only the other has. If it throws {@code DISK_FAILED}, call it again. */
+  public void catchUp() {
     try {
-      for (String day : days()) {
-        if (first.bytesOf(day) != second.bytesOf(day)) {
-          copyMissing(day, first, second);
-          copyMissing(day, second, first);
-        }
+      while (equaliseADay()) {
+        // Entries are added between the days.
       }
-    } catch (IOException | NearjoinException e) {
-      LOG.log(Level.WARNING, "The two copies of the audit trail cannot be made equal: " + e);
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED, "The two copies of the audit trail cannot be made equal: " + e, e);
     }
+  }
+
+  /** Returns false if none was left. */
+  private synchronized boolean equaliseADay() throws IOException {
+    if (unequal == null) {
+      unequal = days();
+    }
+    if (unequal.isEmpty()) {
+      return false;
+    }
+    String day = unequal.first();
+    if (!first.equalsOn(day, second)) {
+      copyMissing(day, first, second);
+      copyMissing(day, second, first);
+    }
+    unequal.remove(day);
+    return true;
   }
 
   private static void copyMissing(String day, TrailCopy from, TrailCopy to) throws IOException {

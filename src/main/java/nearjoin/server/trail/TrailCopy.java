@@ -36,7 +36,14 @@ record TrailCopy(Path folder) {
     }
   }
 
-  long bytesOf(String day) throws IOException {
+  /** Sizes alone would not do: each copy may have missed an entry of the same length. */
+  boolean equalsOn(String day, TrailCopy other) throws IOException {
+    long bytes = bytesOf(day);
+    return bytes == other.bytesOf(day)
+        && (bytes == 0 || Files.mismatch(fileOf(day), other.fileOf(day)) < 0);
+  }
+
+  private long bytesOf(String day) throws IOException {
     return Files.isRegularFile(fileOf(day)) ? Files.size(fileOf(day)) : 0;
   }
 

@@ -9,12 +9,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.common.error.NearjoinException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditTrailTest {
   @TempDir Path folder;
+  private final AtomicInteger gaps = new AtomicInteger();
   private Path data;
   private Path mirror;
   private AuditTrail trail;
@@ -23,7 +26,8 @@ class AuditTrailTest {
   void open() {
     data = folder.resolve("data");
     mirror = folder.resolve("mirror");
-    trail = new AuditTrail(data, mirror);
+    trail = new AuditTrail(data, mirror, gaps::incrementAndGet);
+    trail.catchUp();
   }
 
   @Test
@@ -47,12 +51,40 @@ class AuditTrailTest {
       mend(failing);
     }
     assertThat(calls()).containsExactlyInAnyOrder("both", "without data", "without mirror");
+    assertThat(gaps).hasValue(1);
+    trail.catchUp();
     trail.add(refusal("again"));
     for (Path failing : List.of(data, mirror)) {
       breakDown(failing);
       assertThat(calls()).hasSize(4);
       mend(failing);
     }
+  }
+
+  @Test
+  void aCopyThatStillFailsAtTheStartCatchesUpLater() throws IOException {
+    trail.add(refusal("both"));
+    breakDown(data);
+    trail.add(refusal("mirror"));
+    assertThatThrownBy(this::open).isInstanceOf(NearjoinException.class);
+
+    mend(data);
+    trail.catchUp();
+    breakDown(mirror);
+    assertThat(calls()).containsExactly("both", "mirror");
+  }
+
+  @Test
+  void copiesOfOneSizeAreStillCompared() throws IOException {
+    trail.add(refusal("both"));
+    for (Path failing : List.of(data, mirror)) {
+      breakDown(failing);
+      trail.add(refusal(failing.equals(data) ? "one" : "two"));
+      mend(failing);
+    }
+    open();
+    breakDown(mirror);
+    assertThat(calls()).containsExactlyInAnyOrder("both", "one", "two");
   }
 
   @Test
