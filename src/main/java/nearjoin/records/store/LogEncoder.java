@@ -35,7 +35,7 @@ final class LogEncoder implements AutoCloseable {
   LogEncoder(String office, LogIndex log, LogIndex before) {
     offset = log.lengthBytes();
     link = log.lastChecksum();
-    Map.Entry<Long, byte[]> dictionary = log.dictionaryAt(offset);
+    Map.Entry<Long, byte[]> dictionary = log.newestDictionary();
     if (dictionary.getValue().length > 0) {
       useDictionary(dictionary.getKey(), dictionary.getValue());
     }

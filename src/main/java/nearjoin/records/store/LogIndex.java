@@ -3,8 +3,6 @@ package nearjoin.records.store;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,12 +19,13 @@ final class LogIndex {
 
   private final LongArrayList blockOffsets = new LongArrayList();
   private final LongArrayList blockEnds = new LongArrayList();
-  private final NavigableMap<Long, byte[]> dictionaries = new TreeMap<>();
+  private final LongArrayList dictionaryOffsets = new LongArrayList();
   private final IdTable liveIds = new IdTable();
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
   private final DeathsById deathsById = new DeathsById();
   private final LongLongHashMap diedAt = new LongLongHashMap();
   private final Provenance provenance = new Provenance();
+  private Map.Entry<Long, byte[]> newestDictionary = NO_DICTIONARY;
   private Position position = Positions.START;
   private Position horizon = Positions.START;
   private long lineage = NO_LINEAGE;
@@ -38,7 +37,10 @@ final class LogIndex {
     switch (frame.kind()) {
       case Frame.OPENING -> {}
       case Frame.LINEAGE -> lineage = frame.reader().fixed(Long.BYTES);
-      case Frame.DICTIONARY -> dictionaries.put(lengthBytes, frame.body());
+      case Frame.DICTIONARY -> {
+        dictionaryOffsets.add(lengthBytes);
+        newestDictionary = Map.entry(lengthBytes, frame.body());
+      }
       case Frame.BLOCK -> addBlock(Block.decode(frame));
       default -> throw ByteReader.malformed("a frame of the unknown kind " + frame.kind());
     }
@@ -84,10 +86,15 @@ final class LogIndex {
     return countUpTo(sequence, blockEnds.size(), blockEnds::get);
   }
 
-  /** The dictionary in force at an offset, under its own offset. It may be empty. */
-  synchronized Map.Entry<Long, byte[]> dictionaryAt(long offset) {
-    Map.Entry<Long, byte[]> found = dictionaries.floorEntry(offset);
-    return found == null ? NO_DICTIONARY : found;
+  /** The offset of the dictionary that is in force at an offset, or 0 for none. */
+  synchronized long dictionaryFor(long offset) {
+    int before = countUpTo(offset, dictionaryOffsets.size(), dictionaryOffsets::get);
+    return before == 0 ? 0 : dictionaryOffsets.get(before - 1);
+  }
+
+  /** Under its offset; it may be empty. All of them would take a hundredth of the log in heap. */
+  synchronized Map.Entry<Long, byte[]> newestDictionary() {
+    return newestDictionary;
   }
 
   /** The versions that were live after the write of this number, and whose ids hash as this one. */

@@ -149,18 +149,25 @@ final class LogReader implements AutoCloseable {
   }
 
   private byte[] unpack(Block block, long offset) {
-    Map.Entry<Long, byte[]> dictionary = index().dictionaryAt(offset);
+    long dictionary = index().dictionaryFor(offset);
     if (decompressor == null) {
       decompressor = new ZstdDecompressCtx();
     }
     try {
-      if (dictionary.getKey() != dictionaryOffset) {
-        decompressor.loadDict(dictionary.getValue());
-        dictionaryOffset = dictionary.getKey();
+      if (dictionary != dictionaryOffset) {
+        decompressor.loadDict(dictionaryAt(dictionary));
+        dictionaryOffset = dictionary;
       }
       return decompressor.decompress(block.packedText(), block.textBytes());
     } catch (ZstdException e) {
       throw ByteReader.malformed("a block that does not unpack, at byte " + offset);
     }
+  }
+
+  private byte[] dictionaryAt(long offset) {
+    Map.Entry<Long, byte[]> newest = index().newestDictionary();
+    return offset == newest.getKey()
+        ? newest.getValue()
+        : offset == 0 ? new byte[0] : frameAt(offset).body();
   }
 }
