@@ -35,7 +35,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int POOLED_BYTES = 256 << 10;
 
   /**
-   * How long a client may take to show a credential, to stall a download that others wait for, and
+   * How long a client may take to show a credential, to stall a transfer that others wait for, and
    * to stall any request.
    */
   record Waits(Duration withoutCredential, Duration stalledDownload, Duration stall) {

@@ -25,6 +25,7 @@ final class Exchange implements AutoCloseable {
   private final List<Runnable> releases = new ArrayList<>();
   private boolean admitted;
   private boolean silent;
+  private volatile boolean awaitsBody;
 
   Exchange(org.eclipse.jetty.server.Request request, RequestSlots slots) {
     this.request = request;
@@ -32,6 +33,16 @@ final class Exchange implements AutoCloseable {
     client = ClientConnections.clientOf(request);
     body =
         new ProxyInputStream(Content.Source.asInputStream(request)) {
+          @Override
+          protected void beforeRead(int bytes) {
+            awaitsBody = true;
+          }
+
+          @Override
+          protected void afterRead(int bytes) {
+            awaitsBody = false;
+          }
+
           @Override
           protected void handleIOException(IOException failure) throws IOException {
             silent |= failure.getCause() instanceof TimeoutException;
@@ -78,6 +89,11 @@ final class Exchange implements AutoCloseable {
 
   long arrivalNanos() {
     return client.arrivalNanos();
+  }
+
+  /** Returns whether it was waiting for a body that has stood still. Any thread may call it. */
+  boolean closeIfStalled() {
+    return awaitsBody && slots.closeIfStalled(client);
   }
 
   boolean clientHasLeft() {

@@ -9,8 +9,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
@@ -31,10 +29,6 @@ import nearjoin.server.node.RecordsAtCutoff;
 /** The records of this node's own office. */
 final class RecordEndpoints {
   private static final String OFFICE = "/v1/offices/{office}";
-  private static final int SMALL_BODY_BYTES = 16 << 10;
-
-  /** What a batch, the parsing of the longest line, and the start of a body can take. */
-  private static final long HEAP_PER_LARGE_WRITE = (16 << 20) + GuardedWrite.HELD_BACK_BYTES;
 
   /** Throws while the office may not answer, as when it is behind its logged position. */
   interface CheckedStore {
@@ -57,9 +51,7 @@ final class RecordEndpoints {
   private final Reporter reporter;
   private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
-  private final int maxLargeWrites =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 2 / HEAP_PER_LARGE_WRITE, 2, 16);
-  private final Semaphore largeWrites = new Semaphore(maxLargeWrites, true);
+  private final LargeWrites largeWrites = LargeWrites.withinHeap();
 
   RecordEndpoints(
       String office,
@@ -78,12 +70,13 @@ final class RecordEndpoints {
     router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
     router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
-    router.post(OFFICE + "/differences", Access.WRITE_RECORDS, withinHeap(this::differences));
+    router.post(
+        OFFICE + "/differences", Access.WRITE_RECORDS, largeWrites.limit(this::differences));
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup);
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).takes("run");
     router.post(OFFICE + "/fencing-tokens", Access.WRITE_RECORDS, this::fencingToken);
     router
-        .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(withinHeap(this::put)))
+        .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(largeWrites.limit(this::put)))
         .takes(GuardedWrite.PARAMETERS);
     router
         .delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(this::delete))
@@ -93,13 +86,14 @@ final class RecordEndpoints {
             OFFICE + "/records",
             Access.WRITE_RECORDS,
             reported(
-                withinHeap(request -> bulk(request, line -> Change.put(ValidRecord.parse(line))))))
+                largeWrites.limit(
+                    request -> bulk(request, line -> Change.put(ValidRecord.parse(line))))))
         .takes(GuardedWrite.PARAMETERS);
     router
         .post(
             OFFICE + "/deletions",
             Access.WRITE_RECORDS,
-            reported(withinHeap(request -> bulk(request, RecordEndpoints::deletion))))
+            reported(largeWrites.limit(request -> bulk(request, RecordEndpoints::deletion))))
         .takes(GuardedWrite.PARAMETERS);
   }
 
@@ -231,23 +225,6 @@ final class RecordEndpoints {
       Response answer = write.handle(request);
       reporter.awaitReported();
       return answer;
-    };
-  }
-
-  /** Only a few large bodies are in memory at once. Small ones never wait behind them. */
-  private Router.Handler withinHeap(Router.Handler handler) {
-    return request -> {
-      if (request.announcesAtMost(SMALL_BODY_BYTES)) {
-        return handler.handle(request);
-      }
-      if (!largeWrites.tryAcquire(1, TimeUnit.SECONDS)) {
-        throw RequestSlots.busy(maxLargeWrites + " large writes");
-      }
-      try {
-        return handler.handle(request);
-      } finally {
-        largeWrites.release();
-      }
     };
   }
 

@@ -98,6 +98,11 @@ public final class Request {
         .orElse(1L);
   }
 
+  /** See {@link Exchange#closeIfStalled}. */
+  boolean closeIfStalled() {
+    return exchange.closeIfStalled();
+  }
+
   boolean announcesAtMost(int bytes) {
     return header("Content-Length").map(length -> Long.parseLong(length) <= bytes).orElse(false);
   }

@@ -48,6 +48,15 @@ final class RequestSlots {
     holders.values().forEach(taken -> taken.remove(client));
   }
 
+  /** Returns whether the client had stood still for long enough to give way to another. */
+  boolean closeIfStalled(ClientConnections.Client client) {
+    if (client.getIdleFor() < stalled.toMillis()) {
+      return false;
+    }
+    client.close();
+    return true;
+  }
+
   static NearjoinException busy(String limit) {
     return new NearjoinException(
         ErrorCode.NOT_READY, "This node is serving its limit of " + limit + ". Try again.");
@@ -56,10 +65,6 @@ final class RequestSlots {
   private boolean evictStalled(Set<ClientConnections.Client> taken) {
     ClientConnections.Client slowest =
         Collections.max(taken, Comparator.comparingLong(IdleTimeout::getIdleFor));
-    if (slowest.getIdleFor() < stalled.toMillis()) {
-      return false;
-    }
-    slowest.close();
-    return taken.remove(slowest);
+    return closeIfStalled(slowest) && taken.remove(slowest);
   }
 }

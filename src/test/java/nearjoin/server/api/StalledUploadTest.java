@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
@@ -16,30 +17,66 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StalledUploadTest {
-  @Test
-  void itsConnectionIsClosedWithoutAnAnswer(@TempDir Path folder) throws IOException {
-    Path credentials = folder.resolve("credentials.json");
-    String secret = CredentialFile.add(credentials, new Credential("root", Role.ADMIN, null));
-    Router router = new Router();
-    router.post("/upload", Access.READ_RESULTS, request -> Response.json(request.body(10).length));
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    var waits =
-        new ApiServer.Waits(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(1));
-    try (ApiServer server =
-            new ApiServer(
-                new InetSocketAddress(loopback, 0),
-                null,
-                new CredentialFile(credentials),
-                router,
-                waits);
-        Socket client = new Socket(loopback, server.port())) {
-      String half =
-          "POST /upload HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer "
-              + secret
-              + "\r\nContent-Length: 4\r\n\r\n12";
-      client.getOutputStream().write(half.getBytes(UTF_8));
+  private static final Duration NEVER = Duration.ofHours(1);
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final int LARGE = 20_000;
 
-      assertThat(client.getInputStream().readAllBytes()).asString(UTF_8).isEmpty();
+  @TempDir Path folder;
+  private String secret;
+
+  @Test
+  void itsConnectionIsClosedWithoutAnAnswer() throws IOException {
+    var waits = new ApiServer.Waits(NEVER, NEVER, Duration.ofSeconds(1));
+    try (ApiServer server = serve(request -> Response.json(request.body(10).length), waits);
+        Socket client = upload(server, 4, 2)) {
+      assertThat(answerTo(client)).isEmpty();
     }
+  }
+
+  @Test
+  void aLargeOneGivesItsPlaceToAnother() throws Exception {
+    CountDownLatch entered = new CountDownLatch(1);
+    Router.Handler handler =
+        request -> {
+          entered.countDown();
+          return Response.json(request.body(LARGE).length);
+        };
+    var waits = new ApiServer.Waits(NEVER, Duration.ZERO, NEVER);
+    try (ApiServer server = serve(new LargeWrites(1).limit(handler), waits);
+        Socket stalled = upload(server, LARGE, 2)) {
+      entered.await();
+
+      String answer = "";
+      for (int tries = 0; tries < 60 && !answer.startsWith("HTTP/1.1 200"); tries++) {
+        try (Socket other = upload(server, LARGE, LARGE)) {
+          answer = answerTo(other);
+        }
+      }
+
+      assertThat(answer).startsWith("HTTP/1.1 200");
+      assertThat(answerTo(stalled)).isEmpty();
+    }
+  }
+
+  private ApiServer serve(Router.Handler handler, ApiServer.Waits waits) throws IOException {
+    Path credentials = folder.resolve("credentials.json");
+    secret = CredentialFile.add(credentials, new Credential("root", Role.ADMIN, null));
+    Router router = new Router();
+    router.post("/upload", Access.READ_RESULTS, handler);
+    return new ApiServer(
+        new InetSocketAddress(LOOPBACK, 0), null, new CredentialFile(credentials), router, waits);
+  }
+
+  private Socket upload(ApiServer server, int announced, int sent) throws IOException {
+    Socket client = new Socket(LOOPBACK, server.port());
+    String head =
+        "POST /upload HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(secret, announced);
+    client.getOutputStream().write((head + "1".repeat(sent)).getBytes(UTF_8));
+    return client;
+  }
+
+  private static String answerTo(Socket client) throws IOException {
+    return new String(client.getInputStream().readAllBytes(), UTF_8);
   }
 }
