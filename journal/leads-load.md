@@ -9,3 +9,5 @@
 | A feature's id hides `properties.id` | Part of [105](bugs/105.md) |
 | A `.jsonl` line with an `id` and a list of records is saved as one record | Left. That format has one record a line, and records may hold lists |
 | Under `--row-numbers`, a JSON object keyed by ids is saved as one record | Left. It is valid as one record, and the summary says "1 record" |
+| `31/12/9999` or two-digit years are refused under `--dates` | Left. Beside real dates they look just like the parcel `10-12-0045`. The message names `--date-columns`, under which they are saved as written |
+| Some first rows are refused under `--row-numbers` | Left, since each may be a title. `--all-rows` or `--columns` settles it, and the message now names the second. A header with unnamed columns above fuller rows must be given names |

@@ -21,4 +21,4 @@ if two sources of a file had the same name, or if under half of their records ha
 
 - Release 0.4.0 refuses to open a log with such entries, and leaves it unchanged.
 - The first pass after the upgrade sends every row. With 300,000 rows of PostgreSQL on a busy machine, it took 13.0 s, and the next 9.8 s; a pass of 0.4.0 took 8.2 s. Each was timed once.
-- Two passes of one source that overlap never replace each other's versions, but the older may write a row again that the newer has deleted. The next pass deletes it.
+- Of two passes of one source that overlap, the one that ends last [starts again](bugs/255.md).

@@ -12,7 +12,7 @@ In the `EUC` encodings the query is first converted on the server. If that fails
 
 **Tried or considered.** The gaps of the `EUC` encodings are too many to ask for one by one, and the server has no test that does not throw. Java's tables are not the server's.
 
-**Cost.** Two tests of each value, where an encoding has gaps. In an `EUC` encoding the query runs once more, or twice if it has such a character. One that is first written between those runs fails that pass, and not the next.
+**Cost.** Two tests of each value, where an encoding has gaps. In an `EUC` encoding the query runs once more, or twice if it has such a character.
 
 **Test.** `SyncPostgresTest.aRowOfInvalidTextIsNamedAndSkipped` and `SyncMariaDbTest.skipsARowWhoseTextIsNotUtf8`. Both fail without the fix. `clients_postgres_bad_text_stops_all_rows` and `reports_postgres_bad_text_stops_pass` exit 0.
 

@@ -35,6 +35,9 @@ public final class FileOptionsMixin {
           "Of files that are not UTF-8 and have no byte order mark, such as windows-1252.")
   Charset encoding = FileOptions.DEFAULT.encoding();
 
+  @Option(names = "--no-utf8", description = "--encoding holds also for text that could be UTF-8.")
+  boolean noUtf8;
+
   @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
@@ -74,6 +77,7 @@ public final class FileOptionsMixin {
         rows.options(rowNumbers),
         new CsvOptions(delimiters, columns, quotes, escapes, allRows),
         encoding,
+        !noUtf8,
         lastWins);
   }
 }

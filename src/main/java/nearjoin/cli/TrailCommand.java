@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import nearjoin.client.ClusterClient;
-import nearjoin.client.Patience;
 import nearjoin.client.Target;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.concurrent.Replies;
@@ -70,8 +69,7 @@ final class TrailCommand extends ClusterCall {
             .with("by", by)
             .with("office", office)
             .with("id", id);
-    Patience once = new Patience(Patience.DEFAULT.silence(), Duration.ZERO, _ -> {});
-    try (InputStream lines = client.office(node).connection().with(once).stream(target)) {
+    try (InputStream lines = client.office(node).connection().once().stream(target)) {
       MappingIterator<ObjectNode> entries =
           Json.MAPPER.readerFor(ObjectNode.class).readValues(lines);
       long count = 0;

@@ -103,6 +103,10 @@ public final class ClusterClient implements AutoCloseable {
     while (mayAskForMembers) {
       Optional<NearjoinException> failure = lookFor(null);
       if (failure.isPresent() && mayAskForMembers) {
+        Optional<List<String>> shown = officesInStatus();
+        if (shown.isPresent()) {
+          return shown.get();
+        }
         retries.after(failure.get(), Duration.ZERO);
       }
     }
@@ -144,12 +148,11 @@ public final class ClusterClient implements AutoCloseable {
   /** Asks each node at most once. Returns a failure only if asking again might find the office. */
   private Optional<NearjoinException> lookFor(@Nullable String office) throws InterruptedException {
     BooleanSupplier found = () -> office != null && offices.containsKey(office);
-    Patience once = new Patience(patience.silence(), Duration.ZERO, _ -> {});
     NearjoinException failure = null;
     for (URI address : List.copyOf(unnamed)) {
       try {
         if (!found.getAsBoolean()) {
-          askName(address, connectionTo(address).oneOfSeveral().with(once));
+          askName(address, connectionTo(address).oneOfSeveral().once());
         }
       } catch (NearjoinException e) {
         failure = e;
@@ -160,7 +163,7 @@ public final class ClusterClient implements AutoCloseable {
     }
     try {
       if (!found.getAsBoolean() && mayAskForMembers) {
-        addMembers(voters.with(once));
+        addMembers(voters.once());
       }
     } catch (NearjoinException e) {
       failure = e;
@@ -168,6 +171,16 @@ public final class ClusterClient implements AutoCloseable {
     return found.getAsBoolean() || knowsAllMembers
         ? Optional.empty()
         : Optional.ofNullable(failure);
+  }
+
+  /** The status names the members even without a quorum, but not their addresses. */
+  private Optional<List<String>> officesInStatus() throws InterruptedException {
+    try {
+      return Optional.of(
+          voters.once().get(Target.of("status")).path("nodes").findValuesAsText("office"));
+    } catch (NearjoinException worthAnotherTry) {
+      return Optional.empty();
+    }
   }
 
   private void askName(URI address, Connection node) throws InterruptedException {

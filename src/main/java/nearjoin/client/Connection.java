@@ -44,6 +44,10 @@ public final class Connection {
     return new Connection(http, nodes, other, hasStandIn);
   }
 
+  public Connection once() {
+    return with(patience.once());
+  }
+
   /** For a caller that has other nodes to ask, so that a frozen one is not worth a wait. */
   Connection oneOfSeveral() {
     return new Connection(http, nodes, patience, true);

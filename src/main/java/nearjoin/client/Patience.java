@@ -15,4 +15,9 @@ public record Patience(Duration silence, Duration total, Consumer<String> onWait
   /** Long enough for the election of a leader, or the restart of a node. */
   public static final Patience DEFAULT =
       new Patience(Duration.ofSeconds(60), Duration.ofSeconds(60), _ -> {});
+
+  /** Tries each node once, and waits for a frozen one no longer than all tries together would. */
+  Patience once() {
+    return new Patience(Duration.ofNanos(SilenceWatch.freezeUnder(this)), Duration.ZERO, _ -> {});
+  }
 }

@@ -126,7 +126,7 @@ final class SilenceWatch {
     return BodyPublishers.fromPublisher(watched, body.length);
   }
 
-  private static long freezeUnder(Patience patience) {
+  static long freezeUnder(Patience patience) {
     long silence = patience.silence().toNanos();
     return patience.total().isZero() || patience.total().compareTo(patience.silence()) > 0
         ? silence

@@ -57,6 +57,8 @@ class LoadAmbiguityTest {
           csv   » Sales,May,¶who,at,paid¶Ann,Ely,5           » --row-numbers  » Line 1 may be the header, or a title
           csv   » Sales,2024-05-01¶who,paid¶Ann,5            » --row-numbers  » Line 1 may be the header, or a title
           csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5       » --row-numbers  » --delimiter
+          csv   » Owner¶Bonn¶Vale, Ann¶Reed, Bo              » --row-numbers  » header of a single column
+          csv   » who,2023¶Ann,none                          » --row-numbers  » --columns
           csv   » P1;Vale, Ann;12,5¶P2;Reed, Bo;9,0          » --columns id,a,b » --delimiter
           csv   » id,pin¶1,10-12-2001¶2,10-12-0045           » --dates dmy    » --date-columns
           csv   » id,on¶1,3/4/2019¶2,12/25/2019              » --dates dmy --date-columns on » Check the order
@@ -95,6 +97,11 @@ class LoadAmbiguityTest {
           csv   » id,state¶7,ID                        »                » 7={'state':'ID'} » §§
           csv   » May,¶id,a¶1,x¶May,¶ID,A¶2,y          »                » 1={'a':'x'}, 2={'a':'y'} » above the header
           csv   » ,who,at¶0,Ann,Ely                    » --row-numbers  » 1={'column 1':'0','who':'Ann','at':'Ely'} » §§
+          csv   » Owner¶Bonn¶Vale, Ann                 » --row-numbers --delimiter ; » 1={'Owner':'Bonn'}, 2={'Owner':'Vale, Ann'} » §§
+          csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --delimiter , » 1={'who':'Ann','at':'Ely'} » above the header
+          csv   » who,2023¶Ann,none                    » --row-numbers --columns who,2023 » 1={'who':'Ann','2023':'none'} » §§
+          csv   » id,on¶1,3/4/2019¶2,31/12/9999¶3,3/4/19 » --dates dmy --date-columns on » 1={'on':'2019-04-03'}, 2={'on':'31/12/9999'}, 3={'on':'3/4/19'} » §§
+          jsonl » {'id':'D1 ','a':'NULL'}              » --null NULL    » D1 ={} » §§
           csv   » a;b¶1,5;2,5                          » --row-numbers  » 1={'a':'1,5','b':'2,5'} » §§
           csv   » 1;Vale, A¶2;Bo                       » --columns id,a » 1={'a':'Vale, A'}, 2={'a':'Bo'} » §§
           csv   » id,a,b¶1,10-12-0045,31/02/2019       » --dates dmy    » 1={'a':'10-12-0045','b':'31/02/2019'} » §§

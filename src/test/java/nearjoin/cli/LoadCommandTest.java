@@ -5,13 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Patience;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.config.ClusterAccess;
+import nearjoin.config.access.CredentialFile;
+import nearjoin.server.api.Access;
+import nearjoin.server.api.ApiServer;
 import nearjoin.server.api.LoneOffice;
+import nearjoin.server.api.Response;
+import nearjoin.server.api.Router;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +114,27 @@ class LoadCommandTest {
 
       assertThat(Cli.run("load", folder, "--url", voter, "--credential-file", secret).err())
           .contains("is named for an office");
+    }
+  }
+
+  @Test
+  void theMembersAreKnownWithoutAQuorum() throws Exception {
+    Router router = new Router();
+    router.get("/v1/node", Access.PUBLIC, _ -> Response.json(Map.of("office", "north")));
+    router.get(
+        "/v1/members", Access.PUBLIC, _ -> Response.error(ErrorCode.NOT_READY, "No quorum."));
+    var nodes = List.of(Map.of("office", "north"), Map.of("office", "south"));
+    router.get("/v1/status", Access.PUBLIC, _ -> Response.json(Map.of("nodes", nodes)));
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var node = new ApiServer(anyPort, null, new CredentialFile(home.resolve("none")), router);
+        var client =
+            new ClusterClient(
+                Map.of(),
+                List.of(URI.create("http://127.0.0.1:" + node.port())),
+                "secret",
+                null,
+                new Patience(Patience.DEFAULT.silence(), Duration.ZERO, _ -> {}))) {
+      assertThat(client.knownOffices()).containsExactly("north", "south");
     }
   }
 

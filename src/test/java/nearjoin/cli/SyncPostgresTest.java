@@ -8,9 +8,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -174,6 +178,27 @@ class SyncPostgresTest extends SyncContract {
       second.stop();
     }
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+  }
+
+  @Test
+  void aWriteBetweenTheTrialsOfZonesIsNoDependenceOnTheZone() throws Exception {
+    execute("CREATE USER beside PASSWORD '" + PASSWORD + "'", "GRANT SELECT ON deeds TO beside");
+    givenUser = "beside";
+    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
+        Connection clerk = connect();
+        Statement statement = clerk.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(1)");
+      Future<Cli.Outcome> pass =
+          thread.submit(() -> sync("--query", "SELECT id FROM deeds, pg_advisory_xact_lock(1)"));
+      while (!pass.isDone()
+          && !statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next()) {
+        Thread.sleep(10);
+      }
+      statement.execute("INSERT INTO deeds VALUES ('9', 'Cy')");
+      statement.execute("SELECT pg_advisory_unlock(1)");
+      pass.get().succeeded();
+    }
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8");
   }
 
   @Test

@@ -2,6 +2,7 @@ package nearjoin.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.file.Files;
@@ -11,11 +12,16 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SyncSqliteTest extends SyncContract {
   @Override
@@ -181,6 +187,60 @@ class SyncSqliteTest extends SyncContract {
     execute("CREATE TABLE deeds (id text, owner text)", "INSERT INTO deeds VALUES ('7', 'Ada')");
     syncDeeds().succeeded();
     assertThat(office.records()).containsOnlyKeys("7");
+  }
+
+  @Test
+  void aColumnOfDatesAndLookAlikesIsNotRewritten() throws Exception {
+    execute("INSERT INTO deeds VALUES ('1', '10-12-2001'), ('2', '10-12-0045')");
+    assertThat(syncDeeds("--dates", "dmy").err()).contains("'owner' on row 4", "--date-columns");
+    assertThat(office.records()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/sources", "/fencing-tokens"})
+  void aPassThatANewerOneOvertookLeavesNoOldRow(String pausedAt) throws Exception {
+    syncDeeds().succeeded();
+    execute("INSERT INTO deeds VALUES ('9', 'Gone again')");
+    AtomicBoolean listed = new AtomicBoolean();
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/digests")) {
+            listed.set(true);
+          } else if (listed.get() && call.endsWith(pausedAt)) {
+            office.beforeEachCall(_ -> {});
+            assertDoesNotThrow(() -> execute("DELETE FROM deeds WHERE id = '9'"));
+            assertDoesNotThrow(() -> syncDeeds().succeeded());
+          }
+        });
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion(boolean replacing) throws Exception {
+    upgradeFrom("[0, 4]");
+    Object[] source =
+        replacing
+            ? List.of("--query", "SELECT * FROM deeds").toArray()
+            : List.of("--table", "deeds").toArray();
+    Object[] replaces = {"--replaces", office.sources.sources().getFirst().name()};
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/deletions")) {
+            throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
+          }
+        });
+    assertThat(
+            sync(replacing
+                    ? Stream.concat(Stream.of(source), Stream.of(replaces)).toArray()
+                    : source)
+                .exitCode())
+        .isEqualTo(ExitCode.DISK_FAILED);
+
+    office.beforeEachCall(_ -> {});
+    sync(source).succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "by hand");
   }
 
   @Test

@@ -38,6 +38,7 @@ class SilenceWatchTest {
   @Test
   void aFrozenNodeUsesUpThePatience() {
     assertThat(waited(frozen(Patience.DEFAULT))).isEqualTo(60);
+    assertThat(waited(frozen(BRIEF.once()))).isEqualTo(6);
     SilenceWatch watch = frozen(BRIEF);
     assertThat(waited(watch)).isEqualTo(6);
 

@@ -13,7 +13,7 @@ import nearjoin.records.tokens.ValidRecord;
  * Finds fields in which {@code --dates} rewrote some values, and left others that look alike. They
  * hold numbers such as a parcel's, or dates in the other order, so the rewritten ones are wrong.
  */
-final class DateColumns {
+public final class DateColumns {
   private static final Pattern THREE_NUMBERS =
       Pattern.compile("[0-9]+([-/.])[0-9]+\\1[0-9]+([ T][0-9]{1,2}:.*)?");
   private static final Pattern YEAR_FIRST =
@@ -22,15 +22,18 @@ final class DateColumns {
   private record Seen(long line, String value) {}
 
   private final CellRules rules;
+  private final String unit;
   private final Map<String, Seen> dates = new HashMap<>();
   private final Map<String, Seen> others = new HashMap<>();
 
-  DateColumns(CellRules rules) {
+  /** {@code unit} is what the numbers of records count: lines or rows. */
+  public DateColumns(CellRules rules, String unit) {
+    this.unit = unit;
     this.rules = rules;
   }
 
   /** Takes a record as it would be saved, and returns a fault once for each such field. */
-  Stream<String> add(ValidRecord record, long line) {
+  public Stream<String> add(ValidRecord record, long line) {
     Stream.Builder<String> faults = Stream.builder();
     if (rules.dates() != null) {
       Fields.valuesByField(record.fields())
@@ -57,9 +60,9 @@ final class DateColumns {
     }
     return Optional.of(
         """
-        --dates takes '%s' on line %d for a date, but %.40s on line %d is none in that order. \
+        --dates takes '%s' on %s %d for a date, but %.40s on %2$s %d is none in that order. \
         Check the order, or name the columns that hold dates with --date-columns."""
-            .formatted(field, date.line, other.value, other.line));
+            .formatted(field, unit, date.line, other.value, other.line));
   }
 
   private static boolean isDateInEitherOrder(String value) {

@@ -25,12 +25,14 @@ record EncodedFile(PinnedFile file, Charset encoding) {
   private static final String NOT_TEXT = "504b0304|d0cf11e0|fd377a58|28b52ffd";
 
   /** One option serves a whole folder, so it must not garble the offices that use UTF-8. */
-  static EncodedFile of(PinnedFile file, Charset stated) throws IOException {
+  static EncodedFile of(PinnedFile file, FileOptions options) throws IOException {
     try (BOMInputStream bytes = bytes(file)) {
       if (bytes.hasBOM()) {
         return new EncodedFile(file, Charset.forName(bytes.getBOMCharsetName()));
       }
-      boolean utf8 = stated.equals(UTF_8) || Utf8Check.isUtf8(bytes, stated);
+      Charset stated = options.encoding();
+      boolean utf8 =
+          stated.equals(UTF_8) || (options.mayBeUtf8() && Utf8Check.isUtf8(bytes, stated));
       return new EncodedFile(file, utf8 ? UTF_8 : stated);
     }
   }

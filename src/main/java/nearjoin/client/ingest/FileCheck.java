@@ -75,7 +75,7 @@ final class FileCheck implements OfficeInput.Listener {
   private FileCheck(OfficeInput input, LongAdder progress) {
     this.input = input;
     options = input.options();
-    dates = new DateColumns(options.rows().cells());
+    dates = new DateColumns(options.rows().cells(), "line");
     this.progress = progress;
   }
 

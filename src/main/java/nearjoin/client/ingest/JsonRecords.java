@@ -114,7 +114,19 @@ final class JsonRecords {
         members.put(part, "");
       }
     }
-    return toRecord(members, key, number);
+    // Without options, a record's own id is saved as it is, and no option may make it another.
+    boolean ownId =
+        !feature
+            && options.id().prefix().isEmpty()
+            && members.containsKey(ValidRecord.ID)
+            && key.size() == 1
+            && Columns.isAmong(ValidRecord.ID, key);
+    ValidRecord record = toRecord(members, key, number);
+    return ownId
+            && members.get(ValidRecord.ID) instanceof String id
+            && id.strip().equals(record.id())
+        ? new ValidRecord(ValidRecord.checkId(id), record.fields())
+        : record;
   }
 
   private ValidRecord toRecord(Map<String, Object> members, List<String> key, long number) {

@@ -101,7 +101,7 @@ record OfficeInput(
   }
 
   private EncodedFile encoded(PinnedFile file) throws IOException {
-    return EncodedFile.of(file, options.encoding());
+    return EncodedFile.of(file, options);
   }
 
   private <T> void visitFile(PinnedFile file, Opener<T> opener, Taker<T> taker, Listener listener)

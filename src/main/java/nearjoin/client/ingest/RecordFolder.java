@@ -1,7 +1,6 @@
 package nearjoin.client.ingest;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,7 +98,7 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
   private static boolean mayHoldRecords(Path json) throws IOException {
     try {
       return JsonDocumentReader.showsRecords(
-          EncodedFile.of(new PinnedFile(json), StandardCharsets.UTF_8));
+          EncodedFile.of(new PinnedFile(json), FileOptions.DEFAULT));
     } catch (NearjoinException e) {
       return true;
     }

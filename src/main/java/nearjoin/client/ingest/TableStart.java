@@ -60,6 +60,7 @@ final class TableStart {
         throw twoDelimiters(header, rival);
       }
     }
+    requireSeveralColumns(header);
     requireNoTitle(header);
     requireRecordFirst(header);
     return Optional.of(header);
@@ -75,6 +76,26 @@ final class TableStart {
             || (fitting == rowsFitting(header) && other.filled() > header.filled()));
   }
 
+  /** A spreadsheet pads a title with delimiters. A bare line may head a list such as of names. */
+  private void requireSeveralColumns(CsvHeader header) {
+    List<CsvHeader> rows = readings.getOrDefault(header.delimiter(), List.of());
+    if (rows.getFirst().names().size() > 1) {
+      return;
+    }
+    readings.forEach(
+        (delimiter, whole) -> {
+          if (whole.size() == rows.size()
+              && whole.stream().allMatch(row -> row.names().size() == 1)) {
+            throw new NearjoinException(
+                ErrorCode.BAD_INPUT,
+                """
+                Line %d may be a title above line %d, or the header of a single column. If it is a title, \
+                add --delimiter '%c'; if not, name a delimiter that the file lacks."""
+                    .formatted(rows.getFirst().line(), header.line(), header.delimiter()));
+          }
+        });
+  }
+
   private void requireNoTitle(CsvHeader header) {
     List<CsvHeader> below = below(header);
     for (CsvHeader row : below) {
@@ -87,7 +108,7 @@ final class TableStart {
             ErrorCode.BAD_INPUT,
             """
             Line %d may be the header, or a title above line %d. If it is a title, remove it; \
-            if it is the header, give each of its columns a name."""
+            if it is the header, give each of its columns a name, or repeat its names with --columns."""
                 .formatted(header.line(), row.line()));
       }
     }

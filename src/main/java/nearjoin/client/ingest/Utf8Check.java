@@ -105,7 +105,7 @@ final class Utf8Check {
             ErrorCode.BAD_INPUT,
             """
             Line %d may be UTF-8 or %s, and the file is too short to tell. If it is UTF-8, load it \
-            without --encoding; if not, convert it to UTF-8."""
+            without --encoding; if not, add --no-utf8."""
                 .formatted(validLine, stated));
       }
       // UTF-16 and ISO-2022 can be valid UTF-8 too, but then are ASCII with zeros or escapes.
@@ -117,7 +117,7 @@ final class Utf8Check {
           ErrorCode.BAD_INPUT,
           """
           Line %d has UTF-8 text, but line %d has bytes that are not, so no one encoding fits. \
-          Correct the lines that differ from the rest."""
+          Correct the lines that differ from the rest, or if line %1$d only looks like UTF-8, add --no-utf8."""
               .formatted(validLine, invalidLine));
     }
     return false;

@@ -53,6 +53,18 @@ final class Ownership {
     return self.filter(known -> known.stage() == Source.Stage.READ).isPresent();
   }
 
+  /** Whether the source has had a good pass between this list of sources and a later one. */
+  boolean hasPassedSince(List<Source> later) {
+    return !lastPassIn(later).equals(lastPassIn(sources));
+  }
+
+  private Optional<Long> lastPassIn(List<Source> list) {
+    return list.stream()
+        .filter(source -> source.name().equals(name) && source.stage() == Source.Stage.READ)
+        .map(Source::readAtMillis)
+        .findAny();
+  }
+
   String ownerOf(Listed record) {
     long nameTag = SourceTag.withoutOrigin(record.sourceTag());
     if (nameTag == ownTag) {

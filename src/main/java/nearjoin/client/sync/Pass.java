@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
@@ -84,19 +85,26 @@ public final class Pass {
   }
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
+    boolean spoilt = false;
     for (int reading = 0; reading < MAX_READINGS; reading++) {
       rowsRead.reset();
+      messages.clear();
       try (Differences differences = new Differences()) {
+        Ownership ownership = new Ownership(source, register.list());
         OfficeClient.Size seen = office.size();
-        Ownership ownership = listOffice(differences);
+        listOffice(ownership, differences);
         SourceReader reader = new SourceReader(source, differences, rowsRead);
-        if (reader.read(reading > 0)) {
-          messages.addAll(reader.messages());
-          Guard guard = Guard.forSource(differences.self(), seen);
-          SyncPlan plan = carryOut(differences, ownership, guard, mode);
-          plan.note().ifPresent(messages::add);
+        spoilt = !reader.read(spoilt);
+        if (spoilt) {
+          continue;
+        }
+        messages.addAll(reader.messages());
+        Guard guard = Guard.forSource(differences.self(), seen);
+        Optional<SyncPlan> plan = carryOut(differences, ownership, guard, mode);
+        if (plan.isPresent()) {
+          plan.get().note().ifPresent(messages::add);
           ownership.note(mode.followed).ifPresent(messages::add);
-          return new Outcome(source.name(), rowsRead.sum(), plan, reader.skipped(), messages);
+          return new Outcome(source.name(), rowsRead.sum(), plan.get(), reader.skipped(), messages);
         }
       } catch (SQLException e) {
         throw Differences.failure(e);
@@ -104,11 +112,13 @@ public final class Pass {
     }
     throw new NearjoinException(
         ErrorCode.NOT_READY,
-        "The database's file changed each time that it was read, so nothing was changed.");
+        spoilt
+            ? "The database's file changed each time that it was read."
+            : "Other passes of this source keep ending during this one. Run only one at a time.");
   }
 
-  private Ownership listOffice(Differences differences) throws InterruptedException {
-    Ownership ownership = new Ownership(source, register.list());
+  private void listOffice(Ownership ownership, Differences differences)
+      throws InterruptedException {
     try {
       office.list(
           0,
@@ -124,21 +134,29 @@ public final class Pass {
           "The list of the office's records broke off. " + e.getMessage(),
           e);
     }
-    return ownership;
   }
 
-  private SyncPlan carryOut(Differences differences, Ownership ownership, Guard guard, Mode mode)
+  /**
+   * Empty if another pass of the source has ended meanwhile. Either may have had the newer rows, so
+   * the one that ends last starts again.
+   */
+  private Optional<SyncPlan> carryOut(
+      Differences differences, Ownership ownership, Guard guard, Mode mode)
       throws SQLException, InterruptedException {
     List<String> replaced = ownership.takeOver(differences, mode.adopt);
     SyncPlan plan = differences.plan();
     if (mode.dryRun) {
-      return plan;
+      return Optional.of(plan);
+    } else if (ownership.hasPassedSince(register.list())) {
+      return Optional.empty();
     }
     if (plan.isDrastic() && !mode.force) {
       throw plan.tooDrastic();
     }
-    announce(true, replaced);
-    long spared = send(differences, guard);
+    long spared = send(differences, guard, replaced);
+    if (ownership.hasPassedSince(register.list())) {
+      return Optional.empty();
+    }
     if (guard.left() > 0) {
       messages.add(
           "%d records were written by others during the pass, and are left as they are, such as '%s'."
@@ -149,16 +167,18 @@ public final class Pass {
     register.passed(
         source.name(),
         new GoodPass(source.idPrefix(), millis, maxAgeSeconds(), mistakes, guard.mark()));
-    return plan.sparing(spared);
+    return Optional.of(plan.sparing(spared));
   }
 
   /**
    * Deletions go last, so that a record whose id changed is never absent. Returns how many of them
    * the office left out.
    */
-  private long send(Differences differences, Guard guard)
+  private long send(Differences differences, Guard guard, List<String> replaced)
       throws SQLException, InterruptedException {
     try (Uploader uploader = new Uploader(office.under(guard), saved::add)) {
+      differences.claimNotedRecords(uploader, office);
+      announce(true, replaced);
       differences.sendRows(uploader, office);
       long rowsLeft = guard.left();
       differences.sendDeletions(uploader);

@@ -104,6 +104,8 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
 
   @Override
   public void prepare(Statement statement) throws SQLException {
+    // The checks of the zone and the encoding must see the rows that are then read.
+    statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     if (!rowSecurity) {
       // As pg_dump does: a query then fails where a policy would hide rows from it.
       statement.execute("SET LOCAL row_security = off");

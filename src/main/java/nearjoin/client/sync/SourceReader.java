@@ -6,9 +6,12 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.concurrent.atomic.LongAdder;
+import nearjoin.client.ingest.DateColumns;
 import nearjoin.client.ingest.Findings;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.SourceTag;
 import nearjoin.records.tokens.ValidRecord;
@@ -18,6 +21,7 @@ final class SourceReader {
   private final SourceTable source;
   private final Differences differences;
   private final LongAdder rowsRead;
+  private final DateColumns dates;
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
   private final Findings badRows = new Findings();
   private final List<String> notes = new ArrayList<>();
@@ -26,6 +30,7 @@ final class SourceReader {
     this.source = source;
     this.differences = differences;
     this.rowsRead = rowsRead;
+    dates = new DateColumns(source.rows().cells(), "row");
   }
 
   /**
@@ -94,6 +99,12 @@ final class SourceReader {
     } catch (NearjoinException e) {
       String name = id == null ? "Row " + rowsRead.sum() : "The row '" + id + "'";
       badRows.add(name + " is skipped. " + e.getMessage());
+    }
+    if (record != null) {
+      Optional<String> doubt = dates.add(record, rowsRead.sum()).findFirst();
+      if (doubt.isPresent()) {
+        throw new NearjoinException(ErrorCode.BAD_INPUT, doubt.get() + " Nothing was changed.");
+      }
     }
     if (id != null) {
       differences.sourceHas(id, record);

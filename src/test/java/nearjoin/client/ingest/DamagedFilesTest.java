@@ -73,6 +73,18 @@ class DamagedFilesTest {
   }
 
   @Test
+  void aWordThatLooksLikeUtf8IsReadAsItsUserSays() throws Exception {
+    Charset slovak = Charset.forName("windows-1250");
+    byte[] file = "id,a\n1,Kováč\n2,PÄŤ\n".getBytes(slovak);
+    assertThat(check(file, in(slovak)).faults().lines().getFirst()).contains("--no-utf8");
+
+    List<ValidRecord> read = new ArrayList<>();
+    var told = new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, slovak, false, false);
+    write(file).read(told, into(read));
+    assertThat(read.getLast().fields()).asString(UTF_8).contains("PÄŤ");
+  }
+
+  @Test
   void aShortFileThatFitsBothEncodingsIsRefused() throws Exception {
     Charset gbk = Charset.forName("GBK");
     assertThat(check("id,a\n1,谢伟\n2,叶莹\n".getBytes(gbk), in(gbk)).faults().lines())

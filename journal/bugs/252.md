@@ -1,0 +1,15 @@
+# 252. `sync` of a query fails whenever PostgreSQL is in use
+
+**Found by** the last tester of the clients.
+
+**How it showed.** Every pass exited 2 with "These rows depend on the time zone", while clerks inserted rows.
+
+**Cause.** The three trials of zones ran under READ COMMITTED, and so each saw other rows.
+
+**Fix.** The transaction is REPEATABLE READ.
+
+**Cost.** None seen. A query with a column such as `random()` still needs `--zone`.
+
+**Test.** `SyncPostgresTest.aWriteBetweenTheTrialsOfZones...`. `clients5_busy_postgres_is_taken_for_zone_dependent` exits 0.
+
+Status: fixed

@@ -1,0 +1,13 @@
+# 259. Any other file in the folder makes `load` need a quorum
+
+**Found by** the last tester of the clients.
+
+**How it showed.** With a `README.txt` beside the records and no quorum, nothing was saved.
+
+**Cause.** The fix of [196](196.md) asks for the members, which needs a quorum.
+
+**Fix.** Failing that, their names come from the status, which any node gives.
+
+**Test.** `LoadCommandTest.theMembersAreKnownWithoutAQuorum`. `clients5_readme_in_folder_makes_load_need_a_quorum` exits 0.
+
+Status: fixed

@@ -1,0 +1,13 @@
+# 260. `trail` ignores `--patience`
+
+**Found by** the last tester of the clients.
+
+**How it showed.** With one office paused, `--patience 3s` took 63 s.
+
+**Cause.** Its single try of each node had the default silence.
+
+**Fix.** A single try takes its silence from the command's patience.
+
+**Test.** `SilenceWatchTest.aFrozenNodeUsesUpThePatience`. `clients5_trail_ignores_patience` exits 0.
+
+Status: fixed
