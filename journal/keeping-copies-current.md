@@ -4,7 +4,7 @@
 
 ## Noticing a missed change
 
-Only the last was built.
+The last was chosen. The third was [added later](bugs/244.md), so that somebody always keeps trying.
 
 | Option | Verdict |
 |---|---|
@@ -15,7 +15,6 @@ Only the last was built.
 | **A tag in the contacts that there are, and a check-in after six hours without any** | Chosen |
 
 The tag is 32 bits of the digest of the office's share, not a version, since a restored log uses versions again. A difference only starts a fetch that a quorum confirms, so a deposed leader can do no harm.
-The voter that took a change also keeps trying the offices that missed it, from memory.
 
 | Contact | Bytes of payload, measured on typical messages |
 |---|---|
@@ -27,7 +26,7 @@ The voter that took a change also keeps trying the offices that missed it, from 
 By arithmetic, with 0.9 KB for a cold connection and about 2 KB for the confirming entry, 600 idle offices that have a run each night check in three times a day for about 6 MB. That is 0.03% of 600 offices with 50,000 records each.
 Strangers' wrong secrets now cost a node up to two fetches a second, where it was one in ten seconds. That is the price of never calling a new credential unknown.
 
-A change to the cluster costs one more entry in the run log, to confirm its caller. A revocation that commits between that entry and the change itself does not stop it. That takes milliseconds, or as long as an election if the leader is lost just then.
+A change to the cluster costs one more entry in the run log, to confirm its caller. The change's own entry names the credential too, so that a revocation between the two stops it.
 
 ## Revoking what the authority has forgotten
 

@@ -6,8 +6,13 @@
 
 **Cause.** The rest of [178](178.md). These two calls reach the run log through a call between nodes, whose thread does not know the client.
 
-**Fix.** None yet.
+**Fix.** `ForwardedCalls` sends a ticket with such a call. The node that makes the change serves it as the same `ClientCall`, and asks the sender whether the client still waits. A voter's replacement and an invitation had the same fault, and use it too.
 
-**Test.** `LateRunRequestTest` is expected to fail. It shows the start.
+**Tried or considered.** A look at the client just before forwarding, as the tester proposed, misses a message that lies in a paused voter's socket.
 
-Status: open
+**Cost.** One more exchange for each of these calls. Nodes of 0.4.0 neither send nor heed a ticket.
+The office's step of `accept-loss` has none. A late one only begins the incarnation that the admin asked for, and only while the loss is still there.
+
+**Test.** `GivenUpCallTest.aRequestThatIsHeldUpBetweenNodesIsDropped`, in place of the expected failure. `access4_late_start_and_cancel_are_not_dropped` exits 0.
+
+Status: fixed

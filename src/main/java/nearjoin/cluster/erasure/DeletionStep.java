@@ -1,37 +1,99 @@
 package nearjoin.cluster.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.cluster.erasure.ErasureCalls.Deletion;
-import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.ClientCall;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An erasure's first step, at the record's office. The log first ties the call's key to the
- * office's last write, so no attempt under that key, however late, deletes a newer record.
+ * An erasure's first step, at the record's office. It deletes only what the office had written
+ * while the first request under the key still waited for its answer. So no repeat, and no message
+ * that was held up, deletes a newer record.
+ *
+ * @param key null if the log keeps none for this call
  */
-record DeletionStep(StoreContext context, String office, String id) {
-  Deletion run() throws InterruptedException {
+record DeletionStep(StoreContext context, String office, String id, @Nullable Long key) {
+
+  /** Logs the call's key before the office is asked, so that a try that fails is known too. */
+  static DeletionStep claim(StoreContext context, String office, String id)
+      throws InterruptedException {
     RunLog log = context.log();
-    if (log.read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
-      ClientCall.requireCurrentWanted(log);
-      ClientCall.current().ifPresent(ClientCall::finishWithoutClient);
-      return ask(ErasureCalls.DELETE, id);
+    ClientCall.requireCurrentWanted(log);
+    Optional<Long> key =
+        ClientCall.current()
+            .map(call -> call.origin().key())
+            .filter(_ -> log.read(DeletionStep::allAreUpgraded))
+            .map(chosen -> Hashes.digest((chosen + "/" + office + "/" + id).getBytes(UTF_8)));
+    if (key.isPresent()) {
+      log.submit(new Entry.ClaimErasure(key.get(), ThreadLocalRandom.current().nextLong()));
     }
-    long upTo = ask(ErasureCalls.LAST_WRITE, NOTHING);
-    Optional<ClientCall> call = ClientCall.current();
-    if (call.isPresent()) {
-      upTo = call.get().boundErasure(log, office, id, upTo).orElse(upTo);
-      call.get().finishWithoutClient();
-    }
-    return ask(ErasureCalls.DELETE_UP_TO, new ErasureCalls.DeleteUpTo(id, upTo));
+    return new DeletionStep(context, office, id, key.orElse(null));
   }
 
-  private <Q, A> A ask(Call<Q, A> call, Q question) throws InterruptedException {
-    return call.ask(context.transport(), office, question, context.timing().patience());
+  Deletion run() throws InterruptedException {
+    Optional<Position> upTo = key == null ? unloggedBound() : Optional.of(loggedBound(key));
+    return upTo.isPresent()
+        ? ErasureCalls.DELETE_UP_TO.ask(
+            context.transport(),
+            office,
+            new ErasureCalls.DeleteUpTo(id, upTo.get()),
+            context.timing().patience())
+        : ErasureCalls.DELETE.ask(context.transport(), office, id, context.timing().patience());
+  }
+
+  private Position loggedBound(long claimed) throws InterruptedException {
+    RunLog log = context.log();
+    if (log.read(state -> state.erasureKeys().isOpen(claimed))) {
+      log.submit(new Entry.BoundErasure(claimed, lastWrite()));
+    }
+    return log.read(state -> state.erasureKeys().boundOf(claimed))
+        .orElseThrow(
+            () ->
+                new NearjoinException(
+                    ErrorCode.SUPERSEDED,
+                    "The first try under this key did not reach the office, so nothing was erased."
+                        + " Begin a new erasure, under a new key."));
+  }
+
+  /** Empty for an office of release 0.4.0, whose refusal shows only that it can be reached. */
+  private Optional<Position> unloggedBound() throws InterruptedException {
+    Optional<Position> bound = Optional.empty();
+    try {
+      bound = Optional.of(lastWrite());
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_READY || context.log().read(this::officeIsUpgraded)) {
+        throw e;
+      }
+    }
+    ClientCall.requireCurrentWanted(context.log());
+    return bound;
+  }
+
+  private Position lastWrite() throws InterruptedException {
+    return ErasureCalls.LAST_WRITE.ask(
+        context.transport(), office, NOTHING, context.timing().briefPatience());
+  }
+
+  private boolean officeIsUpgraded(LogState state) {
+    return allAreUpgraded(state)
+        || state.members().release(office).map(Release::version).orElse(0)
+            >= Release.SECOND_VERSION;
+  }
+
+  private static boolean allAreUpgraded(LogState state) {
+    return state.roster().clusterVersion() >= Release.SECOND_VERSION;
   }
 }

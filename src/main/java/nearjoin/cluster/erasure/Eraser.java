@@ -60,8 +60,16 @@ public final class Eraser {
    * @param by who asks, for the verdicts' histories
    */
   public ErasureReceipt erase(String office, String id, String by) throws InterruptedException {
+    return begin(office, id, by).make();
+  }
+
+  /** Has the office delete the record. Returns the rest, which is done with or without a client. */
+  public Retry.Request<ErasureReceipt> begin(String office, String id, String by)
+      throws InterruptedException {
     Subject.Name name = new Subject.Name(office, ValidRecord.checkId(id));
-    return turns.take(() -> new ErasureAttempt(context, results, notes, clock, name).run(by));
+    ErasureAttempt attempt = new ErasureAttempt(context, results, notes, clock, name);
+    attempt.delete();
+    return () -> turns.take(() -> attempt.finish(by));
   }
 
   private ErasureCalls.SetAside sweep(Coordinator coordinator, Path[] folders)

@@ -31,6 +31,7 @@ import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at an erasure. The order of its steps keeps runs exact wherever it breaks off:
@@ -52,6 +53,8 @@ final class ErasureAttempt {
   private final SortedSet<Long> rewrittenRuns = new TreeSet<>();
   private final SortedSet<Long> failedRuns = new TreeSet<>();
   private final SortedMap<String, String> notReached = new TreeMap<>();
+  private boolean retired;
+  private @Nullable Deletion deletion;
   private long versions;
   private final Set<Subject.Key> notesErased = new HashSet<>();
 
@@ -68,13 +71,23 @@ final class ErasureAttempt {
     this.name = name;
   }
 
-  ErasureReceipt run(String by) throws InterruptedException {
-    boolean retired = context.log().readConfirmed(this::isRetired);
+  /** The step that needs the client, since only it can take a record that is still wanted. */
+  void delete() throws InterruptedException {
+    retired = context.log().readConfirmed(this::isRetired);
+    DeletionStep step = DeletionStep.claim(context, name.office(), name.id());
+    try {
+      deletion = retired ? null : step.run();
+    } catch (NearjoinException e) {
+      note(name.office(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  ErasureReceipt finish(String by) throws InterruptedException {
     try {
       if (retired) {
         eraseOfRetired(by);
-      } else {
-        eraseOfMember(by);
+      } else if (deletion != null) {
+        eraseOfMember(deletion, by);
       }
     } catch (NearjoinException e) {
       note(context.self(), "The erasure broke off here. " + e.getMessage());
@@ -98,9 +111,8 @@ final class ErasureAttempt {
     return !state.roster().hasMember(name.office());
   }
 
-  private void eraseOfMember(String by) throws InterruptedException {
-    Deletion deletion = delete().orElse(null);
-    if (deletion == null || (deletion.versions() == 0 && !mayBeKnown(Set.of(name.office())))) {
+  private void eraseOfMember(Deletion deletion, String by) throws InterruptedException {
+    if (deletion.versions() == 0 && !mayBeKnown(Set.of(name.office()))) {
       return;
     }
     long lastRun = begin();
@@ -109,15 +121,6 @@ final class ErasureAttempt {
       versions = deletion.versions();
       note(name.office(), erased.get());
       eraseElsewhere(lastRun, by);
-    }
-  }
-
-  private Optional<Deletion> delete() throws InterruptedException {
-    try {
-      return Optional.of(new DeletionStep(context, name.office(), name.id()).run());
-    } catch (NearjoinException e) {
-      note(name.office(), String.valueOf(e.getMessage()));
-      return Optional.empty();
     }
   }
 

@@ -11,20 +11,21 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.common.disk.DiskErrors;
+import nearjoin.records.store.Position;
 
 /** What the voter that drives an erasure asks of other nodes. Each call is safe to repeat. */
 public final class ErasureCalls {
   private static final String PHASE = "erasures";
 
-  /** The sequence number of the office's last write. */
-  public static final Call<Nothing, Long> LAST_WRITE =
-      new Call<>(180, PHASE, Nothing.class, Long.class);
+  /** How far the office has written. */
+  public static final Call<Nothing, Position> LAST_WRITE =
+      new Call<>(180, PHASE, Nothing.class, Position.class);
 
   /** Has the record's office delete the id, unless it was written later. */
   public static final Call<DeleteUpTo, Deletion> DELETE_UP_TO =
       new Call<>(181, PHASE, DeleteUpTo.class, Deletion.class);
 
-  /** Has it delete whatever the id holds, while a node of release 0.4.0 is left. */
+  /** Has it delete whatever the id holds. Only to or from a node of release 0.4.0. */
   public static final Call<String, Deletion> DELETE =
       new Call<>(16, PHASE, String.class, Deletion.class);
 
@@ -46,7 +47,7 @@ public final class ErasureCalls {
   private ErasureCalls() {}
 
   /** An id, and the last write that its deletion may undo. */
-  public record DeleteUpTo(@JsonProperty("id") String id, @JsonProperty("upTo") long upTo) {}
+  public record DeleteUpTo(@JsonProperty("id") String id, @JsonProperty("upTo") Position upTo) {}
 
   /**
    * A record that is deleted.

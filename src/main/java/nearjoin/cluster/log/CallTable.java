@@ -17,24 +17,18 @@ public final class CallTable {
   /** Subjects share counters, which bounds the table. Sharing one costs only a second try. */
   private static final int COUNTERS = 128;
 
-  private record Noted(@JsonProperty("key") long key, @JsonProperty("value") long value) {}
+  private record Noted(@JsonProperty("key") long key, @JsonProperty("attempt") long attempt) {}
 
   /** The highest attempt of each call that had more than one, oldest first. */
   @JsonProperty("retries")
   private final List<Noted> retries = new ArrayList<>();
 
-  @JsonProperty("erasures")
-  private final List<Noted> erasures = new ArrayList<>();
-
   @JsonProperty("changes")
   private final SortedMap<Integer, Long> changes = new TreeMap<>();
 
   boolean isReplaced(@Nullable Long key, long attempt) {
-    return key != null && find(retries, key).orElse(attempt) > attempt;
-  }
-
-  Optional<Long> boundOfErasure(long key) {
-    return find(erasures, key);
+    return key != null
+        && retries.stream().anyMatch(it -> it.key() == key && it.attempt() > attempt);
   }
 
   /** Rises whenever a client changes something that this entry might undo. */
@@ -45,18 +39,15 @@ public final class CallTable {
   void note(Entry.NoteRetry retry) {
     if (!isReplaced(retry.key(), retry.attempt())) {
       retries.removeIf(noted -> noted.key() == retry.key());
-      add(retries, new Noted(retry.key(), retry.attempt()));
-    }
-  }
-
-  void note(Entry.BoundErasure bound) {
-    if (boundOfErasure(bound.key()).isEmpty()) {
-      add(erasures, new Noted(bound.key(), bound.sequence()));
+      retries.add(new Noted(retry.key(), retry.attempt()));
+      if (retries.size() > REMEMBERED_KEYS) {
+        retries.removeFirst();
+      }
     }
   }
 
   void requireTimely(Entry.ForClient asked) {
-    if (isReplaced(asked.key(), asked.attempt())
+    if (isReplaced(asked.origin().key(), asked.origin().attempt())
         || changesLike(asked.change()) != asked.changesSeen()) {
       // This code has the sender check its client again, and repeat the entry if that still waits.
       throw new NearjoinException(ErrorCode.NOT_LEADER, "Another change came first.");
@@ -78,22 +69,12 @@ public final class CallTable {
           case Entry.AppendVerdicts _,
               Entry.RequestRun _,
               Entry.Revoke _,
-              Entry.RosterDelivered _,
+              Entry.ClaimErasure _,
+              Entry.BoundErasure _,
               Entry.NoteRelease _ ->
               null;
           default -> "";
         };
     return Optional.ofNullable(subject).map(it -> Math.floorMod(it.hashCode(), COUNTERS));
-  }
-
-  private static Optional<Long> find(List<Noted> table, long key) {
-    return table.stream().filter(noted -> noted.key() == key).map(Noted::value).findFirst();
-  }
-
-  private static void add(List<Noted> table, Noted noted) {
-    table.add(noted);
-    if (table.size() > REMEMBERED_KEYS) {
-      table.removeFirst();
-    }
   }
 }

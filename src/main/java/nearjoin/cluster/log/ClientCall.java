@@ -2,6 +2,7 @@ package nearjoin.cluster.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import nearjoin.common.codec.Hashes;
@@ -14,17 +15,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>No later attempt under the same key has reached any voter.
+ *   <li>The client's credential is not revoked.
  *   <li>The client is still connected. The log takes the entry only if nothing else has changed its
  *       subject since before that look, so it cannot undo what the client did after leaving.
  * </ul>
+ *
+ * <p>{@link ForwardedCalls} carries these checks to another node.
  */
 public final class ClientCall {
   public static final ScopedValue<ClientCall> CURRENT = ScopedValue.newInstance();
 
-  private final @Nullable Long key;
-  private final long attempt;
-  private BooleanSupplier clientHasLeft;
-  private volatile boolean finishing;
+  private final BooleanSupplier clientHasLeft;
+  private volatile Origin origin;
+
+  /**
+   * What the log checks of a call.
+   *
+   * @param key the same in each attempt, or null if the client gave the call none
+   * @param credential the hash of its secret, or null if it is from a node's own file
+   */
+  public record Origin(
+      @JsonProperty("key") @Nullable Long key,
+      @JsonProperty("attempt") long attempt,
+      @JsonProperty("credential") @Nullable String credential) {}
 
   /** Nobody waits for this attempt. It has a type of its own, so that no retry loop repeats it. */
   public static final class GivenUp extends RuntimeException {
@@ -35,12 +48,19 @@ public final class ClientCall {
     }
   }
 
-  /**
-   * @param name the same in each attempt of the call, or null if the client gave it no key
-   */
-  public ClientCall(@Nullable String name, long attempt, BooleanSupplier clientHasLeft) {
-    this.key = name == null ? null : Hashes.digest(name.getBytes(UTF_8));
-    this.attempt = attempt;
+  /** The parts are those of an {@link Origin}, with the key as text. */
+  public ClientCall(
+      @Nullable String name,
+      long attempt,
+      @Nullable String credential,
+      BooleanSupplier clientHasLeft) {
+    this(
+        new Origin(name == null ? null : Hashes.digest(name.getBytes(UTF_8)), attempt, credential),
+        clientHasLeft);
+  }
+
+  ClientCall(Origin origin, BooleanSupplier clientHasLeft) {
+    this.origin = origin;
     this.clientHasLeft = clientHasLeft;
   }
 
@@ -54,61 +74,52 @@ public final class ClientCall {
     current().ifPresent(call -> call.requireWanted(log));
   }
 
-  /** Ends the earlier attempts. This one may find nothing to log, and still be acknowledged. */
-  public void replaceEarlierAttempts(RunLog log) throws InterruptedException {
-    if (key != null && attempt > 1 && log.readConfirmed(ClientCall::keepsCalls)) {
-      log.submit(new Entry.NoteRetry(key, attempt));
-    }
+  public Origin origin() {
+    return origin;
   }
 
-  /**
-   * Logs how far the office had written when the erasure under this call's key was first taken up.
-   * Returns that number, or nothing if the log cannot keep it.
-   */
-  public Optional<Long> boundErasure(RunLog log, String office, String id, long sequence)
-      throws InterruptedException {
-    if (key == null) {
-      return Optional.empty();
+  /** Ends the earlier attempts. This one may find nothing to log, and still be acknowledged. */
+  public void replaceEarlierAttempts(RunLog log) throws InterruptedException {
+    Long key = origin.key();
+    if (key != null && origin.attempt() > 1 && log.readConfirmed(ClientCall::keepsCalls)) {
+      log.submit(new Entry.NoteRetry(key, origin.attempt()));
     }
-    long named = Hashes.digest((key + "/" + office + "/" + id).getBytes(UTF_8));
-    log.submit(new Entry.BoundErasure(named, sequence));
-    return log.read(state -> state.calls().boundOfErasure(named));
   }
 
   /** The entry as it is to be sent now. Throws {@link GivenUp}. */
   public Entry guard(Entry entry, RunLog log) {
-    if (entry instanceof Entry.Barrier || entry instanceof Entry.NoteRetry || finishing) {
+    if (entry instanceof Entry.Barrier
+        || entry instanceof Entry.NoteRetry
+        || entry instanceof Entry.RosterDelivered) {
       return entry;
     }
     long changesSeen = log.read(state -> state.calls().changesLike(entry));
     requireWanted(log);
+    Origin checked = origin;
+    if (entry instanceof Entry.Restore) {
+      // The backup's credentials take the place of the caller's before the restore has ended.
+      origin = new Origin(checked.key(), checked.attempt(), null);
+    }
     return log.read(ClientCall::keepsCalls)
-        ? new Entry.ForClient(key, attempt, changesSeen, entry)
+        ? new Entry.ForClient(checked, changesSeen, entry)
         : entry;
   }
 
-  public synchronized void requireClient() {
-    if (clientHasLeft.getAsBoolean()) {
+  public void requireClient() {
+    if (hasLeft()) {
       throw new GivenUp("The client closed its connection before the change was made.");
     }
   }
 
-  /** For work that goes on by itself. The connection is never looked at again. */
-  public synchronized void detach() {
-    boolean left = clientHasLeft.getAsBoolean();
-    clientHasLeft = () -> left;
-  }
-
-  /** For work that has begun, and is better finished even if its client leaves or asks again. */
-  public synchronized void finishWithoutClient() {
-    clientHasLeft = () -> false;
-    finishing = true;
+  synchronized boolean hasLeft() {
+    return clientHasLeft.getAsBoolean();
   }
 
   private void requireWanted(RunLog log) {
-    if (log.read(state -> state.calls().isReplaced(key, attempt))) {
+    if (log.read(state -> state.calls().isReplaced(origin.key(), origin.attempt()))) {
       throw new GivenUp("A later attempt under this Idempotency-Key has replaced this one.");
     }
+    var _ = log.read(state -> state.credentials().requireHolder(origin));
     requireClient();
   }
 

@@ -20,6 +20,9 @@ public final class CredentialTable {
   @JsonProperty("byName")
   private final SortedMap<String, HashedCredential> byName = new TreeMap<>();
 
+  @JsonProperty("debts")
+  private final CredentialDebts debts = new CredentialDebts();
+
   public List<HashedCredential> all() {
     return List.copyOf(byName.values());
   }
@@ -30,12 +33,18 @@ public final class CredentialTable {
 
   /** Those that an office needs: its own and those of no office. A voter needs all. */
   public List<HashedCredential> shareOf(String office, Roster roster) {
-    return roster.hasVoter(office)
-        ? all()
-        : byName.values().stream()
-            .filter(
-                it -> it.credential().office() == null || office.equals(it.credential().office()))
-            .toList();
+    return byName.values().stream().filter(it -> needs(office, it.credential(), roster)).toList();
+  }
+
+  /** The members whose shares have the credential. */
+  public static List<String> holdersOf(Credential credential, Roster roster) {
+    return roster.members().keySet().stream()
+        .filter(office -> needs(office, credential, roster))
+        .toList();
+  }
+
+  public CredentialDebts debts() {
+    return debts;
   }
 
   public static String digest(List<HashedCredential> share) {
@@ -63,7 +72,25 @@ public final class CredentialTable {
     byName.putIfAbsent(name, added);
   }
 
-  void revoke(String name) {
-    byName.remove(name);
+  void revoke(String name, Roster roster) {
+    HashedCredential revoked = byName.remove(name);
+    if (revoked != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
+      debts.add(holdersOf(revoked.credential(), roster));
+    }
+  }
+
+  /** Throws if the call's credential was one of these, and has been revoked. */
+  ClientCall.Origin requireHolder(ClientCall.Origin origin) {
+    String hash = origin.credential();
+    if (hash != null && byName.values().stream().noneMatch(it -> it.sha256().equals(hash))) {
+      throw new NearjoinException(ErrorCode.NOT_ALLOWED, "The credential has been revoked.");
+    }
+    return origin;
+  }
+
+  private static boolean needs(String office, Credential credential, Roster roster) {
+    return credential.office() == null
+        || credential.office().equals(office)
+        || roster.hasVoter(office);
   }
 }

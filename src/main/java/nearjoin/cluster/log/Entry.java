@@ -64,8 +64,7 @@ public sealed interface Entry {
    */
   @JsonTypeName("ForClient")
   record ForClient(
-      @JsonProperty("key") @Nullable Long key,
-      @JsonProperty("attempt") long attempt,
+      @JsonProperty("origin") ClientCall.Origin origin,
       @JsonProperty("changesSeen") long changesSeen,
       @JsonProperty("change") Entry change)
       implements Entry {
@@ -85,9 +84,19 @@ public sealed interface Entry {
     }
   }
 
-  /** The erasure under a key spares its office's writes after this one. The first bound stays. */
+  /** A try at an erasure begins. See {@link ErasureKeys}. */
+  @JsonTypeName("ClaimErasure")
+  record ClaimErasure(@JsonProperty("key") long key, @JsonProperty("claimant") long claimant)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.SECOND_VERSION;
+    }
+  }
+
+  /** The erasure under a key spares its office's writes after this position. */
   @JsonTypeName("BoundErasure")
-  record BoundErasure(@JsonProperty("key") long key, @JsonProperty("sequence") long sequence)
+  record BoundErasure(@JsonProperty("key") long key, @JsonProperty("position") Position position)
       implements Entry {
     @Override
     public int sinceVersion() {
@@ -149,6 +158,15 @@ public sealed interface Entry {
 
   @JsonTypeName("RevokeCredential")
   record RevokeCredential(@JsonProperty("name") String name) implements Entry {}
+
+  /** These offices have saved their shares, each since the revocation of that number. */
+  @JsonTypeName("CredentialsDelivered")
+  record CredentialsDelivered(@JsonProperty("offices") Map<String, Long> offices) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.SECOND_VERSION;
+    }
+  }
 
   @JsonTypeName("AcceptLoss")
   record AcceptLoss(

@@ -83,6 +83,9 @@ public final class LogState {
   @JsonProperty("calls")
   private final CallTable calls = new CallTable();
 
+  @JsonProperty("erasureKeys")
+  private final ErasureKeys erasureKeys = new ErasureKeys();
+
   public boolean founded() {
     return roster.version() >= 0;
   }
@@ -162,6 +165,10 @@ public final class LogState {
     return calls;
   }
 
+  public ErasureKeys erasureKeys() {
+    return erasureKeys;
+  }
+
   public CredentialTable credentials() {
     return credentials;
   }
@@ -231,11 +238,13 @@ public final class LogState {
       case Entry.Adopt part -> reconciliation.add(part).ifPresent(whole -> adopt(whole, part));
       case Entry.ForClient asked -> {
         calls.requireTimely(asked);
+        var _ = credentials.requireHolder(asked.origin());
         apply(asked.change());
         calls.count(asked.change());
       }
       case Entry.NoteRetry retry -> calls.note(retry);
-      case Entry.BoundErasure bound -> calls.note(bound);
+      case Entry.ClaimErasure claim -> erasureKeys.claim(claim);
+      case Entry.BoundErasure bound -> erasureKeys.bind(bound);
       case Entry.Found found -> found(found);
       case Entry.ChangeSettings change -> {
         requireSettingsAsRead(change);
@@ -250,7 +259,8 @@ public final class LogState {
       case Entry.RosterDelivered(Set<String> offices, long version) ->
           members.told(offices, version);
       case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
-      case Entry.RevokeCredential(String name) -> credentials.revoke(name);
+      case Entry.RevokeCredential(String name) -> credentials.revoke(name, roster);
+      case Entry.CredentialsDelivered told -> credentials.debts().settle(told.offices());
       case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
       case Entry.BeginErasure(String office, String id, long at) -> {
         openErasures.put(office + "/" + id, runs.latestComplete().map(RunReport::run).orElse(0L));
@@ -465,6 +475,7 @@ public final class LogState {
     }
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       members.noteRetired(office, atMillis);
+      credentials.debts().drop(office);
     }
     announce(roster.without(office));
     roster = roster.at(members.clusterVersion(roster));

@@ -24,6 +24,14 @@ public interface Credentials {
   /** The holder by what is known here just now. It asks nobody. */
   Optional<Credential> knownHolderOf(String secret) throws IOException;
 
+  /** Whether it is the run log that vouches for a secret which is known here. */
+  default boolean isLogged(String secret) {
+    return false;
+  }
+
+  /** Asks the voters about the secret, unless they have just been heard, or are out of reach. */
+  default void refreshFor(String secret) throws InterruptedException {}
+
   /** All that are known here just now. */
   List<HashedCredential> all() throws IOException;
 
@@ -61,6 +69,18 @@ public interface Credentials {
     public Optional<Credential> knownHolderOf(String secret) throws IOException {
       Optional<Credential> holder = inFile(secret);
       return holder.isPresent() ? holder : second.knownHolderOf(secret);
+    }
+
+    @Override
+    public boolean isLogged(String secret) {
+      return inFile(secret).isEmpty() && second.isLogged(secret);
+    }
+
+    @Override
+    public void refreshFor(String secret) throws InterruptedException {
+      if (isLogged(secret)) {
+        second.refreshFor(secret);
+      }
     }
 
     @Override

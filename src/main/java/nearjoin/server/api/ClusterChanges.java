@@ -21,6 +21,7 @@ record ClusterChanges(Supplier<Optional<RunLog>> log) {
         new ClientCall(
             request.idempotencyKey().map(key -> route.method() + path + key).orElse(null),
             request.attempt(),
+            request.permit().loggedHash().orElse(null),
             request::clientHasLeft);
     try {
       Optional<RunLog> voter = log.get();
@@ -39,8 +40,6 @@ record ClusterChanges(Supplier<Optional<RunLog>> log) {
       throw e;
     } catch (Exception e) {
       throw new AssertionError("A handler throws no other checked exception.", e);
-    } finally {
-      call.detach();
     }
   }
 }

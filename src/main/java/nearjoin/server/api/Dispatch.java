@@ -22,6 +22,11 @@ final class Dispatch {
   private final Consumer<TrailEntry> trail;
   private final ClusterChanges clusterChanges;
 
+  /** A look at whether a credential still holds. */
+  private interface Check {
+    Optional<String> whyEnded() throws IOException, InterruptedException;
+  }
+
   Dispatch(Router router, Credentials credentials) {
     this.routes = router.routes();
     this.trail = router.trail();
@@ -95,10 +100,11 @@ final class Dispatch {
     route.requireKnown(exchange.query().keySet());
     Router.Handler handler;
     if (writes) {
-      handler = route.handler();
+      handler = unless(permit::refresh, route.handler());
     } else if (changes) {
       Router.Handler fenced = change -> clusterChanges.serve(route, change, exchange.segments());
-      handler = route.needsQuorum() ? confirmed(fenced, permit) : fenced;
+      // A copy of the credentials may have missed a revocation, and so authorises no change.
+      handler = route.needsQuorum() ? unless(permit::confirm, fenced) : fenced;
     } else {
       // A voter that was cut off may have caught up while the read waited for a quorum.
       handler = read -> permit.guard(route.handler().handle(read));
@@ -110,10 +116,9 @@ final class Dispatch {
     return notes.notingChange(caller.name(), asked, () -> handler.handle(request));
   }
 
-  /** A copy of the credentials may have missed a revocation, and so authorises no change. */
-  private static Router.Handler confirmed(Router.Handler handler, Permit permit) {
+  private static Router.Handler unless(Check check, Router.Handler handler) {
     return request -> {
-      Optional<String> ended = permit.confirm();
+      Optional<String> ended = check.whyEnded();
       return ended.isPresent() ? unauthenticated(ended.get()) : handler.handle(request);
     };
   }

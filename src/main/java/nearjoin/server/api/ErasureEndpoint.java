@@ -10,11 +10,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.erasure.ErasureReceipt;
-import nearjoin.cluster.log.ClientCall;
+import nearjoin.cluster.log.Retry;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.server.node.Control;
+import org.jspecify.annotations.Nullable;
 
 /** Erasing a record. A client repeats its request, with the same key, until it has the receipt. */
 final class ErasureEndpoint {
@@ -47,35 +47,38 @@ final class ErasureEndpoint {
             .orElseThrow(
                 () -> Request.badInput("An erasure needs an Idempotency-Key, to name it."));
     Key key = new Key(chosen, wanted);
+    Future<ErasureReceipt> job = known(key);
+    if (job == null) {
+      // On this thread, and so before any 202: a client that has had one may write again.
+      job =
+          goOn(key, control.eraser().begin(wanted.office(), wanted.id(), request.caller().name()));
+    }
     try {
-      ErasureReceipt receipt =
-          begin(key, request.caller().name()).get(WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      ErasureReceipt receipt = job.get(WAIT.toMillis(), TimeUnit.MILLISECONDS);
       return Response.json(receipt).withStatus(receipt.complete() ? 200 : INCOMPLETE);
     } catch (TimeoutException _) {
       return Response.json(Map.of("state", "running")).withStatus(202);
     } catch (ExecutionException e) {
       forget(key);
-      if (e.getCause() instanceof ClientCall.GivenUp givenUp) {
-        throw givenUp;
-      }
       throw Parallel.explain(e);
     }
   }
 
-  private synchronized Future<ErasureReceipt> begin(Key key, String by) {
+  private synchronized @Nullable Future<ErasureReceipt> known(Key key) {
+    return tries.get(key);
+  }
+
+  private synchronized Future<ErasureReceipt> goOn(Key key, Retry.Request<ErasureReceipt> rest) {
     Future<ErasureReceipt> known = tries.get(key);
     if (known != null) {
       return known;
     }
-    Eraser eraser = control.eraser();
-    FutureTask<ErasureReceipt> task =
-        new FutureTask<>(() -> eraser.erase(key.wanted().office(), key.wanted().id(), by));
+    FutureTask<ErasureReceipt> task = new FutureTask<>(rest::make);
     tries.put(key, task);
     if (tries.size() > REMEMBERED) {
       tries.pollFirstEntry();
     }
-    ScopedValue.Carrier call = ScopedValue.where(ClientCall.CURRENT, ClientCall.CURRENT.get());
-    Thread.startVirtualThread(() -> call.run(task));
+    Thread.startVirtualThread(task);
     return task;
   }
 

@@ -12,6 +12,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
+import nearjoin.config.access.HashedCredential;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.output.ProxyOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,17 @@ final class Permit {
     Optional<String> ended = whyEnded(credentials.confirmedHolderOf(secret));
     confirmedNanos = System.nanoTime();
     return ended;
+  }
+
+  /** By which the run log knows the credential, unless it is from this node's own file. */
+  Optional<String> loggedHash() {
+    return Optional.of(secret).filter(credentials::isLogged).map(HashedCredential::hash);
+  }
+
+  /** For a write of records, which cannot be taken back once a voter has shown a revocation. */
+  Optional<String> refresh() throws InterruptedException {
+    credentials.refreshFor(secret);
+    return whyEnded();
   }
 
   void require() {

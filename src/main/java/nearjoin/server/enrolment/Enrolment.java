@@ -3,6 +3,7 @@ package nearjoin.server.enrolment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
@@ -26,7 +27,15 @@ public final class Enrolment {
     Peering peers = node.peering();
     Optional<Authority> authority = config.openAuthority();
     invitations = authority.map(it -> new Invitations(it, node, config)).orElse(null);
-    SigningCalls.INVITE.serve(peers.voters(), (_, asked) -> invitations().invite(asked));
+    SigningCalls.INVITE.serve(
+        peers.voters(),
+        (asker, asked) ->
+            ForwardedCalls.serve(
+                peers.members(),
+                config.timeouts(),
+                asker,
+                asked.ticket(),
+                () -> invitations().invite(asked)));
     SigningCalls.RENEW.serve(
         peers.members(),
         (office, present) ->
@@ -41,18 +50,19 @@ public final class Enrolment {
    */
   public String invite(String office, @Nullable Member joining, Duration lifetime, Credential by)
       throws InterruptedException {
-    return SigningCalls.askSigner(
-        node.peering(),
-        SigningCalls.INVITE,
-        new SigningCalls.Invite(
-            office,
-            joining,
-            lifetime.toSeconds(),
-            by.name(),
-            node.credentials().all().stream().anyMatch(it -> it.credential().equals(by))
-                ? by
-                : null),
-        config.timeouts());
+    Credential inviter =
+        node.credentials().all().stream().anyMatch(it -> it.credential().equals(by)) ? by : null;
+    Peering peers = node.peering();
+    return peers
+        .forwarded()
+        .forward(
+            ticket ->
+                SigningCalls.askSigner(
+                    peers,
+                    SigningCalls.INVITE,
+                    new SigningCalls.Invite(
+                        office, joining, lifetime.toSeconds(), by.name(), inviter, ticket),
+                    config.timeouts()));
   }
 
   /** Who invited the office. Throws unless this is the secret of its last token. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.resultstore.Turns;
 import nearjoin.common.disk.DiskErrors;
@@ -71,7 +72,13 @@ final class Invitations {
             asked.joining(),
             check.basisFor(asked),
             null);
-    turnsOf(asked.office()).take(() -> save(asked.office(), invitation));
+    turnsOf(asked.office())
+        .take(
+            () -> {
+              // Within the turn, so that a request that was given up replaces no later token.
+              ClientCall.current().ifPresent(ClientCall::requireClient);
+              return save(asked.office(), invitation);
+            });
     String key =
         config.https() == null
             ? null

@@ -3,6 +3,7 @@ package nearjoin.server.enrolment;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.ClientCall;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -31,7 +32,8 @@ final class SigningCalls {
       @JsonProperty("joining") @Nullable Member joining,
       @JsonProperty("lifetimeSeconds") long lifetimeSeconds,
       @JsonProperty("by") String by,
-      @JsonProperty("inviter") @Nullable Credential inviter) {}
+      @JsonProperty("inviter") @Nullable Credential inviter,
+      @JsonProperty("ticket") ForwardedCalls.@Nullable Ticket ticket) {}
 
   /** An office's certificates as PEM: the present ones in a question, and new ones in an answer. */
   record OfficeCertificates(

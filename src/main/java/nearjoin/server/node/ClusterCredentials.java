@@ -2,6 +2,7 @@ package nearjoin.server.node;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,7 +12,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.CredentialTable;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Standing;
 import nearjoin.common.error.ErrorCode;
@@ -20,7 +21,6 @@ import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
-import org.jspecify.annotations.Nullable;
 
 /** The credentials that the run log holds. Any node can check one; voters list and change them. */
 public final class ClusterCredentials implements Credentials {
@@ -71,6 +71,16 @@ public final class ClusterCredentials implements Credentials {
   }
 
   @Override
+  public boolean isLogged(String secret) {
+    return true;
+  }
+
+  @Override
+  public void refreshFor(String secret) throws InterruptedException {
+    copy.awaitCheckUnlessCutOff();
+  }
+
+  @Override
   public List<HashedCredential> all() {
     return copy.current();
   }
@@ -101,7 +111,12 @@ public final class ClusterCredentials implements Credentials {
           "The cluster already has a credential named %s, with another role, other offices or another expiry. Revoke it first."
               .formatted(asked.name()));
     }
-    return announce(asked);
+    // Any other is fetched when it is first shown, which spares a call to every office.
+    Roster roster = log().read(LogState::roster);
+    return announce(
+        asked.office() != null || asked.role() == Role.ADMIN
+            ? CredentialTable.holdersOf(asked, roster)
+            : roster.voters());
   }
 
   /** Returns the offices that could not be told. A repeat tells them again. */
@@ -120,8 +135,11 @@ public final class ClusterCredentials implements Credentials {
       log().submit(new Entry.RevokeCredential(alias));
     }
     log().submit(new Entry.RevokeCredential(name));
+    Roster roster = log().read(LogState::roster);
     return announce(
-        aliases.isEmpty() ? named.map(HashedCredential::credential).orElse(null) : null);
+        named.isPresent() && aliases.isEmpty()
+            ? CredentialTable.holdersOf(named.get().credential(), roster)
+            : roster.members().keySet());
   }
 
   /**
@@ -175,20 +193,7 @@ public final class ClusterCredentials implements Credentials {
         && shift.compareTo(lifetime.dividedBy(10)) <= 0;
   }
 
-  /**
-   * Only an admin's credential, or one that is no longer known, is worth a call to every office.
-   */
-  private List<String> announce(@Nullable Credential changed) throws InterruptedException {
-    List<String> concerned =
-        log().read(LogState::roster).members().values().stream()
-            .filter(
-                member ->
-                    member.voter()
-                        || changed == null
-                        || changed.role() == Role.ADMIN
-                        || member.office().equals(changed.office()))
-            .map(Member::office)
-            .toList();
+  private List<String> announce(Collection<String> concerned) throws InterruptedException {
     return List.copyOf(delivery.tell(concerned, context.timing().briefPatience()));
   }
 

@@ -40,6 +40,7 @@ final class CredentialCopy {
   private final SavedCredentials saved;
   private volatile Instant confirmedAt = Instant.EPOCH;
   private volatile boolean differs;
+  private volatile boolean cutOff;
   private @Nullable Check latest;
 
   /** A fetch in the background. Requests share one for as long as it has not begun. */
@@ -122,12 +123,20 @@ final class CredentialCopy {
     }
   }
 
+  /** An office that is cut off waits once. After that, its unreported writes keep it trying. */
+  void awaitCheckUnlessCutOff() throws InterruptedException {
+    if (caughtUpLog().isEmpty() && !cutOff && isOlderThan(context.timing().patience())) {
+      Check check = recentCheck();
+      cutOff = !check.await(check.askedNanos);
+    }
+  }
+
   /**
    * Like {@link #compare}, for an answer that a quorum has confirmed. Writes may begin after it.
    */
   void compareConfirmed(@Nullable Integer tag) throws InterruptedException {
     if (tag != null && tag == saved.tag()) {
-      confirmedAt = context.clock().instant();
+      noteConfirmed(context.clock().instant());
     } else {
       compare(tag);
       awaitCheckIfInDoubt();
@@ -169,8 +178,13 @@ final class CredentialCopy {
                     CredentialCalls.FETCH, new CredentialCalls.Fetch(CredentialTable.digest(known)))
                 .credentials();
     saved.take(ticket, share == null ? known : share);
-    confirmedAt = asked;
+    noteConfirmed(asked);
     return Nothing.NOTHING;
+  }
+
+  private void noteConfirmed(Instant at) {
+    confirmedAt = at;
+    cutOff = false;
   }
 
   private boolean awaitNewCheck() throws InterruptedException {

@@ -17,6 +17,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.store.Change;
+import nearjoin.records.store.Position;
 import nearjoin.records.store.Receipt;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.WriteGuard;
@@ -31,15 +32,27 @@ record ErasureRpcHandlers(
   void serve(Transport voters) {
     ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id, Long.MAX_VALUE));
     ErasureCalls.LAST_WRITE.serve(voters, (_, _) -> lastWrite());
-    ErasureCalls.DELETE_UP_TO.serve(voters, (_, asked) -> delete(asked.id(), asked.upTo()));
+    ErasureCalls.DELETE_UP_TO.serve(voters, (_, asked) -> deleteUpTo(asked));
     ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));
     ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
     ErasureCalls.OLD_FILES.serve(voters, (_, _) -> SetAside.in(context.foldersWithOldFiles()));
   }
 
-  private long lastWrite() throws InterruptedException {
+  private Position lastWrite() throws InterruptedException {
     gate.requireOpen();
-    return store.position().sequence();
+    return store.position();
+  }
+
+  private Deletion deleteUpTo(ErasureCalls.DeleteUpTo asked) throws InterruptedException {
+    gate.requireOpen();
+    if (gate.lossAgainst(asked.upTo()) != null) {
+      // Newer records may have the numbers of the lost ones.
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED,
+          "The office has lost records since this erasure was first asked for."
+              + " Begin a new erasure, under a new key.");
+    }
+    return delete(asked.id(), asked.upTo().sequence());
   }
 
   private Deletion delete(String id, long upTo) throws InterruptedException {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -108,8 +109,10 @@ public final class Node implements AutoCloseable {
             roster,
             voterRole,
             credentialCopy,
-            own(new CredentialDelivery(context, roster)));
-    control = new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy);
+            own(new CredentialDelivery(context, roster, voterRole)));
+    ForwardedCalls forwarded = new ForwardedCalls(forMembers);
+    control =
+        new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy, forwarded);
     new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
     new ErasureRpcHandlers(context, store, gate, positions, joins)
@@ -119,7 +122,8 @@ public final class Node implements AutoCloseable {
     audits = own(new Audits(forVoters, store, context.traffic(), context.timing()));
     trials = own(new Trials(forVoters, store, context.traffic(), context.timing()));
     peering =
-        new Peering(forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster);
+        new Peering(
+            forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
     trail = own(new TrailKeeper(context)).trail();
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }

@@ -7,6 +7,7 @@ import java.util.Set;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.ForwardedCalls.Ticket;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
@@ -31,6 +32,8 @@ final class NodeCalls {
   static final Call<Start, RunReport> START = new Call<>(41, CLIENTS, Start.class, RunReport.class);
   static final Call<Watch, RunView> WATCH = new Call<>(42, CLIENTS, Watch.class, RunView.class);
   static final Call<Long, RunReport> CANCEL = new Call<>(43, CLIENTS, Long.class, RunReport.class);
+  static final Call<Cancel, RunReport> CANCEL_FOR_CLIENT =
+      new Call<>(157, CLIENTS, Cancel.class, RunReport.class);
   static final Call<Integer, Reports> RUNS = new Call<>(44, CLIENTS, Integer.class, Reports.class);
   static final Call<Nothing, Reports> LATEST =
       new Call<>(45, CLIENTS, Nothing.class, Reports.class);
@@ -112,7 +115,11 @@ final class NodeCalls {
 
   record Start(
       @JsonProperty("key") String key,
-      @JsonProperty("deadlineMillis") @Nullable Long deadlineMillis) {}
+      @JsonProperty("deadlineMillis") @Nullable Long deadlineMillis,
+      @JsonProperty("ticket") @Nullable Ticket ticket) {}
+
+  /** Release 0.4.0 knows only the bare number. */
+  record Cancel(@JsonProperty("run") long run, @JsonProperty("ticket") @Nullable Ticket ticket) {}
 
   record Watch(@JsonProperty("run") long run, @JsonProperty("waitMillis") long waitMillis) {}
 
@@ -124,5 +131,6 @@ final class NodeCalls {
   record Replacement(
       @JsonProperty("leaving") String leaving,
       @JsonProperty("joining") String joining,
-      @JsonProperty("rosterVersion") @Nullable Long rosterVersion) {}
+      @JsonProperty("rosterVersion") @Nullable Long rosterVersion,
+      @JsonProperty("ticket") @Nullable Ticket ticket) {}
 }

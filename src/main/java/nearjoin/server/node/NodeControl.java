@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
@@ -13,9 +14,11 @@ import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -34,13 +37,14 @@ record NodeControl(
     AnyVoter voters,
     VoterLifecycle voterRole,
     ClusterCredentials credentials,
-    CredentialCopy copy)
+    CredentialCopy copy,
+    ForwardedCalls forwarded)
     implements Control {
 
   @Override
   public RunReport startRun(String key, @Nullable Duration deadline) throws InterruptedException {
-    return ask(
-        NodeCalls.START, new NodeCalls.Start(key, deadline == null ? null : deadline.toMillis()));
+    Long millis = deadline == null ? null : deadline.toMillis();
+    return forward(NodeCalls.START, ticket -> new NodeCalls.Start(key, millis, ticket));
   }
 
   @Override
@@ -50,7 +54,14 @@ record NodeControl(
 
   @Override
   public RunReport cancelRun(long run) throws InterruptedException {
-    return ask(NodeCalls.CANCEL, run);
+    if (roster.get().clusterVersion() < Release.SECOND_VERSION) {
+      // An office hears that the version has risen only at its next contact.
+      var _ = members();
+    }
+    Roster known = roster.get();
+    return known.hasVoter(context.office()) || known.clusterVersion() >= Release.SECOND_VERSION
+        ? forward(NodeCalls.CANCEL_FOR_CLIENT, ticket -> new NodeCalls.Cancel(run, ticket))
+        : forward(NodeCalls.CANCEL, _ -> run);
   }
 
   @Override
@@ -121,7 +132,7 @@ record NodeControl(
 
   @Override
   public void replaceVoter(String leaving, String joining) throws InterruptedException {
-    voterRole.require().replacement().replace(leaving, joining);
+    voterRole.require().replacement().replace(leaving, joining, forwarded);
   }
 
   @Override
@@ -181,6 +192,16 @@ record NodeControl(
   @Override
   public VoterRestore restoreVoters() {
     return voterRole.require().restore();
+  }
+
+  private <Q, A> A forward(Call<Q, A> call, Function<ForwardedCalls.@Nullable Ticket, Q> question)
+      throws InterruptedException {
+    A answer =
+        Retry.within(
+            context.timing(),
+            () -> forwarded.forward(ticket -> voters.askEachOnce(call, question.apply(ticket))));
+    copy.checkUnlessJustDone();
+    return answer;
   }
 
   private <Q, A> A ask(Call<Q, A> call, Q question) throws InterruptedException {

@@ -1,6 +1,7 @@
 package nearjoin.server.node;
 
 import java.util.function.Supplier;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.Roster;
 import nearjoin.net.transport.Transport;
 
@@ -10,4 +11,5 @@ import nearjoin.net.transport.Transport;
  * @param members serves only members
  * @param voters serves only voters
  */
-public record Peering(Transport members, Transport voters, Supplier<Roster> roster) {}
+public record Peering(
+    Transport members, Transport voters, Supplier<Roster> roster, ForwardedCalls forwarded) {}

@@ -15,6 +15,7 @@ import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Roster;
@@ -34,20 +35,31 @@ final class VoterReplacement {
   VoterReplacement(VoterContext context, RosterDelivery delivery) {
     this.delivery = delivery;
     this.context = context;
-    NodeCalls.REPLACE_VOTER.serve(context.transport(), (_, change) -> replaceInTurn(change));
+    NodeCalls.REPLACE_VOTER.serve(
+        context.transport(),
+        (asker, change) ->
+            ForwardedCalls.serve(
+                context.transport(),
+                context.timing(),
+                asker,
+                change.ticket(),
+                () -> replaceInTurn(change)));
   }
 
-  void replace(String leaving, String joining) throws InterruptedException {
+  void replace(String leaving, String joining, ForwardedCalls forwarded)
+      throws InterruptedException {
     Retry.within(
         context.timing(),
         () -> {
           long rosterVersion = context.log().readConfirmed(LogState::roster).version();
           ClientCall.requireCurrentWanted(context.log());
-          return NodeCalls.REPLACE_VOTER.ask(
-              context.transport(),
-              context.log().requireLeader(),
-              new Replacement(leaving, joining, rosterVersion),
-              context.timing().patience());
+          return forwarded.forward(
+              ticket ->
+                  NodeCalls.REPLACE_VOTER.ask(
+                      context.transport(),
+                      context.log().requireLeader(),
+                      new Replacement(leaving, joining, rosterVersion, ticket),
+                      context.timing().patience()));
         });
   }
 
@@ -65,6 +77,7 @@ final class VoterReplacement {
 
   private Nothing replaceAsLeader(Replacement change) throws InterruptedException {
     context.log().append(new Entry.Barrier());
+    ClientCall.requireCurrentWanted(context.log());
     Roster roster = context.log().read(LogState::roster);
     if (change.rosterVersion() != null && change.rosterVersion() != roster.version()) {
       // A request that was held up on its way must not undo a later replacement.

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.RunReport;
@@ -20,6 +21,7 @@ import nearjoin.server.node.NodeCalls.CheckIn;
 import nearjoin.server.node.NodeCalls.Reports;
 import nearjoin.server.node.NodeCalls.Start;
 import nearjoin.server.node.NodeCalls.Watch;
+import org.jspecify.annotations.Nullable;
 
 /** A voter's answers to the members, itself included. An outsider may only check in. */
 record VoterRpcHandlers(VoterContext context, Strays strays) {
@@ -30,9 +32,12 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
     KnownLosses.serve(context.log(), offices);
     new PositionRegister(context).serve(offices);
-    NodeCalls.START.serve(offices, (_, start) -> start(start));
+    NodeCalls.START.serve(
+        offices, (asker, start) -> forClient(asker, start.ticket(), () -> start(start)));
     NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
     NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));
+    NodeCalls.CANCEL_FOR_CLIENT.serve(
+        offices, (asker, asked) -> forClient(asker, asked.ticket(), () -> cancel(asked.run())));
     NodeCalls.RUNS.serve(offices, (_, limit) -> newest(limit));
     RunPages.CALL.serve(offices, (_, wanted) -> RunPages.answer(context.log(), wanted));
     NodeCalls.SETTINGS.serve(offices, (_, _) -> context.log().readConfirmed(LogState::settings));
@@ -74,10 +79,18 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
     return answer;
   }
 
+  /** The call is checked against this voter's copy of the log, so that is confirmed first. */
+  private RunReport forClient(
+      String asker, ForwardedCalls.@Nullable Ticket ticket, Retry.Request<RunReport> change)
+      throws InterruptedException {
+    context.log().submit(new Entry.Barrier());
+    return ForwardedCalls.serve(context.transport(), context.timing(), asker, ticket, change);
+  }
+
   private RunReport start(Start start) throws InterruptedException {
     Duration deadline =
         start.deadlineMillis() == null
-            ? Duration.ofSeconds(context.log().readConfirmed(LogState::settings).deadlineSeconds())
+            ? Duration.ofSeconds(context.log().read(LogState::settings).deadlineSeconds())
             : Duration.ofMillis(start.deadlineMillis());
     if (!deadline.isPositive() || deadline.compareTo(Settings.LONGEST_DEADLINE) > 0) {
       throw new NearjoinException(
@@ -87,9 +100,13 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
       throw new NearjoinException(
           ErrorCode.OVER_LIMIT, "A run's key has at most " + MAX_KEY_CHARACTERS + " characters.");
     }
-    long now = context.clock().millis();
-    context.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
-    return context.log().read(state -> state.runs().requestedAs(start.key())).orElseThrow();
+    Function<LogState, Optional<RunReport>> named = state -> state.runs().requestedAs(start.key());
+    // A key gives its run again whatever the attempt's number.
+    if (context.log().read(named).isEmpty()) {
+      long now = context.clock().millis();
+      context.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
+    }
+    return context.log().read(named).orElseThrow();
   }
 
   /** Waits on this voter's own copy, which costs no bytes. A finished run never changes. */

@@ -72,7 +72,7 @@ final class RandomEntries {
       case 4 -> new Entry.NoteRelease(office(), Release.THIS);
       case 5 -> new Entry.RosterDelivered(Set.of(office()), state.roster().version());
       case 6 -> new Entry.ReportPositions(Map.of(office(), position()), Map.of(office(), 0));
-      case 7 -> new Entry.BeginErasure(office(), "id", now);
+      case 7 -> erasureStep();
       case 8 -> new Entry.EndErasure(office(), "id");
       case 9 ->
           new Entry.FlushVerdicts(verdicts.filesVersion(), verdicts.serial(), List.of("f" + now));
@@ -88,6 +88,14 @@ final class RandomEntries {
         yield new Entry.AppendVerdicts(
             verdicts.serial(), run.run(), List.of(bytes()), List.of(), judged);
       }
+    };
+  }
+
+  private Entry erasureStep() {
+    return switch (random.nextInt(3)) {
+      case 0 -> new Entry.ClaimErasure(random.nextInt(20), random.nextInt(2));
+      case 1 -> new Entry.BoundErasure(random.nextInt(20), position());
+      default -> new Entry.BeginErasure(office(), "id", now);
     };
   }
 

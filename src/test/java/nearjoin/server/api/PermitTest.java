@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Credentials;
@@ -88,6 +90,7 @@ class PermitTest {
   @Test
   void aChangeNeedsMoreThanTheNodesCopy() throws Exception {
     Optional<Credential> ada = Optional.of(new Credential("ada", Role.ADMIN, null));
+    Set<String> refreshed = ConcurrentHashMap.newKeySet();
     Credentials missedTheRevocation =
         new Credentials() {
           @Override
@@ -97,7 +100,14 @@ class PermitTest {
 
           @Override
           public Optional<Credential> knownHolderOf(String secret) {
-            return ada;
+            return refreshed.contains(secret) ? Optional.empty() : ada;
+          }
+
+          @Override
+          public void refreshFor(String secret) {
+            if (secret.equals("in reach")) {
+              refreshed.add(secret);
+            }
           }
 
           @Override
@@ -122,6 +132,7 @@ class PermitTest {
       assertThat(status(server, "POST", "/change", "s")).isEqualTo(401);
       assertThat(status(server, "POST", "/verdict", "s")).isEqualTo(401);
       assertThat(status(server, "POST", "/write", "s")).isEqualTo(200);
+      assertThat(status(server, "POST", "/write", "in reach")).isEqualTo(401);
       assertThat(status(server, "POST", "/trust", "s")).isEqualTo(200);
     }
   }

@@ -11,13 +11,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,26 +117,65 @@ class ClusterCredentialsTest {
     assertThat(persistently(() -> at("b").holderOf(secret))).isEmpty();
   }
 
-  @ExpectedToFail(bug = 244)
-  @Test
-  void theVotersGoOnTellingAnOfficeAfterARestart() throws Exception {
-    add(secret);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theVoterGoesOnTellingAnOfficeAfterARestart(boolean allUpgraded, @TempDir Path folder)
+      throws Exception {
+    cluster.close();
+    cluster = new TestCluster(folder, 3, 1);
+    if (allUpgraded) {
+      GivenUpCallTest.startUpgraded(cluster);
+    } else {
+      List.of("a", "b").forEach(cluster::start);
+    }
+    await("b is told", () -> persistently(() -> add(secret)).isEmpty());
     missRevocation();
     cluster.stop("a");
-    cluster.up();
+    cluster.start("a");
     cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
 
-    Thread.sleep(TestCluster.TIMING.patience().multipliedBy(5));
+    await("b is told", () -> at("b").knownHolderOf(secret).isEmpty());
+  }
 
-    assertThat(at("b").knownHolderOf(secret)).isEmpty();
+  @Test
+  void anotherVoterTellsAnOfficeOnceTheFirstIsGone(@TempDir Path folder) throws Exception {
+    cluster.close();
+    cluster = new TestCluster(folder, 4, 3);
+    GivenUpCallTest.startUpgraded(cluster);
+    Credential monitor = new Credential("watch", Role.MONITOR, null);
+    persistently(() -> at("a").add(new HashedCredential(monitor, HashedCredential.hash(secret))));
+    assertThat(persistently(() -> at("d").holderOf(secret))).isPresent();
+    cluster.isolate("d");
+    assertThat(persistently(() -> at("a").revoke("watch"))).contains("d");
+    cluster.stop("a");
+    cluster.network.heal();
+
+    await("d is told", () -> at("d").knownHolderOf(secret).isEmpty());
+    RunLog log = cluster.node("b").runLog().orElseThrow();
+    await("it is logged", () -> !log.read(it -> it.credentials().debts().owed()).containsKey("d"));
+  }
+
+  @Test
+  void anOfficeThatHasHeardNothingForAWhileChecksBeforeAWrite() throws Exception {
+    await("b is told", () -> add(secret).isEmpty());
+    missRevocation();
+    cluster.shiftClock(Duration.ofMinutes(1));
+
+    at("b").refreshFor(secret);
+
+    await("b has checked", () -> at("b").knownHolderOf(secret).isEmpty());
   }
 
   @Test
   void statusTellsAnOfficeWhatNoVoterRemembersOwingIt() throws Exception {
-    add(secret);
-    missRevocation();
-    cluster.stop("a");
-    cluster.up();
+    await("b is told", () -> add(secret).isEmpty());
+    RunLog log = cluster.node("a").runLog().orElseThrow();
+    cluster.network.intercept((_, _, route) -> lostIf(route.phase().equals("credentials")));
+    log.submit(new Entry.RevokeCredential("feed"));
+    Map<String, Long> debts = log.read(state -> state.credentials().debts().owed());
+    if (!debts.isEmpty()) {
+      log.submit(new Entry.CredentialsDelivered(debts));
+    }
     cluster.network.intercept((_, _, _) -> Verdict.DELIVER);
 
     cluster.control("a").status();

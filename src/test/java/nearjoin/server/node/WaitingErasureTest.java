@@ -1,35 +1,118 @@
 package nearjoin.server.node;
 
+import static nearjoin.server.node.GivenUpCallTest.as;
+import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import nearjoin.cluster.erasure.ErasureCalls;
+import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.ClientCall;
-import nearjoin.issues.ExpectedToFail;
+import nearjoin.cluster.log.Retry;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** An erasure is held up, and its office writes to the id again. */
+@SideBySide
 class WaitingErasureTest {
-  @ExpectedToFail(bug = 239)
-  @Test
-  void anErasureThatDidNotReachItsOfficeSparesALaterRecord(@TempDir Path folder) throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
-      cluster.write("b", "id", 1);
-      cluster.isolate("b");
-      erase(cluster);
-      cluster.write("b", "id", 2);
-      cluster.network.heal();
+  private TestCluster cluster;
 
-      erase(cluster);
-
-      assertThat(cluster.node("b").store().position().records()).isOne();
-    }
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new TestCluster(folder, 3, 1);
+    GivenUpCallTest.startUpgraded(cluster);
+    cluster.write("b", "id", 1);
   }
 
-  private static void erase(TestCluster cluster) throws Exception {
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aRepeatOfATryThatDidNotReachItsOfficeSparesALaterRecord() throws Exception {
+    cluster.isolate("b");
+    assertThat(begin("key", () -> false).make().complete()).isFalse();
+    cluster.write("b", "id", 2);
+    cluster.network.heal();
+
+    assertThat(begin("key", () -> false).make().notReached().get("b")).contains("new key");
+
+    assertThat(records()).isOne();
+    assertThat(begin("another", () -> false).make().complete()).isTrue();
+    assertThat(records()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsDeletedIfTheClientLeavesBeforeTheOfficeAnswers(boolean keyed) throws Exception {
+    AtomicBoolean left = new AtomicBoolean();
+    cluster.network.intercept(
+        (_, _, route) -> {
+          left.compareAndSet(false, route.equals(ErasureCalls.LAST_WRITE.route()));
+          return Verdict.DELIVER;
+        });
+    ClientCall call = new ClientCall(keyed ? "key" : null, 1, null, left::get);
+
+    assertThatThrownBy(() -> as(call, this::begin)).isInstanceOf(ClientCall.GivenUp.class);
+
+    assertThat(records()).isOne();
+  }
+
+  @Test
+  void theRestNeedsNoClientAndSparesALaterRecord() throws Exception {
+    AtomicBoolean left = new AtomicBoolean();
+    Retry.Request<ErasureReceipt> rest = begin("key", left::get);
+    left.set(true);
+    new ClientCall("key", 2, null, () -> false)
+        .replaceEarlierAttempts(cluster.node("a").runLog().orElseThrow());
+    cluster.write("b", "id", 2);
+
+    assertThat(rest.make()).matches(it -> it.complete() && it.versions() == 1);
+
+    assertThat(records()).isOne();
+  }
+
+  @Test
+  void aRepeatSparesARecordThatHasTheNumberOfALostOne() throws Exception {
+    cluster.node("b").awaitReported();
+    assertThat(begin("key", () -> false).make().complete()).isTrue();
+    cluster.completeRun("a");
+    cluster.stop("b");
+    cluster.wipe("b");
+    cluster.start("b");
+    await("b has noticed", () -> cluster.control("a").status().nodes().get(1).problem() != null);
+    persistently(() -> cluster.control("a").acceptLoss("b", "Both disks failed."));
     persistently(
-        () ->
-            ScopedValue.where(ClientCall.CURRENT, new ClientCall("one key", 1, () -> false))
-                .call(() -> cluster.control("a").eraser().erase("b", "id", "ada")));
+        () -> {
+          cluster.node("b").requireWritable();
+          return true;
+        });
+    cluster.write("b", "id", 2);
+
+    assertThat(begin("key", () -> false).make().complete()).isFalse();
+
+    assertThat(records()).isOne();
+  }
+
+  private long records() {
+    return cluster.node("b").store().position().records();
+  }
+
+  private Retry.Request<ErasureReceipt> begin(String key, BooleanSupplier left) throws Exception {
+    return as(new ClientCall(key, 1, null, left), this::begin);
+  }
+
+  private Retry.Request<ErasureReceipt> begin() throws InterruptedException {
+    return cluster.control("a").eraser().begin("b", "id", "ada");
   }
 }
