@@ -13,7 +13,7 @@ A voter's replacement runs at the leader, and carries the roster's version for t
 Tried and failed: a fence that is set only by a retry's entry misses a retry that finds nothing to do. One counter for all subjects would make concurrent changes refuse each other.
 
 Cost: one more entry for each retry, and three new kinds of entry. Until the cluster version is 2, only the look at the connection holds. A client that half-closes its connection is taken to have left.
-Not covered: a call without a key whose close has not arrived yet; and an invitation that waits in a paused signer's socket, which replaces a later token.
+Not covered: a call without a key whose close has not arrived yet. Calls between nodes were [243](243.md).
 
 Test: `LateChangeTest`, which fails without the fix, and `GivenUpCallTest`. Both scripts exit 0.
 

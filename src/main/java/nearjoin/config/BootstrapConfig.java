@@ -73,6 +73,10 @@ public record BootstrapConfig(
     return new BootstrapConfig(threshold, tokeniser, fields, values, other, members);
   }
 
+  public BootstrapConfig among(List<Member> others) {
+    return new BootstrapConfig(threshold, tokeniser, fields, values, protocol, others);
+  }
+
   public static BootstrapConfig read(Path file) {
     return ConfigFile.read(file, BootstrapConfig.class);
   }

@@ -65,11 +65,16 @@ public final class ConfigFile {
   }
 
   public static void write(Path file, Record value) {
+    PrivateFiles.write(file, text(file, value));
+  }
+
+  /** What {@link #write} would put there. */
+  public static String text(Path file, Record value) {
     try {
       String fields = JSON.writer().withAttribute(FOLDER, folderOf(file)).writeValueAsString(value);
       ObjectNode object = JSON.createObjectNode().put("version", VERSION);
       object.setAll((ObjectNode) JSON.readTree(fields));
-      PrivateFiles.write(file, object.toPrettyString() + "\n");
+      return object.toPrettyString() + "\n";
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("Cannot write a " + value.getClass() + " as JSON.", e);
     }

@@ -1,6 +1,7 @@
 package nearjoin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
+import nearjoin.cluster.log.ClientCall;
+import nearjoin.cluster.log.Member;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
@@ -35,6 +38,7 @@ import nearjoin.net.transport.Address;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.server.api.Api;
 import nearjoin.server.enrolment.CertificateRenewer;
+import nearjoin.server.enrolment.Enrolment;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import org.apache.commons.io.FileUtils;
@@ -52,6 +56,7 @@ class EnrolmentTest {
   private static List<BootstrapConfig.Member> places;
 
   private static Authority authority;
+  private static NodeConfig northConfig;
   private static Node voter;
 
   @BeforeAll
@@ -72,7 +77,7 @@ class EnrolmentTest {
                 new BootstrapConfig.Member(
                     "north", places.getFirst().address(), api(0), true, true)))
         .write(north.resolve("founding.json"));
-    start(
+    northConfig =
         new NodeConfig(
             "north",
             north.resolve("data"),
@@ -87,7 +92,8 @@ class EnrolmentTest {
             north.resolve("credentials.json"),
             null,
             null,
-            any.timeouts()));
+            any.timeouts());
+    start(northConfig);
     voter = (Node) RUNNING.getLast();
   }
 
@@ -277,6 +283,7 @@ class EnrolmentTest {
     Folders.replace(authority.folder(), backup);
     assertRefused(token, "has been used");
     Files.writeString(invitation, unused);
+    Files.delete(folder.resolve("north/mirror/invitations/sion.json"));
     assertRefused(token, "sion has joined");
 
     admin("authority", "revoke", authority.folder(), "sion").succeeded();
@@ -290,6 +297,74 @@ class EnrolmentTest {
         .isFalse();
     assertThat(admin("authority", "revoke", authority.folder(), "sino").exitCode())
         .isEqualTo(ExitCode.NOT_FOUND);
+  }
+
+  @Test
+  void aDataDiskThatWentBackRevivesNoTokenForAMember() throws Exception {
+    admin("office", "join", "bern", "--address=localhost:2", "--api=" + api(6)).succeeded();
+    Path invitation = folder.resolve("north/data/invitations/bern.json");
+    Path token = save(admin("office", "invite", "bern").succeeded().out());
+    String unused = Files.readString(invitation);
+    enrol(token, "bern").succeeded();
+
+    Files.writeString(invitation, unused);
+
+    assertRefused(token, "has been used");
+    admin("office", "retire", "bern").succeeded();
+  }
+
+  @Test
+  void aRepeatedEnrolmentUndoesNoLaterMove() throws Exception {
+    Object[] moveBack = {"office", "join", "biel", "--address=localhost:3", "--api=" + api(6)};
+    admin(moveBack).succeeded();
+    Path token = invite("biel", 6);
+    new OfficeFolder(folder.resolve("biel")).keysFor(EnrolmentToken.parse(Files.readString(token)));
+    FileUtils.copyDirectory(folder.resolve("biel").toFile(), folder.resolve("biel-again").toFile());
+    enrol(token, "biel").succeeded();
+    admin(moveBack).succeeded();
+
+    assertThat(enrol(token, "biel-again").err()).contains("other addresses");
+
+    assertThat(voter.control().members()).extracting(Member::address).contains("localhost:3");
+    admin("office", "retire", "biel").succeeded();
+  }
+
+  @Test
+  void aNewOfficeIsToldThePresentVoters() throws Exception {
+    Path file = folder.resolve("north/founding.json");
+    BootstrapConfig present = BootstrapConfig.read(file);
+    Address gone = new Address("localhost", 4);
+    present
+        .among(List.of(new BootstrapConfig.Member("gone", gone, api(6), true, true)))
+        .write(file);
+    try {
+      enrol(invite("zug", 6), "zug").succeeded();
+    } finally {
+      present.write(file);
+    }
+
+    assertThat(BootstrapConfig.read(folder.resolve("zug/founding.json")).voters())
+        .isEqualTo(present.voters());
+    admin("office", "retire", "zug").succeeded();
+  }
+
+  @Test
+  void anInvitationWhoseClientLeftOnItsWayToTheSignerReplacesNoToken() throws Exception {
+    Path token = invite("vaud", 6);
+    Enrolment enrolment = new Enrolment(voter, northConfig, voter.trail()::add);
+    Member vaud = new Member("vaud", "localhost:5", api(6).toString(), false, false);
+    Credential root = new Credential("root", Role.ADMIN, null);
+    Thread sender = Thread.currentThread();
+    ClientCall call = new ClientCall(null, 1, null, () -> !Thread.currentThread().equals(sender));
+
+    assertThatThrownBy(
+            () ->
+                ScopedValue.where(ClientCall.CURRENT, call)
+                    .call(() -> enrolment.invite("vaud", vaud, Duration.ofDays(1), root)))
+        .hasMessageContaining("closed its connection");
+
+    assertThat(enrolment.inviter("vaud", EnrolmentToken.parse(Files.readString(token)).secret()))
+        .isEqualTo("root");
   }
 
   @Test

@@ -29,7 +29,7 @@ public final class CredentialDebts {
   }
 
   void settle(Map<String, Long> delivered) {
-    delivered.forEach(owed::remove);
+    delivered.forEach((office, number) -> owed.remove(office, number));
   }
 
   void drop(String office) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param address where the other nodes will reach it
  * @param api where clients will
  * @param https null if its API is plain HTTP on loopback
- * @param founding the text of the voter's own file, and likewise {@code credentials}, which has
- *     only hashes
+ * @param founding the text of a founding file with the present voters
+ * @param credentials that of the voter's own file, which has only hashes
  */
 public record EnrolmentAnswer(
     String address,

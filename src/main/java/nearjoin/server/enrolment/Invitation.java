@@ -2,20 +2,16 @@ package nearjoin.server.enrolment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Set;
 import nearjoin.cluster.log.Member;
-import nearjoin.config.NodeConfig;
-import nearjoin.config.OfficeName;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An admin's leave for one office to get certificates. It is kept among the node's data, and not in
- * the authority's folder, where a restored copy would make a used token new.
+ * An admin's leave for one office to get certificates.
  *
  * @param joining what makes the office a member; null if it is one already
  * @param used null until the token has been used
@@ -47,11 +43,12 @@ record Invitation(
    * Kept so that an office whose answer was lost gets the same certificates again.
    *
    * @param https null for an API without HTTPS
+   * @param joined whether the office has been given its addresses, which a repeat must not do again
    */
-  record Use(EnrolmentRequest request, String node, @Nullable String https) {}
-
-  static Path fileOf(NodeConfig config, String office) {
-    return config.data().resolve("invitations").resolve(OfficeName.check(office) + ".json");
+  record Use(EnrolmentRequest request, String node, @Nullable String https, boolean joined) {
+    Use afterJoining() {
+      return new Use(request, node, https, true);
+    }
   }
 
   boolean isFor(String secret) {

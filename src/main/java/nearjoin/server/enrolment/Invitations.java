@@ -12,13 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.cluster.coordinator.Owners;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.Turns;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.BootstrapConfig;
 import nearjoin.config.ConfigFile;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
@@ -31,6 +35,7 @@ import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.Certificates;
 import nearjoin.net.pki.KeyRequest;
 import nearjoin.net.pki.Revocations;
+import nearjoin.net.transport.Address;
 import nearjoin.server.node.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,7 @@ final class Invitations {
   private final Node node;
   private final NodeConfig config;
   private final TokenCheck check;
+  private final InvitationFiles files;
 
   /** One for each office, so that none waits behind another that needs a quorum. */
   private final Map<String, Turns> turns = new ConcurrentHashMap<>();
@@ -50,6 +56,7 @@ final class Invitations {
     this.authority = authority;
     this.node = node;
     this.config = config;
+    files = new InvitationFiles(config);
     check =
         new TokenCheck(
             authority,
@@ -77,7 +84,7 @@ final class Invitations {
             () -> {
               // Within the turn, so that a request that was given up replaces no later token.
               ClientCall.current().ifPresent(ClientCall::requireClient);
-              return save(asked.office(), invitation);
+              return files.save(asked.office(), invitation);
             });
     String key =
         config.https() == null
@@ -110,7 +117,7 @@ final class Invitations {
               check.requireOpen(office, invitation);
               if (use == null) {
                 use = certify(office, invitation.joining(), request);
-                save(office, invitation.usedAs(use));
+                files.save(office, invitation.usedAs(use));
               } else if (!use.request().equals(request)) {
                 throw refusal(
                     "The token has been used, with other keys. If that was not this office, have its certificates revoked.");
@@ -118,8 +125,11 @@ final class Invitations {
               // After the use is saved, so that a member and an unused token mean a disk that went
               // back.
               Member joining = invitation.joining();
-              if (joining != null && (invitation.used() == null || !check.hasJoined(joining))) {
-                node.control().putMember(joining);
+              if (joining != null && !use.joined()) {
+                if (invitation.used() == null || !check.hasJoined(joining)) {
+                  node.control().putMember(joining);
+                }
+                files.save(office, invitation.usedAs(use.afterJoining()));
               }
               return answer(Objects.requireNonNullElseGet(joining, () -> member(office)), use);
             });
@@ -155,7 +165,8 @@ final class Invitations {
     return new Invitation.Use(
         request,
         Certificates.pem(authority.certifyNode(office, generation, nodeKey, CERTIFICATE_LIFE)),
-        https);
+        https,
+        false);
   }
 
   private EnrolmentAnswer answer(Member member, Invitation.Use use) {
@@ -166,7 +177,7 @@ final class Invitations {
         use.https(),
         text(authority.nodesRoot()),
         text(authority.httpsRoot()),
-        text(config.founding()),
+        founding(),
         text(config.credentials()));
   }
 
@@ -181,16 +192,30 @@ final class Invitations {
     return member;
   }
 
-  private Optional<Invitation> find(String office, String secret) {
-    return Optional.of(Invitation.fileOf(config, office))
-        .filter(Files::exists)
-        .map(file -> ConfigFile.read(file, Invitation.class))
-        .filter(it -> it.isFor(secret));
+  /** The first day's file may name no node that is still there. */
+  private String founding() {
+    BootstrapConfig first = BootstrapConfig.read(config.founding());
+    Roster roster = node.peering().roster().get();
+    Set<String> fit = Set.copyOf(Owners.among(roster.members().keySet(), roster));
+    List<BootstrapConfig.Member> members =
+        roster.members().values().stream()
+            .map(
+                it ->
+                    new BootstrapConfig.Member(
+                        it.office(),
+                        Address.parse(it.address()),
+                        URI.create(it.api()),
+                        it.voter(),
+                        fit.contains(it.office())))
+            .toList();
+    BootstrapConfig now = first.among(members);
+    return roster.version() == 0 || Set.copyOf(now.voters()).equals(Set.copyOf(first.voters()))
+        ? text(config.founding())
+        : ConfigFile.text(config.founding(), now);
   }
 
-  private Invitation save(String office, Invitation invitation) {
-    ConfigFile.write(Invitation.fileOf(config, office), invitation);
-    return invitation;
+  private Optional<Invitation> find(String office, String secret) {
+    return files.read(office).filter(it -> it.isFor(secret));
   }
 
   private Turns turnsOf(String office) {

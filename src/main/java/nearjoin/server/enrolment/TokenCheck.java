@@ -81,12 +81,14 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
     Invitation.Basis then = invitation.basis();
     Member member = roster().members().get(office);
     Optional<Long> retired = node.control().retiredAtMillis(office);
-    if ((then.member() != null && member == null)
+    Invitation.Use use = invitation.used();
+    Member place = use != null && use.joined() ? invitation.joining() : then.member();
+    if ((place != null && member == null)
         || retired.filter(at -> !at.equals(then.retiredAtMillis())).isPresent()) {
       return Optional.of(office + " was retired");
     } else if (member != null
-        && !isAt(member, then.member())
-        && !(invitation.used() != null && isAt(member, invitation.joining()))) {
+        && !isAt(member, place)
+        && !(use != null && isAt(member, invitation.joining()))) {
       return Optional.of(office + " has joined, or was given other addresses,");
     } else if (roster().revoked().stream()
         .anyMatch(entry -> !then.revoked().contains(entry) && concerns(entry, office))) {
