@@ -109,7 +109,11 @@ paths:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
                 after: {type: integer, description: "Only records with a higher sequence number."}
       responses:
-        "200": {description: "`records`, the live ones whose digest differs, and `absent`, the ids that have none."}
+        "200":
+          description: What differs.
+          content:
+            application/json:
+              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:
@@ -118,7 +122,11 @@ paths:
       parameters:
         - $ref: "#/components/parameters/office"
       responses:
-        "200": {description: "`sources`, each with `name`, `id_prefix`, `read_at_millis`, `max_age_seconds`, `failing`, `stage` (`tried`, `writing`, or `read` once it has had a good pass), `replaces`, and `owned`, which is null unless its last good pass was under release 0.4.0."}
+        "200":
+          description: The sources.
+          content:
+            application/json:
+              schema: {type: object, properties: {sources: {type: array, items: {$ref: "#/components/schemas/Source"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources/{source}:
     put:
@@ -217,7 +225,11 @@ paths:
         - $ref: "#/components/parameters/office"
         - {name: digest, in: path, required: true, schema: {type: string}}
       responses:
-        "200": {description: What was noted.}
+        "200":
+          description: What was noted.
+          content:
+            application/json:
+              schema: {type: object, properties: {digest: {type: string}, modified_millis: {type: integer}, sequence: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/backup:
     get:
@@ -421,7 +433,16 @@ paths:
               schema:
                 type: object
                 properties:
+                  run: {type: integer}
+                  seed: {type: integer}
+                  records: {type: integer}
                   agrees: {type: boolean}
+                  disagreement_count: {type: integer}
+                  sampled_with_partners: {type: integer}
+                  pairs_compared: {type: integer}
+                  pairs_rescored: {type: integer}
+                  data_bytes: {type: integer}
+                  seconds: {type: number}
                   disagreements: {type: array, items: {type: string}}
                   sampled: {type: integer}
                   wrong_records_bound: {type: number}
@@ -447,23 +468,29 @@ paths:
                 tokeniser: {type: string}
                 fields: {type: array, items: {type: string}}
                 values: {type: string, enum: [canonical, as-written]}
-                rules: {type: array, items: {type: object}}
+                rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
                 sample: {type: integer, minimum: 1, maximum: 10000, default: 2000}
                 seed: {type: integer, description: "Default: a random one."}
                 records: {type: integer, description: Estimate for a registry of this size.}
                 offices: {type: integer, description: "With records. Default: the members."}
       responses:
         "200":
-          description: The report. Each estimate is an object of low, expected and high.
+          description: The report.
           content:
             application/json:
               schema:
                 type: object
                 properties:
-                  pairs: {type: object}
-                  first_run: {type: object, description: Its bytes and seconds.}
-                  night: {type: object, description: Its bytes and seconds.}
-                  rules: {type: array, items: {type: object}, description: Each rule's estimates and examples.}
+                  seed: {type: integer}
+                  loaded: {$ref: "#/components/schemas/RegistrySize"}
+                  planned: {$ref: "#/components/schemas/RegistrySize"}
+                  data_bytes: {type: integer}
+                  pairs: {$ref: "#/components/schemas/Estimate"}
+                  first_run: {$ref: "#/components/schemas/EstimatedCost"}
+                  night: {$ref: "#/components/schemas/EstimatedCost"}
+                  bottleneck: {type: string}
+                  rules: {type: array, items: {$ref: "#/components/schemas/RuleEstimate"}}
+                  seconds: {type: number, description: Of the trial itself.}
                   absent: {type: object, description: "The offices that are left out, and why."}
                   bytes_moved: {type: integer, description: By the trial itself.}
         "202":
@@ -673,7 +700,11 @@ paths:
         content:
           application/octet-stream: {}
       responses:
-        "200": {description: The file matches its name and is on this voter's disk.}
+        "200":
+          description: The file matches its name and is on this voter's disk.
+          content:
+            application/json:
+              schema: {type: object, properties: {saved: {type: string, description: Its name.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/restore:
     post:
@@ -688,7 +719,11 @@ paths:
         content:
           application/octet-stream: {}
       responses:
-        "200": {description: A majority of the voters has the state and its files.}
+        "200":
+          description: A majority of the voters has the state and its files.
+          content:
+            application/json:
+              schema: {type: object, properties: {restored: {type: boolean, description: False under check.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/replace:
     post:
@@ -898,7 +933,7 @@ paths:
           description: Each field is null if there is none.
           content:
             application/json:
-              schema: {type: object, properties: {latest_run: {type: [integer, "null"]}, interim: {type: [object, "null"], properties: {id: {type: string}, run: {type: integer}, pairs: {type: integer}, made_at: {type: string, format: date-time}, lacking_offices: {type: array, items: {type: string}}, lacking_cells: {type: object, description: "Each cell's owner.", additionalProperties: {type: string}}}}}}
+              schema: {type: object, properties: {latest_run: {type: [integer, "null"]}, interim: {$ref: "#/components/schemas/Interim"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/summary:
     get:
@@ -910,10 +945,10 @@ paths:
         - $ref: "#/components/parameters/digest"
       responses:
         "200":
-          description: The run, with clusters, checksum, pairs_by_percent, pairs_by_office, pairs_by_rule, kinds and kept_runs.
+          description: The run, with its counts.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Run"}
+              schema: {$ref: "#/components/schemas/Summary"}
         default: {$ref: "#/components/responses/Error"}
   /v1/clusters:
     get:
@@ -942,7 +977,7 @@ paths:
           description: A page of clusters.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Page"}
+              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/Cluster"}}}}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/clusters/{cluster}:
     get:
@@ -967,7 +1002,14 @@ paths:
           description: The cluster.
           content:
             application/json:
-              schema: {type: object, properties: {summary: {type: object}, members: {$ref: "#/components/schemas/Page"}, suggested: {type: object}, fits: {type: boolean}}}
+              schema:
+                type: object
+                properties:
+                  summary: {$ref: "#/components/schemas/Cluster"}
+                  members: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}}}]}
+                  suggested: {$ref: "#/components/schemas/PairName"}
+                  fits: {type: boolean}
+                  interim: {$ref: "#/components/schemas/Interim"}
         default: {$ref: "#/components/responses/Error"}
   /v1/partners:
     get:
@@ -987,7 +1029,7 @@ paths:
           description: A page of partners, with their scores. For a record that the run did not hold, the status is 404.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Page"}
+              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/Partner"}}}}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/lookup:
     get:
@@ -1005,7 +1047,7 @@ paths:
           description: A page of records.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Page"}
+              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}}}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/comparison:
     get:
@@ -1025,7 +1067,7 @@ paths:
           description: Both sides, with the differing words marked, or a notice in place of one.
           content:
             application/json:
-              schema: {type: object, properties: {run: {type: integer}, overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}, why_not: {type: [string, "null"]}, rule: {type: string}, rules: {type: array}, gone: {type: array}, sides: {type: array}, verdict: {$ref: "#/components/schemas/Verdict"}, pending: {type: boolean}, revision: {type: integer}}}
+              schema: {$ref: "#/components/schemas/Comparison"}
         default: {$ref: "#/components/responses/Error"}
   /v1/verdicts:
     get:
@@ -1043,10 +1085,10 @@ paths:
         - $ref: "#/components/parameters/pairRule"
       responses:
         "200":
-          description: Its state, and every change in history, whose kind is given, withdrawn, assigned, imported, carried, lapsed or notes_erased.
+          description: Its state, and every change.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/VerdictState"}
+              schema: {allOf: [{$ref: "#/components/schemas/VerdictState"}, {properties: {history: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}}}]}
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Give a verdict on a cluster or a pair
@@ -1199,7 +1241,7 @@ paths:
           description: A page of findings, by office and id.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Page"}
+              schema: {allOf: [{$ref: "#/components/schemas/Page"}, {properties: {items: {type: array, items: {$ref: "#/components/schemas/Finding"}}}}]}
         default: {$ref: "#/components/responses/Error"}
   /v1/progress:
     get:
@@ -1380,6 +1422,8 @@ components:
           schema:
             type: object
             properties:
+              saved_lines: {type: integer, description: "A bulk request's, with the other fields of Saved."}
+              line: {type: integer, description: The line of a bulk request that was refused.}
               error:
                 type: object
                 properties:
@@ -1415,7 +1459,7 @@ components:
       required: [run, state]
       properties:
         run: {type: integer}
-        state: {enum: [queued, running, complete, failed]}
+        state: {enum: [queued, running, complete, failed, incomplete], description: Only an interim result's summary is incomplete.}
         base: {type: integer, description: The complete run that this one builds on.}
         requested_at: {type: string, format: date-time}
         deadline_at: {type: string, format: date-time}
@@ -1425,6 +1469,7 @@ components:
         tokeniser: {type: string}
         values: {enum: [canonical, as-written]}
         fields: {type: array, items: {type: string}}
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         progress: {$ref: "#/components/schemas/Progress"}
         failure: {type: string}
         cutoff: {type: object, additionalProperties: {type: integer}}
@@ -1511,18 +1556,19 @@ components:
         rules:
           type: array
           maxItems: 16
-          items:
-            type: object
-            description: What a rule leaves out comes from the cluster's settings.
-            required: [name]
-            properties:
-              name: {type: string}
-              where: {type: object, description: "A covered record has one of the values in each of these fields.", additionalProperties: {type: array, items: {type: string}}}
-              except: {type: object, description: "And none of the values in any of these.", additionalProperties: {type: array, items: {type: string}}}
-              fields: {type: array, items: {type: string}}
-              tokeniser: {type: string}
-              threshold: {type: string}
-              values: {type: string}
+          items: {$ref: "#/components/schemas/Rule"}
+    Rule:
+      type: object
+      description: What a rule leaves out comes from the cluster's settings.
+      required: [name]
+      properties:
+        name: {type: string}
+        where: {type: object, description: "A covered record has one of the values in each of these fields.", additionalProperties: {type: array, items: {type: string}}}
+        except: {type: object, description: "And none of the values in any of these.", additionalProperties: {type: array, items: {type: string}}}
+        fields: {type: array, items: {type: string}}
+        tokeniser: {type: string}
+        threshold: {type: string}
+        values: {type: string}
     Settings:
       type: object
       properties:
@@ -1565,7 +1611,7 @@ components:
         run: {type: integer}
         total: {type: integer}
         offset: {type: integer}
-        items: {type: array, items: {type: object}}
+        interim: {$ref: "#/components/schemas/Interim"}
         next_from: {type: integer, description: "In a list of clusters, the next page's from."}
         previous_from: {type: integer}
         digest: {type: string, description: "In a list of clusters, the result's."}
@@ -1586,3 +1632,175 @@ components:
         by: {type: string}
         at: {type: string, format: date-time}
         run: {type: integer}
+        assignee: {type: [string, "null"]}
+    VerdictChange:
+      type: object
+      properties:
+        revision: {type: integer}
+        kind: {enum: [given, withdrawn, assigned, imported, carried, lapsed, notes_erased]}
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        by: {type: string}
+        at: {type: string, format: date-time}
+        run: {type: integer}
+        rule: {type: string}
+        holds: {type: boolean}
+    Interim:
+      type: [object, "null"]
+      description: An answer has it only if it is from an interim result.
+      properties:
+        id: {type: string}
+        run: {type: integer}
+        pairs: {type: integer}
+        made_at: {type: string, format: date-time}
+        lacking_offices: {type: array, items: {type: string}}
+        lacking_cells: {type: object, description: "Each cell's owner.", additionalProperties: {type: string}}
+    Summary:
+      allOf:
+        - {$ref: "#/components/schemas/Run"}
+        - properties:
+            clusters: {type: integer}
+            checksum: {type: string}
+            pairs_by_percent: {$ref: "#/components/schemas/Counts"}
+            pairs_by_office: {$ref: "#/components/schemas/Counts"}
+            pairs_by_rule: {$ref: "#/components/schemas/Counts"}
+            kinds: {type: array, items: {type: string}}
+            kept_runs: {type: array, items: {type: integer}}
+            interim: {$ref: "#/components/schemas/Interim"}
+    Counts: {type: object, additionalProperties: {type: integer}}
+    PairedRecord:
+      type: object
+      properties:
+        office: {type: string}
+        id: {type: string}
+        kind: {type: string}
+        rule: {type: string}
+        fresh: {type: boolean, description: New since the night before.}
+        cluster: {type: integer}
+        partners: {type: integer}
+    PairName:
+      type: object
+      properties: {office_a: {type: string}, id_a: {type: string}, office_b: {type: string}, id_b: {type: string}, rule: {type: string}}
+    Score:
+      type: object
+      properties: {overlap: {type: [integer, "null"]}, union: {type: [integer, "null"]}, jaccard: {type: [number, "null"]}}
+    Cluster:
+      allOf:
+        - {$ref: "#/components/schemas/VerdictState"}
+        - properties:
+            cluster: {type: integer}
+            rule: {type: string}
+            records: {type: integer}
+            pairs: {type: integer}
+            fresh: {type: boolean, description: New since the night before.}
+            lowest_percent: {type: integer}
+            highest_percent: {type: integer}
+            offices: {$ref: "#/components/schemas/Counts"}
+            first: {$ref: "#/components/schemas/PairedRecord"}
+            members: {type: array, items: {$ref: "#/components/schemas/PairedRecord"}}
+    Partner:
+      allOf:
+        - {$ref: "#/components/schemas/Score"}
+        - properties:
+            record: {$ref: "#/components/schemas/PairedRecord"}
+            verdict: {$ref: "#/components/schemas/Verdict"}
+            pending: {type: boolean}
+    Finding:
+      type: object
+      properties:
+        state: {enum: [confirmed, reopened, fixed]}
+        office: {type: string}
+        id: {type: string}
+        other_office: {type: string}
+        other_id: {type: string}
+        records: {type: integer}
+        rule: {type: string}
+        verdict: {$ref: "#/components/schemas/Verdict"}
+    Comparison:
+      allOf:
+        - {$ref: "#/components/schemas/Score"}
+        - {$ref: "#/components/schemas/VerdictState"}
+        - properties:
+            run: {type: integer}
+            rule: {type: string}
+            why_not: {type: [string, "null"]}
+            notice: {type: [string, "null"]}
+            interim: {$ref: "#/components/schemas/Interim"}
+            sides: {type: array, items: {$ref: "#/components/schemas/Side"}}
+            rules:
+              type: array
+              items:
+                allOf:
+                  - {$ref: "#/components/schemas/Score"}
+                  - properties:
+                      rule: {type: string}
+                      threshold: {type: string}
+                      why_not: {type: [string, "null"]}
+                      only_a: {type: array, items: {type: string}}
+                      only_b: {type: array, items: {type: string}}
+            gone:
+              type: array
+              items:
+                type: object
+                properties: {rule: {type: string}, base: {type: integer}, why: {type: string}, notice: {type: string}}
+    Side:
+      type: object
+      properties:
+        office: {type: string}
+        id: {type: string}
+        held: {type: boolean}
+        sequence: {type: integer}
+        notice: {type: [string, "null"]}
+        fields:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              counted: {type: boolean}
+              parts: {type: array, items: {type: object, properties: {text: {type: string}, differs: {type: boolean}, moved: {type: boolean}}}}
+    Source:
+      type: object
+      properties:
+        name: {type: string}
+        id_prefix: {type: string}
+        read_at_millis: {type: integer}
+        max_age_seconds: {type: [integer, "null"]}
+        failing: {type: boolean}
+        stage: {enum: [tried, writing, read], description: It is read once it has had a good pass.}
+        replaces: {type: array, items: {type: string}}
+        owned: {type: [array, "null"], items: {type: integer}, description: Null unless its last good pass was under release 0.4.0.}
+    RegistrySize:
+      type: [object, "null"]
+      properties: {records: {type: integer}, offices: {type: integer}}
+    Estimate:
+      type: object
+      properties: {low: {type: integer}, expected: {type: integer}, high: {type: integer}}
+    EstimatedCost:
+      type: object
+      properties: {bytes: {$ref: "#/components/schemas/Estimate"}, seconds: {$ref: "#/components/schemas/Estimate"}}
+    RuleEstimate:
+      type: object
+      properties:
+        rule: {type: string}
+        threshold: {type: string}
+        tokeniser: {type: string}
+        fields: {type: array, items: {type: string}}
+        records: {type: integer}
+        offices: {type: integer}
+        sampled: {type: integer}
+        sampled_with_partners: {type: integer}
+        most_partners: {type: integer}
+        unseen_cluster: {type: integer}
+        pairs: {$ref: "#/components/schemas/Estimate"}
+        bytes: {$ref: "#/components/schemas/Estimate"}
+        bytes_by_part: {$ref: "#/components/schemas/Counts"}
+        examples:
+          type: array
+          items:
+            allOf:
+              - {$ref: "#/components/schemas/PairName"}
+              - {$ref: "#/components/schemas/Score"}
+              - properties:
+                  partners_of_a: {type: integer}
+                  fields_a: {type: object, additionalProperties: {type: string}}
+                  fields_b: {type: object, additionalProperties: {type: string}}
