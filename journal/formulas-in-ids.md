@@ -13,7 +13,7 @@ but an option is no protection. Scripts, on the other hand, rely on exact ids fr
 | **Guard true formulas, when no format is named and the output is a file** | Chosen |
 
 A pipe is read by a program, and gets exact ids. A file is what people open. There only an id that could compute or call something gets an apostrophe: it starts with `=`,
-or with `+`, `-` or `@` and goes on with more than a name or number. An id that already has apostrophes before such a start gets one more, so no two ids become one.
+or with `+`, `-` or `@` and goes on with more than a name or number, or with a cell or a difference such as `12-34`. An id that already has apostrophes before such a start gets one more, so no two ids become one.
 The same goes for a sign after a separator inside an id, since [a spreadsheet may split there](bugs/117.md).
 Standard error says so when it happens. `--format csv` is exact wherever it goes, and so is `/v1/pairs`.
 

@@ -48,7 +48,7 @@ final class KeptResults {
     Instant own = nightly.latestStart(Instant.ofEpochMilli(run.requestedAtMillis())).toInstant();
     // A start that was already past when the schedule was set began no night.
     boolean neverScheduled =
-        own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
+        !scheduled && own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
     // A voter with a slow clock dates a request before the night that it follows.
     return own.equals(nights)
         || (!scheduled && own.isBefore(nights))

@@ -143,7 +143,9 @@ public final class RunStateMachine {
   }
 
   boolean isRerun(RunReport run, @Nullable Schedule nightly, Instant covered) {
-    return nightly != null && results.isRerun(run, isScheduled(run.run()), nightly, covered, table);
+    // A run that is complete before a waiting night takes that night's place.
+    boolean forSchedule = !scheduled.headSet(run.run() + 1).isEmpty();
+    return nightly != null && results.isRerun(run, forSchedule, nightly, covered, table);
   }
 
   /** The run against which the next one to complete counts its pairs as new or gone. */

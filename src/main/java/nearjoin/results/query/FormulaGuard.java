@@ -23,9 +23,16 @@ final class FormulaGuard {
   /** After a sign other than {@code =}, a name or a number alone can call nothing. */
   private static final String NAME = "[\\p{L}\\p{N}_.-]*+";
 
+  private static final String NUMBER = "[0-9.]++";
+  private static final String CELL = "[A-Za-z]{1,3}[0-9]{1,7}";
+
+  /** Such as {@code 12-34} or {@code A1}, which after a sign would be shown as another number. */
+  private static final String SUM =
+      "(?!%1$s$)-*+(%1$s|%2$s)(-++(%1$s|%2$s))*+".formatted(NUMBER, CELL);
+
   /** Real ids such as {@code -Xk2_9} are left alone. */
   private static final Pattern AT_START =
-      Pattern.compile("%s*+(%s|%s(?!%s$))".formatted(PADDING, EQUALS, OTHER_SIGN, NAME));
+      Pattern.compile("%s*+(%s|%s((?!%s$)|%s$))".formatted(PADDING, EQUALS, OTHER_SIGN, NAME, SUM));
 
   /**
    * A whole stretch of separators and padding that has a separator and ends at a sign. Prose such

@@ -44,6 +44,21 @@ class RetentionTest {
   }
 
   @Test
+  void aNightThatWaitsWhileTheStartIsMovedStaysANight() {
+    found(AT_TWO);
+    runAtHour(2);
+    runAtHour(26);
+    long start = Duration.ofHours(50).toMillis();
+    apply(new Entry.RequestNight(start, new Entry.RequestRun("night", start, Long.MAX_VALUE)));
+    Settings later = new Settings(Settings.DEFAULT.match(), new Schedule("23:00", "UTC"), 2, 60);
+    apply(new Entry.ChangeSettings(null, later, Duration.ofHours(57).toMillis()));
+
+    // The oldest open run is the one that completes.
+    assertThat(runAtHour(58).base()).isEqualTo(2);
+    assertThat(kept()).containsExactly(2L, 3L);
+  }
+
+  @Test
   void aRunThatASlowClockDatesBeforeTheLastNightIsARerun() {
     found(AT_TWO);
     runAtHour(2);

@@ -28,9 +28,15 @@ class FormulaGuardTest {
   @Test
   void ordinaryTextStaysAsItIs() {
     List<String> texts =
-        List.of("-Xk2_9", "YQ==", "urn:deed:7", "Smith - Jones; owes -5", "a@b.ch");
+        List.of("-Xk2_9", "-12", "12-34", "YQ==", "urn:deed:7", "Smith - Jones; owes -5", "a@b.ch");
     assertThat(texts.stream().map(FormulaGuard::sparingly)).isEqualTo(texts);
     assertThat(PairFormat.SPREADSHEET.cell("ok; =4+4;")).isEqualTo("\"ok; '=4+4;\"");
+  }
+
+  @Test
+  void sumsAndCellsAfterASignAreGuarded() {
+    assertThat(List.of("+12-34", "-12-34", "-A1", "+b2-1.5", "--7"))
+        .allSatisfy(id -> assertThat(FormulaGuard.sparingly(id)).isEqualTo("'" + id));
   }
 
   @Test

@@ -25,8 +25,7 @@ class DocumentedAnswersTest {
           "lookup?id=d1&",
           "comparison?" + PAIR + "&",
           "verdicts?" + PAIR + "&",
-          "findings?",
-          "progress?");
+          "findings?");
 
   private JsonNode document;
 
@@ -38,6 +37,7 @@ class DocumentedAnswersTest {
       cluster.runUnder("[{'name': 'all', 'except': {'kind': ['parcel']}}]");
       check(cluster, "PUT verdicts?run=2&" + PAIR, "{'finding': 'duplicate'}");
       check(cluster, "GET runs/latest", "");
+      check(cluster, "GET progress", "");
       for (String read : READS) {
         check(cluster, "GET " + read + "run=2", "");
       }

@@ -34,6 +34,9 @@ class ChangingUsersTest extends PageScenario {
 
     // The cluster of three deeds loses one, and b's still matches another.
     cluster.call(colleague, "POST verdicts?run=1&kind=deed", "{'finding':'duplicate'}");
+    browser.activate("#finding-1");
+    browser.awaitText("#findings", "15 findings");
+    assertThat(browser.texts("#findings .row[aria-current=true] .id")).containsExactly("f");
     cluster.delete("c", "d3");
     for (String id : letters("efghijklm")) {
       cluster.delete("b", id);

@@ -3,7 +3,7 @@
 import { count } from "./format.js";
 import { linkTo } from "./place.js";
 
-/** @import { Page } from "./types.js" */
+/** @import { Page, Query } from "./types.js" */
 /** @typedef {Node | string | false | null | undefined} Child */
 
 /**
@@ -182,13 +182,23 @@ export function rowLink(id, href, chosen, ...children) {
  * @param {Page<unknown>} page
  * @param {number} size how many items a page holds
  * @param {string} parameter where the address keeps the start of this list's page
+ * @param {Query} leaving what else changes in the address with the page
  */
-export function pager({ offset, total, items, previous_from, next_from }, size, parameter) {
+export function pager(
+  { offset, total, items, previous_from, next_from },
+  size,
+  parameter,
+  leaving = {},
+) {
   const end = offset + items.length;
   /** @type {(label: string, to: number, possible: boolean) => HTMLElement} */
   const step = (label, to, possible) =>
     possible
-      ? el("a", { id: `${parameter}-${label}`, href: linkTo({ [parameter]: to }) }, label)
+      ? el(
+          "a",
+          { id: `${parameter}-${label}`, href: linkTo({ ...leaving, [parameter]: to }) },
+          label,
+        )
       : span("muted", label);
   return (
     (offset > 0 || end < total) &&

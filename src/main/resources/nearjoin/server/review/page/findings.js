@@ -110,12 +110,12 @@ function reopenedNotice(office) {
 
 /** @param {Page<Finding>} page */
 function panes(page) {
-  const chosen = Math.max(0, Number(place().finding ?? 0) - page.offset);
-  const open = page.items[chosen] ?? page.items[0];
+  const chosen = place().finding;
+  const open = chosen ? page.items.find((it) => nameOf(it) === chosen) : page.items[0];
   const rows = page.items.map((it, at) =>
     rowLink(
       `finding-${at}`,
-      linkTo({ finding: page.offset + at }),
+      linkTo({ finding: nameOf(it) }),
       it === open,
       div("title", span("id", it.id), span("muted", it.office), ruleBadge(it.rule)),
       div("muted", `duplicates ${it.other_office} ${it.other_id}`),
@@ -134,10 +134,19 @@ function panes(page) {
       heading,
       page.notice && notice(page.notice),
       ...rows,
-      pager(page, PAGE_SIZE, "findings_from"),
+      pager(page, PAGE_SIZE, "findings_from", { finding: undefined }),
     ),
-    open && details(open, page),
+    open ? details(open, page) : chosen && notice("That finding is no longer on this page."),
   ];
+}
+
+/**
+ * A place in the list would not do, since verdicts change the list within one run.
+ *
+ * @param {Finding} finding
+ */
+function nameOf({ office, id, rule }) {
+  return [office, rule ?? "", id].join("/");
 }
 
 /**
