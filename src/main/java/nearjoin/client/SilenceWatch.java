@@ -59,6 +59,9 @@ final class SilenceWatch {
 
   /** Marks the request, so that the node can be asked about it. */
   HttpRequest.Builder watch(HttpRequest.Builder request, String method, byte[] body) {
+    if (body.length > SMALL_BODY_BYTES) {
+      expectSlowProbes();
+    }
     return request.header("Nearjoin-Call", id).method(method, publisherOf(body));
   }
 
@@ -67,6 +70,11 @@ final class SilenceWatch {
     if (bodyBytes <= SMALL_BODY_BYTES) {
       freeze = Math.min(freeze, SHORTEST_FREEZE.toNanos());
     }
+  }
+
+  /** A probe that queues behind the upload must not make a moving one look frozen. */
+  private synchronized void expectSlowProbes() {
+    freeze = silence;
   }
 
   synchronized void answerBegan() {

@@ -3,6 +3,7 @@ package nearjoin.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,13 @@ class SilenceWatchTest {
       watch.expectStandIn(bytes);
       assertThat(waited(watch)).isEqualTo(bytes == 100 ? 6 : 60);
     }
+  }
+
+  @Test
+  void aShortPatienceDoesNotHurryAProbeThatIsBehindAnUpload() {
+    SilenceWatch watch = frozen(BRIEF);
+    var _ = watch.watch(HttpRequest.newBuilder(), "POST", new byte[1 << 20]);
+    assertThat(waited(watch)).isEqualTo(60);
   }
 
   private SilenceWatch watch(Patience patience, boolean download, LongFunction<OptionalLong> node) {

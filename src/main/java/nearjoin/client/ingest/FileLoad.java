@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Size;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class FileLoad {
   /** A forced load overwrites any version, but its guard still notices an office that goes back. */
   private static final long BEYOND_ANY_SEQUENCE = 1L << 48;
-
-  private static final int IDS_NAMED = 10;
 
   private static final String SENT_BEFORE =
       """
@@ -82,7 +79,7 @@ final class FileLoad {
     check.tables().note().ifPresent(notes::add);
   }
 
-  /** For the changes of which neither the office's guard nor its list of deletions can tell. */
+  /** For the changes that the office's guard cannot judge, for lack of a history. */
   private void refuseWhatMayUndo(Size now) throws IOException, InterruptedException {
     // A node of release 0.4.0 gives no mark, and has no guard and no lists.
     boolean oldNode = now.mark() == null;
@@ -94,11 +91,9 @@ final class FileLoad {
     if (since.isEmpty() || since.getAsLong() == now.sequence()) {
       return;
     }
-    LaterDeletions deletions = new LaterDeletions(office);
-    if (!oldNode) {
-      deletions.since(since.getAsLong());
-    }
-    if (sent.isPresent() && deletions.areKnown()) {
+    LaterDeletions deletions =
+        oldNode ? LaterDeletions.UNKNOWN : LaterDeletions.since(since.getAsLong(), office);
+    if (sent.isPresent() && deletions.complete()) {
       return;
     }
     long after = sent.isPresent() ? BEYOND_ANY_SEQUENCE : since.getAsLong();
@@ -130,26 +125,15 @@ final class FileLoad {
             ? BEYOND_ANY_SEQUENCE
             : Math.min(seen.sequence(), earlier.orElse(BEYOND_ANY_SEQUENCE));
     Guard guard = Guard.after(new Size(after, seen.records(), seen.mark()));
-    LaterDeletions deletions = new LaterDeletions(office);
-    // A node of release 0.4.0 gives no mark, and has neither the guard nor the list.
-    if (earlier.isPresent() && seen.mark() != null && file.input().records() != null) {
-      deletions.since(earlier.getAsLong());
-    }
     try (Uploader uploader = new Uploader(office.under(guard), onAcknowledged)) {
       try {
-        file.read(deletions.before(uploader));
+        file.read(uploader);
         uploader.finish();
       } finally {
         acknowledged = uploader.acknowledged();
       }
     }
-    Sent sent =
-        new Sent(
-            guard.left() + deletions.heldBack().size(),
-            Stream.concat(guard.leftIds().stream(), deletions.heldBack().stream())
-                .limit(IDS_NAMED)
-                .toList(),
-            guard.mark());
+    Sent sent = new Sent(guard.left(), guard.leftIds(), guard.mark());
     remember(start, sent);
     return sent;
   }

@@ -28,6 +28,8 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
     } else if (off == 0 && (!wishes.isEmpty() || url.leavesThisMachine())) {
       requireTls(login);
     }
+    // Version 3.4 of MariaDB's driver would have timestamps written in this machine's zone.
+    login.setProperty("forceConnectionTimeZoneToSession", "false");
     login.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1000));
     login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS * 1000));
     return new Session(driver.get().connect(url.text(), login));

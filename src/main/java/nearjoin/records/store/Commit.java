@@ -32,6 +32,8 @@ final class Commit {
     Optional<Version> old = unsaved.containsKey(id) ? unsaved.get(id) : saved.liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {
       return new Receipt(position.sequence(), false);
+    } else if (old.isEmpty() && wasDeletedAfter(id, guard.after())) {
+      return new Receipt(position.sequence(), false, true);
     }
     if (old.isPresent()) {
       long version = old.get().sequence();
@@ -67,6 +69,12 @@ final class Commit {
     if (!encoder.isBlockEmpty()) {
       encoder.endBlock(position);
     }
+  }
+
+  /** For a record that has no version. */
+  private boolean wasDeletedAfter(String id, long sequence) {
+    return sequence < position.sequence()
+        && (unsaved.containsKey(id) || saved.wasEndedAfter(id, sequence));
   }
 
   private void append(Change change, Optional<Version> old, long source) {

@@ -24,7 +24,7 @@ record Erasure(String id, long upTo) implements UnaryOperator<Version> {
 
   /** How many versions it would blank. */
   long countIn(LogReader reader) {
-    return LongStream.of(reader.index().deadCandidatesFor(id))
+    return LongStream.of(reader.index().deadCandidatesFor(id, 0))
         .filter(sequence -> sequence <= upTo)
         .filter(sequence -> reader.version(sequence).filter(it -> it.id().equals(id)).isPresent())
         .count();

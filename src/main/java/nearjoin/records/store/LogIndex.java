@@ -112,8 +112,8 @@ final class LogIndex {
     return LongStream.of(liveIds.candidates(put.idHash())).anyMatch(it -> it == put.sequence());
   }
 
-  synchronized long[] deadCandidatesFor(String id) {
-    return diedAfter(0, id).toArray();
+  synchronized long[] deadCandidatesFor(String id, long diedAfter) {
+    return diedAfter(diedAfter, id).toArray();
   }
 
   synchronized long sourceOf(long version) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,12 @@ final class LogReader implements AutoCloseable {
   /** The record's version that was live after the write of this number. */
   Optional<Version> versionAt(String id, long sequence) {
     return find(id, index().candidatesFor(id, sequence));
+  }
+
+  /** Whether a later write has ended a version of the record. An erased one has only its hash. */
+  boolean wasEndedAfter(String id, long sequence) {
+    return LongStream.of(index().deadCandidatesFor(id, sequence))
+        .anyMatch(dead -> version(dead).map(version -> version.id().equals(id)).orElse(true));
   }
 
   private Optional<Version> find(String id, long[] candidates) {

@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
  *     newest
  * @param arrival stands in for a missing token, as far as it can
  * @param abandoned whether the caller is known to have given up. It must not block
- * @param after the write leaves alone every version with a higher sequence number
+ * @param after the write leaves alone every version and deletion with a higher sequence number
  * @param source the tag of the source for which it writes, or {@link #NO_SOURCE}
  * @param isOtherSource the write leaves alone the versions with these tags
  * @param ownedUntagged whether a version, by its id and number, is a source's though it has no tag

@@ -81,6 +81,20 @@ class LoadGuardsTest {
     assertThat(office.records()).containsEntry("7", CORRECTED).containsEntry("2999", CORRECTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "erased"})
+  void aDeletionMadeDuringALoadOutlastsIt(String fate) throws Exception {
+    correct("0", "1");
+    Path file = write(2, id -> "owner" + id + ",x");
+    var checked = FileCheck.of(new OfficeFiles(file, null).pin(DEFAULT), new LongAdder());
+    OfficeClient.Size seen = north.size();
+    change("1", fate);
+
+    FileLoad load = new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED);
+    assertThat(load.send(seen, _ -> {}).leftIds()).containsExactly("1");
+    assertThat(office.records()).containsOnlyKeys("0");
+  }
+
   @Test
   void finishingALoadThatBrokeOffKeepsWhatWasCorrectedMeanwhile() throws Exception {
     write(5_000, id -> "owner," + LoneOffice.filler(id));

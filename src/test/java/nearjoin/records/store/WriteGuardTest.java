@@ -100,6 +100,22 @@ class WriteGuardTest {
     }
   }
 
+  @Test
+  void aDeletionIsANewerWriteAlsoWithinOneCommit() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("before", "x"), put("since", "x"), put("now", "x")));
+      long seen = store.write(List.of(Change.delete("before"))).getFirst().sequence();
+      store.write(List.of(Change.delete("since")));
+      var guard =
+          new WriteGuard(OptionalLong.empty(), () -> false, seen, WriteGuard.NO_SOURCE, Set.of());
+      List<Change> changes =
+          List.of(put("before", "y"), put("since", "y"), Change.delete("now"), put("now", "y"));
+      assertThat(store.write(changes, guard))
+          .extracting(Receipt::left)
+          .containsExactly(false, true, false, true);
+    }
+  }
+
   private static WriteGuard under(long token) {
     return new WriteGuard(
         OptionalLong.of(token), () -> false, Long.MAX_VALUE, WriteGuard.NO_SOURCE, Set.of());

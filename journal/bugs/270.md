@@ -1,0 +1,15 @@
+# 270. With MariaDB's driver 3.4, `sync` saves other times than the database holds
+
+**Found by** the last tester of the clients.
+
+**How it showed.** A `TIMESTAMP` at midnight became the day before.
+
+**Cause.** That driver sets the session's zone to the JVM's.
+
+**Fix.** It is told not to, by `forceConnectionTimeZoneToSession`.
+
+**Tried or considered.** `SET time_zone = DEFAULT` would also overrule a zone that the URL asks for.
+
+**Test.** `MariaDbDialectTest` checks only the property, since the tests have another driver. `clients5_mariadb_driver_moves_timestamps` exits 0 with driver 3.4.1.
+
+Status: fixed

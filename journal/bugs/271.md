@@ -1,0 +1,15 @@
+# 271. Under a short `--patience`, `load` never ends on a steady thin link
+
+**Found by** the last tester of the clients.
+
+**How it showed.** At 256 kbit/s and `--patience 5s`, a healthy node was called silent.
+
+**Cause.** The probe had 3 s, and queued behind the upload.
+
+**Fix.** During an upload of over 64 KiB, a node counts as frozen only after the whole silence.
+
+**Cost.** A node that freezes during such an upload is waited for for a minute, whatever the patience.
+
+**Test.** `SilenceWatchTest.aShortPatienceDoesNotHurry...`. `clients5_short_patience_ends_a_moving_upload` exits 0.
+
+Status: fixed
