@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class IdFetcher implements AutoCloseable {
   private static final int IDS_PER_REQUEST = 1 << 16;
 
-  private final SignatureContext node;
   private final Accounts accounts;
   private final Baseline base;
   private final PeerCalls calls;
@@ -29,7 +28,6 @@ final class IdFetcher implements AutoCloseable {
 
   IdFetcher(
       SignatureContext node, Mailbox mailbox, Accounts accounts, Baseline base, Runnable onChange) {
-    this.node = node;
     this.accounts = accounts;
     this.base = base;
     this.onChange = onChange;
@@ -107,7 +105,7 @@ final class IdFetcher implements AutoCloseable {
             List<NamedVersions.Tokens> tokens =
                 new MemberFetch(account.office, cutHash, members)
                     .all(
-                        request -> node.call(account.office, SignatureRoutes.MEMBERS, request),
+                        request -> calls.exchange(account.office, SignatureRoutes.MEMBERS, request),
                         arrival::add);
             answers.add(named -> tokens.forEach(named::add));
           }
@@ -136,7 +134,7 @@ final class IdFetcher implements AutoCloseable {
       long[] some = Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_PER_REQUEST));
       IdAnswers answers =
           IdAnswers.decode(
-              node.call(office, SignatureRoutes.IDS, new IdRequest(cutHash, some).encode()));
+              calls.exchange(office, SignatureRoutes.IDS, new IdRequest(cutHash, some).encode()));
       answers.requireSomeOf(some.length);
       arrival.add(HeapBudget.bytesFor(answers));
       into.add(named -> named.addIds(Arrays.copyOf(some, answers.count()), answers));

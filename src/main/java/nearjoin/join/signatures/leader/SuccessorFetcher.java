@@ -20,7 +20,6 @@ import nearjoin.results.query.ResultRecords;
 final class SuccessorFetcher implements AutoCloseable {
   private static final int IDS_PER_REQUEST = 4096;
 
-  private final SignatureContext node;
   private final Accounts accounts;
   private final Baseline base;
   private final PeerCalls calls;
@@ -28,7 +27,6 @@ final class SuccessorFetcher implements AutoCloseable {
 
   SuccessorFetcher(
       SignatureContext node, Mailbox mailbox, Accounts accounts, Baseline base, Runnable onChange) {
-    this.node = node;
     this.accounts = accounts;
     this.base = base;
     this.onChange = onChange;
@@ -80,7 +78,8 @@ final class SuccessorFetcher implements AutoCloseable {
               cutoff.isIntact() ? cutoff.position() : null,
               Arrays.stream(some).mapToObj(records::id).toList());
       List<Long> names =
-          request.decodeAnswer(node.call(office, SignatureRoutes.SUCCESSORS, request.encode()));
+          request.decodeAnswer(
+              calls.exchange(office, SignatureRoutes.SUCCESSORS, request.encode()));
       for (int i = 0; i < some.length; i++) {
         long old = records.sequence(some[i]);
         // With nothing to compare with, only the very same write is known to be unchanged.

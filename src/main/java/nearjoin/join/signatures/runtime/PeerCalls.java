@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Route;
 
 /**
  * Calls to many peers, one at a time to each, none of which holds up another. Outcomes arrive
@@ -89,6 +90,16 @@ public final class PeerCalls implements AutoCloseable {
   public void noteNews(String peer) {
     silent.remove(peer);
     lastNewsNanos = System.nanoTime();
+  }
+
+  /**
+   * One message of a call of several, on that call's thread. A peer that keeps answering is not
+   * taken for silent, however long the whole call takes.
+   */
+  public byte[] exchange(String peer, Route route, byte[] request) throws InterruptedException {
+    byte[] answer = node.call(peer, route, request);
+    mailbox.post(() -> noteNews(peer));
+    return answer;
   }
 
   /** Forgets the peer's failures, and abandons any call to it. */

@@ -8,6 +8,9 @@ import java.util.concurrent.CountDownLatch;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
 import nearjoin.results.ResultHeap;
 import org.junit.jupiter.api.Test;
 
@@ -19,20 +22,7 @@ class PeerCallsTest {
   void namesEverySilentPeerOnceItNamesOneThatIsAway() throws InterruptedException {
     Mailbox mailbox = new Mailbox();
     CountDownLatch never = new CountDownLatch(1);
-    try (PeerCalls calls =
-        new PeerCalls(
-            new SignatureContext(
-                null,
-                null,
-                null,
-                null,
-                Path.of(""),
-                TIMING,
-                0,
-                1,
-                new LiveRules(),
-                ResultHeap.OF_THIS_NODE),
-            mailbox)) {
+    try (PeerCalls calls = callsOver(null, mailbox)) {
       for (int peer = 0; peer < 20; peer++) {
         calls.start(
             "silent " + peer,
@@ -54,5 +44,53 @@ class PeerCallsTest {
 
       assertThat(calls.awaited(_ -> true)).hasSize(21);
     }
+  }
+
+  @Test
+  void aPeerIsNotSilentWhileItAnswersTheMessagesOfALongCall() throws InterruptedException {
+    MemoryNetwork network = new MemoryNetwork(1);
+    Route route = new Route(105, "ids");
+    network.join("peer").serve(route, (_, request) -> request);
+    Mailbox mailbox = new Mailbox();
+    CountDownLatch mayAsk = new CountDownLatch(1);
+    CountDownLatch answered = new CountDownLatch(1);
+    try (PeerCalls calls = callsOver(network.join("self"), mailbox)) {
+      calls.start(
+          "peer",
+          () -> {
+            mayAsk.await();
+            calls.exchange("peer", route, new byte[1]);
+            answered.countDown();
+            new CountDownLatch(1).await();
+            return 0;
+          },
+          _ -> {});
+      while (!calls.isQuiet()) {
+        mailbox.drain(Duration.ofMillis(10));
+      }
+      assertThat(calls.awaited(_ -> true)).containsOnlyKeys("peer");
+
+      mayAsk.countDown();
+      answered.await();
+      mailbox.drain(Duration.ZERO);
+
+      assertThat(calls.awaited(_ -> true)).isEmpty();
+    }
+  }
+
+  private static PeerCalls callsOver(Transport transport, Mailbox mailbox) {
+    return new PeerCalls(
+        new SignatureContext(
+            transport,
+            null,
+            null,
+            null,
+            Path.of(""),
+            TIMING,
+            0,
+            1,
+            new LiveRules(),
+            ResultHeap.OF_THIS_NODE),
+        mailbox);
   }
 }
