@@ -78,8 +78,12 @@ final class RestoreCommand extends Subcommand {
     Restore own = new Restore(Disk.REAL, config.stamp(), folders);
     Restore restore =
         adopt ? own.adopting(() -> ClusterCopies.delete(config.data(), config.mirror())) : own;
-    Position position =
-        file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
+    Position position;
+    try (FolderOwner _ = FolderOwner.of(config.data());
+        FolderOwner _ = FolderOwner.of(config.mirror())) {
+      position =
+          file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
+    }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));
     terminal.flush();

@@ -1,5 +1,6 @@
 package nearjoin.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -7,6 +8,8 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import nearjoin.common.concurrent.Parallel;
@@ -38,14 +41,23 @@ final class TrailCommand extends ClusterCall {
 
   @Override
   void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
-    List<String> nodes = client.voters().get(Target.of("members")).findValuesAsText("office");
+    JsonNode members = client.voters().get(Target.of("members"));
+    List<String> nodes = members.path("members").findValuesAsText("office");
+    List<String> retired =
+        members
+            .path("retired_at")
+            .propertyStream()
+            .filter(it -> Instant.parse(it.getValue().asText()).isAfter(Instant.now().minus(since)))
+            .map(Map.Entry::getKey)
+            .toList();
     if (office != null && !nodes.contains(office)) {
       terminal.progress("The cluster has no office '" + office + "' now.");
     }
     Replies<Long> replies;
     try (TrailOutput output = new TrailOutput(json.wanted)) {
       replies = Parallel.askEach(nodes, node -> copyEntries(client, node, output));
-      output.print(terminal, replies.failures().keySet());
+      output.print(
+          terminal, Stream.concat(replies.failures().keySet().stream(), retired.stream()).toList());
     } catch (IOException e) {
       throw new NearjoinException(
           ErrorCode.DISK_FAILED, "The trail cannot be sorted in the temporary folder: " + e, e);
@@ -57,6 +69,11 @@ final class TrailCommand extends ClusterCall {
           first.code(),
           "This lacks the trails of %s. %s"
               .formatted(String.join(", ", replies.failures().keySet()), first.getMessage()));
+    } else if (!retired.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.UNREACHABLE,
+          "This lacks the trails of %s, retired within --since. Read the folder 'trail' there."
+              .formatted(String.join(", ", retired)));
     }
   }
 

@@ -270,6 +270,7 @@ class EnrolmentTest {
     admin("office", "retire", "chur").succeeded();
     assertRefused(beforeRetirement, "chur was retired");
     assertThat(admin("office", "list").succeeded().out()).doesNotContain("chur");
+    assertThat(admin("trail", "--json", "--patience=0s").out()).containsPattern("not_asked.*chur");
   }
 
   @Test

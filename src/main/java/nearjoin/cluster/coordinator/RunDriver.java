@@ -180,9 +180,7 @@ final class RunDriver implements Runnable {
             result.digest(),
             traffic,
             outcome.notes(),
-            context.log().read(LogState::losses).stream()
-                .filter(loss -> run.cutoffs().containsKey(loss.office()))
-                .toList());
+            context.log().read(state -> state.lossesIn(run)));
     context
         .log()
         .append(

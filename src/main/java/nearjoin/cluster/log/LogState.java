@@ -177,6 +177,11 @@ public final class LogState {
     return List.copyOf(losses);
   }
 
+  /** Those of the run's offices. */
+  public List<AcceptedLoss> lossesIn(RunReport run) {
+    return losses.stream().filter(loss -> run.cutoffs().containsKey(loss.office())).toList();
+  }
+
   /** The last run that may have the record, if its erasure has begun and not ended. */
   public Optional<Long> openErasure(String office, String id) {
     return Optional.ofNullable(openErasures.get(office + "/" + id));

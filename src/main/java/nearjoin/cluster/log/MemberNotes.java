@@ -2,6 +2,7 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -34,8 +35,8 @@ public final class MemberNotes {
     return Optional.ofNullable(newcomer);
   }
 
-  public Optional<Long> retiredAtMillis(String office) {
-    return Optional.ofNullable(retiredAtMillis.get(office));
+  public Map<String, Long> retiredAtMillis() {
+    return new TreeMap<>(retiredAtMillis);
   }
 
   /** The one with which the office last checked in. */

@@ -27,6 +27,13 @@ public final class ResultRepairer implements AutoCloseable {
         .or(() -> secured == null ? Optional.of("It is checking its results.") : Optional.empty());
   }
 
+  /** Whether it has fetched all that the log names now, as a voter must before another leaves. */
+  public boolean isCurrent() {
+    Holdings held = secured;
+    return held != null
+        && held.files().containsAll(context.log().read(state -> state.runs().files()));
+  }
+
   @Override
   public void close() {
     task.close();

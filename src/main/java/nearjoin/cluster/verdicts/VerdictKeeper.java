@@ -55,10 +55,15 @@ public final class VerdictKeeper implements AutoCloseable {
 
   /** Why this voter may lack verdicts, if it may. */
   public Optional<String> obstacle() {
-    return securedVersion >= 0 && securedVersion == head().filesVersion()
+    return isCurrent()
         ? indexer.obstacle()
         : Optional.ofNullable(filing.lastError())
             .or(() -> Optional.of("It is checking its verdicts.").filter(_ -> securedVersion < 0));
+  }
+
+  /** Whether it has fetched the files that the log names now. */
+  public boolean isCurrent() {
+    return securedVersion == head().filesVersion();
   }
 
   @Override

@@ -27,6 +27,7 @@ final class CallTrail {
   private final Consumer<TrailEntry> trail;
   private final String source;
   private final String call;
+  private final boolean onlyHere;
   private boolean announced;
 
   /** A download is written after its request has ended, when the exchange is no longer readable. */
@@ -34,10 +35,16 @@ final class CallTrail {
     this.trail = trail;
     source = exchange.source();
     call = exchange.method() + " " + exchange.target();
+    onlyHere = exchange.target().startsWith("/v1/offices/");
   }
 
   void noteRead(String by, Map<String, List<String>> idsByOffice) {
-    trail.accept(TrailEntry.of(by, source, call).reading(idsByOffice));
+    TrailEntry entry = TrailEntry.of(by, source, call).reading(idsByOffice);
+    if (onlyHere) {
+      trail.accept(entry);
+    } else {
+      noteOrTurnAway(entry);
+    }
   }
 
   /** Notes the call if it is refused: by its answer, by an exception, or while its body is sent. */
@@ -71,12 +78,7 @@ final class CallTrail {
   Response notingChange(String by, @Nullable JsonNode facts, Step step)
       throws IOException, InterruptedException {
     TrailEntry announcement = TrailEntry.of(by, source, call).announcing(facts);
-    try {
-      trail.accept(announcement);
-    } catch (NearjoinException e) {
-      // With this code a client tries another voter, so a full disk keeps nobody from a revocation.
-      throw new NearjoinException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()), e);
-    }
+    noteOrTurnAway(announcement);
     announced = true;
     int status = HttpStatus.INTERNAL_SERVER_ERROR_500;
     try {
@@ -88,6 +90,15 @@ final class CallTrail {
       throw e;
     } finally {
       noteOutcome(announcement.answered(status, facts));
+    }
+  }
+
+  private void noteOrTurnAway(TrailEntry entry) {
+    try {
+      trail.accept(entry);
+    } catch (NearjoinException e) {
+      // With this code a client tries another voter, so a full disk keeps nobody from a revocation.
+      throw new NearjoinException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -3,9 +3,11 @@ package nearjoin.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import nearjoin.cluster.log.Member;
 import nearjoin.common.json.Json;
 import nearjoin.config.OfficeName;
@@ -49,7 +51,13 @@ final class MemberEndpoints {
   }
 
   private Response members() throws InterruptedException {
-    return Response.json(Map.of("members", control.members()));
+    List<Member> members = control.members();
+    Map<String, Instant> retired = new TreeMap<>();
+    control
+        .retiredAtMillis()
+        .forEach((office, at) -> retired.put(office, Instant.ofEpochMilli(at)));
+    members.forEach(member -> retired.remove(member.office()));
+    return Response.json(Map.of("members", members, "retired_at", retired));
   }
 
   private Response join(Request request) throws IOException, InterruptedException {

@@ -85,7 +85,7 @@ final class Reviews {
   }
 
   Optional<InterimLabel> newestInterim() throws InterruptedException {
-    return ifFound(() -> InterimLabel.of(openInterim(NEWEST).facts()));
+    return ifFound(() -> InterimLabel.of(openInterim(NEWEST)));
   }
 
   private static <T> Optional<T> ifFound(Parallel.Single<T> opening) throws InterruptedException {
@@ -124,7 +124,7 @@ final class Reviews {
     }
     synchronized (recentInterims) {
       recentInterims.values().removeIf(it -> !node.isStillOffered(it));
-      recentInterims.putLast(InterimLabel.of(newest.facts()).id(), newest);
+      recentInterims.putLast(InterimLabel.of(newest).id(), newest);
       if (recentInterims.size() > INTERIM_STATES_KEPT) {
         recentInterims.pollFirstEntry();
       }

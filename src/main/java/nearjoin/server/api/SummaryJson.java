@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import nearjoin.records.tokens.Kinds;
 import nearjoin.results.query.ResultSummary;
+import nearjoin.server.review.InterimLabel;
 import nearjoin.server.review.Review;
 
 /** A run's report, with the figures of its result. */
@@ -18,8 +19,11 @@ final class SummaryJson {
   static ObjectNode of(Review review, List<Long> keptRuns) {
     ResultSummary summary = review.result().summary();
     ObjectNode json = RunJson.of(review.pinned().report());
-    if (review.interim() != null) {
-      json.put("state", "incomplete").put("pairs", summary.pairs());
+    InterimLabel interim = review.interim();
+    if (interim != null) {
+      json.put("state", "incomplete")
+          .put("pairs", summary.pairs())
+          .putPOJO("losses", interim.losses().stream().map(RunJson::of).toList());
     }
     if (review.result().hasRules()) {
       json.putPOJO("pairs_by_rule", summary.pairsByRule());

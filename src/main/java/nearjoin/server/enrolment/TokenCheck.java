@@ -36,7 +36,7 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
                         .findFirst());
     return new Invitation.Basis(
         roster().members().get(office),
-        node.control().retiredAtMillis(office).orElse(null),
+        node.control().retiredAtMillis().get(office),
         roster().revoked(),
         inviter.orElse(null),
         holders().stream()
@@ -80,7 +80,7 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
   private Optional<String> whatEnded(String office, Invitation invitation) {
     Invitation.Basis then = invitation.basis();
     Member member = roster().members().get(office);
-    Optional<Long> retired = node.control().retiredAtMillis(office);
+    Optional<Long> retired = Optional.ofNullable(node.control().retiredAtMillis().get(office));
     Invitation.Use use = invitation.used();
     Member place = use != null && use.joined() ? invitation.joining() : then.member();
     if ((place != null && member == null)

@@ -2,6 +2,7 @@ package nearjoin.server.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -81,8 +82,8 @@ public interface Control {
   /** Voters only: what is refused, confirmed with a quorum. */
   Revocations revocations() throws InterruptedException;
 
-  /** When the office was last retired, as far as this node's own run log shows. */
-  Optional<Long> retiredAtMillis(String office);
+  /** When each office was last retired, as far as this node's own run log shows. */
+  Map<String, Long> retiredAtMillis();
 
   /**
    * The operator's way out when the asked voter can neither find a leader nor hear from every other

@@ -4,6 +4,7 @@ import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -151,10 +152,11 @@ record NodeControl(
   }
 
   @Override
-  public Optional<Long> retiredAtMillis(String office) {
+  public Map<String, Long> retiredAtMillis() {
     return voterRole
         .current()
-        .flatMap(voter -> voter.log().read(state -> state.members().retiredAtMillis(office)));
+        .map(voter -> voter.log().read(state -> state.members().retiredAtMillis()))
+        .orElse(Map.of());
   }
 
   @Override

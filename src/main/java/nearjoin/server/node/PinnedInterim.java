@@ -1,6 +1,8 @@
 package nearjoin.server.node;
 
+import java.util.List;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.LogState;
@@ -16,7 +18,11 @@ import nearjoin.results.query.Result;
  * @param nightBefore the run against which its pairs are new, or 0
  */
 public record PinnedInterim(
-    InterimResult facts, RunReport report, Result result, long nightBefore) {
+    InterimResult facts,
+    RunReport report,
+    Result result,
+    long nightBefore,
+    List<AcceptedLoss> losses) {
 
   /**
    * False once anything may have withdrawn it: a publication, an erasure, a retirement or a loss. A

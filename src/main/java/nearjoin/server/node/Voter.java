@@ -104,7 +104,7 @@ final class Voter implements AutoCloseable {
   Overview overview() {
     Progress progress = coordinator.progress().orElse(null);
     boolean leads = log().leads();
-    boolean caughtUp = obstacle().isEmpty();
+    boolean caughtUp = obstacle().isEmpty() && repairer.isCurrent() && verdictKeeper.isCurrent();
     Long lostRun = results.lostLatestRun().orElse(null);
     return log()
         .read(
@@ -154,8 +154,15 @@ final class Voter implements AutoCloseable {
                 () ->
                     notFound(
                         "The interim result was lost with its leader. The next run makes another."));
-    return new PinnedInterim(
-        interim.facts(), interim.report(), result, log().read(state -> state.nightBefore(interim)));
+    return log()
+        .read(
+            state ->
+                new PinnedInterim(
+                    interim.facts(),
+                    interim.report(),
+                    result,
+                    state.nightBefore(interim),
+                    state.lossesIn(interim.report())));
   }
 
   @Override

@@ -39,7 +39,7 @@ public record Review(
     PinnedResult pairs =
         new PinnedResult(interim.report().against(interim.nightBefore()), interim.result(), false);
     return new Review(
-        pairs, InterimLabel.of(interim.facts()), new Verdicts(interim, control), control, user);
+        pairs, InterimLabel.of(interim), new Verdicts(interim, control), control, user);
   }
 
   /** Another complete run, as the same user may see it. */

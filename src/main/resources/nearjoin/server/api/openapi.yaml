@@ -1588,6 +1588,7 @@ components:
       type: object
       properties:
         told: {type: boolean, description: "After a retirement, whether the office itself could be told."}
+        retired_at: {type: object, description: "Former members, in a voter's answer.", additionalProperties: {type: string, format: date-time}}
         members:
           type: array
           items:

@@ -281,6 +281,20 @@ class ResultStoreTest {
     }
   }
 
+  @Test
+  void aVoterIsNotCurrentWhileTheLogNamesAResultThatItHasNotFetched() throws Exception {
+    LoneVoter leader = voter(LoneVoter.founded(Deltas.offices()), "leader");
+    LoneVoter joiner = leader.peer(folder.resolve("joiner"));
+    ResultRepairer repairer = new ResultRepairer(joiner.context, joiner.results);
+    try (repairer) {
+      TestCluster.await("it has caught up", repairer::isCurrent);
+    }
+
+    leader.publish(Deltas.adding(new Deltas(1).lonePairs(1), List.of()));
+
+    assertThat(repairer.isCurrent()).isFalse();
+  }
+
   private static void flip(Path file, int offset) throws IOException {
     byte flipped = (byte) ~Files.readAllBytes(file)[offset];
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {

@@ -43,13 +43,13 @@ class CallTrailTest {
           trailAtEachChange.add(List.copyOf(trail));
           return Response.json(request.json(Map.class));
         });
-    router.get(
-        "/record",
-        Access.ADMIN,
+    Router.Handler read =
         request -> {
           request.noteRead(Map.of("north", List.of("7")));
           return Response.json("its text");
-        });
+        };
+    router.get("/v1/offices/north/record", Access.ADMIN, read);
+    router.get("/v1/comparison", Access.ADMIN, read);
     Response.Body refused =
         _ -> {
           throw new NearjoinException(ErrorCode.NOT_ALLOWED, "Not yours.");
@@ -79,7 +79,10 @@ class CallTrailTest {
   @Test
   void whatCannotBeNotedIsNeitherShownNorChanged() throws Exception {
     room = 0;
-    assertThat(send("GET", "/record", "").statusCode()).isEqualTo(507);
+    assertThat(send("GET", "/v1/offices/north/record", "").statusCode()).isEqualTo(507);
+    assertThat(send("GET", "/v1/comparison", "").statusCode())
+        .as("another voter may")
+        .isEqualTo(503);
     assertThat(send("PUT", "/change", "{}").statusCode()).isEqualTo(503);
     assertThat(trailAtEachChange).isEmpty();
 

@@ -98,6 +98,10 @@ class GonePairsTest {
     cluster.nodes.completeRun("a");
 
     assertThat(reasons()).containsExactlyInAnyOrder("p0 records_lost", "007 deleted");
+
+    cluster.awaitInterimWithout("d", 3);
+    assertThat(cluster.get("summary?interim=true").at("/losses/0/reason").asText())
+        .isEqualTo("fire");
   }
 
   private List<String> reasons() throws Exception {

@@ -13,6 +13,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
@@ -57,6 +58,22 @@ class NewClustersTest extends ScheduledCluster {
       match(cluster, "0.9", List.of());
       assertThat(cluster.completeRun("a").facts().pairs()).isZero();
       match(cluster, "0.8", List.of());
+
+      assertThat(newIn(cluster, night(cluster))).isEmpty();
+    }
+  }
+
+  @ExpectedToFail(bug = 281)
+  @Test
+  void anEditThatOnlyARerunSawMakesNothingNew() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
+      schedule(cluster, 7);
+      put(cluster, "d", "id1", "one two three", "");
+      put(cluster, "e", "id1", "one two three", "");
+      night(cluster);
+      put(cluster, "e", "id1", "a slip", "");
+      cluster.completeRun("a");
+      put(cluster, "e", "id1", "one two three", "");
 
       assertThat(newIn(cluster, night(cluster))).isEmpty();
     }

@@ -1,0 +1,15 @@
+# 277. An interim result does not state accepted losses
+
+**Found by** the tester of the core.
+
+**How it showed.** Its summary had no `losses`, though every later result is to state them.
+
+**Cause.** They were part of what a complete run publishes.
+
+**Fix.** The summary takes them from the run log.
+
+**Cost.** None.
+
+**Test.** `GonePairsTest.aLostRecordIsToldFromOneThatWasDeletedElsewhere`.
+
+Status: fixed
