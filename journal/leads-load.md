@@ -11,3 +11,8 @@
 | Under `--row-numbers`, a JSON object keyed by ids is saved as one record | Left. It is valid as one record, and the summary says "1 record" |
 | `31/12/9999` or two-digit years are refused under `--dates` | Left. Beside real dates they look just like the parcel `10-12-0045`. The message names `--date-columns`, under which they are saved as written |
 | Some first rows are refused under `--row-numbers` | Left, since each may be a title. `--all-rows` or `--columns` settles it, and the message now names the second. A header with unnamed columns above fuller rows must be given names |
+| An empty `.csv.gz` loads with exit 0 | [A bug](bugs/286.md) |
+| Gzip that is padded with zeros is refused | Left. A download into a file of full size that broke off between two members looks the same |
+| A last row `Gesamtsumme` or `Gesamtergebnis` is saved | Part of [89](bugs/89.md), and mended. A label in a language that the list lacks still makes a record |
+| `--exclude id` leaves a feature's property `id` | Left. Beside the feature's own id it is the field `id (2)`, and is left out under that name |
+| `export worklist --fields` takes no `\,` | Left. That escape is for the lists of `load` and `sync` |

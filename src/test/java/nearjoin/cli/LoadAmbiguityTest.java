@@ -40,6 +40,7 @@ class LoadAmbiguityTest {
           csv   » id,a¶1,'¶2, 4'                             »                » line 2 to line 3 seems to hold whole rows
           csv   » id,a,b¶1, 'Forge, x¶2, pipe 4', w          »                » line 2 to line 3 seems to hold whole rows
           csv   » id;a;b¶1;'Forge;x¶Ward 2¶2;pipe 4';w       »                » line 2 to line 4 seems to hold whole rows
+          csv   » id,a¶1,5¶Gesamtergebnis,5¶2,6              »                » csv:3: The row may be a total
           csv   » id,a¶1,5¶Subtotal,5¶2,6                    »                » csv:3: The row may be a total
           csv   » id,a¶1,5¶Subtotal,ward one¶2,6             »                » csv:3: The row may be a total
           csv   » id,a,b¶1,x,5¶Total,two parcels,5           »                » csv:3: The row may be a total

@@ -91,13 +91,13 @@ class SyncMariaDbTest extends SyncContract {
   @Test
   void valuesAreTheDatabasesOwnText() throws Exception {
     execute(
-        "CREATE TABLE typed (id year, day date, at datetime, sum decimal(20, 10), sold bool, `b``t` bit)",
-        "INSERT INTO typed VALUES (2019, '1950-06-00', '1582-10-10 02:30:00', 0, 2, 1)");
+        "CREATE TABLE typed (id year, day date, at datetime, sum decimal(20, 10), sold bool, `b``t` bit(8))",
+        "INSERT INTO typed VALUES (2019, '1950-06-00', '1582-10-10 02:30:00', 0, 2, 129)");
     sync("--table", "typed").succeeded();
     assertThat(office.records().get("2019"))
         .isEqualTo(
             """
-            {"day":"1950-06-00","at":"1582-10-10 02:30:00","sum":"0.0000000000","sold":"2","b`t":"1"}""");
+            {"day":"1950-06-00","at":"1582-10-10 02:30:00","sum":"0.0000000000","sold":"2","b`t":"129"}""");
   }
 
   @Test

@@ -12,7 +12,7 @@ final class Decoration {
       Pattern.compile("(?iu)(sub[- ]?totals?|zwischensumme|小計|小计)( ?:.*)?");
   private static final Pattern TOTAL =
       Pattern.compile(
-          "(?iu)((grand )?totals?|grand sum|summe|gesamt|合計|總計|总计|(rows?|records?) ?count"
+          "(?iu)((grand )?totals?|grand sum|summe|(ins)?gesamt|gesamt(summe|ergebnis)|合計|總計|总计|(rows?|records?) ?count"
               + "|(total|number of) (rows|records))( ?:.*)?|(sum|count) ?:.*|[\\p{L} .]+:");
 
   /** These may be names too. */

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipUtils;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -60,8 +61,12 @@ record EncodedFile(PinnedFile file, Charset encoding) {
             ErrorCode.BAD_INPUT,
             "This is a workbook, or is compressed with other than gzip. Save it as CSV, or unpack it.");
       }
+      // A download may break off before the magic number, and must not pass for an empty table.
+      boolean packed =
+          magic.startsWith(GZIP)
+              || (GZIP.startsWith(magic) && GzipUtils.isCompressedFileName(file.path().toString()));
       return BOMInputStream.builder()
-          .setInputStream(magic.startsWith(GZIP) ? unpacked(bytes) : bytes)
+          .setInputStream(packed ? unpacked(bytes) : bytes)
           .setByteOrderMarks(ByteOrderMark.UTF_8, UTF_16LE, UTF_16BE)
           .get();
     } catch (IOException | RuntimeException e) {

@@ -61,13 +61,19 @@ final class FileLoad {
     if (!loadedBefore) {
       refuseWhatMayUndo(now);
     }
-    if (loadedBefore
-        ? history.asOf().equals(OptionalLong.of(now.sequence()))
-        : now.records() == 0) {
-      // Only this file has been written since it was first sent, or there is nothing to replace.
+    if (!loadedBefore && now.records() == 0) {
       return;
     }
-    ReplacementCheck check = new ReplacementCheck(office, loadedBefore);
+    // If only this file has been written since it was sent, it replaces only its own versions. But
+    // a file of deletions beside it may have withdrawn some of its records, with no write.
+    boolean onlyItself =
+        loadedBefore
+            && now.mark() != null
+            && history.asOf().equals(OptionalLong.of(now.sequence()));
+    ReplacementCheck check =
+        onlyItself
+            ? new ReplacementCheck(office, BEYOND_ANY_SEQUENCE, _ -> true)
+            : new ReplacementCheck(office, loadedBefore);
     file.read(check);
     check.finish();
     if (loadedBefore && check.changed() > 0) {

@@ -28,9 +28,14 @@ record Column(int place, String name, int type, String typeName) {
 
   boolean holdsBytes() {
     return switch (type) {
-      case Types.BINARY, Types.VARBINARY, Types.LONGVARBINARY, Types.BLOB -> true;
+      case Types.BINARY, Types.VARBINARY, Types.LONGVARBINARY, Types.BLOB -> !holdsBits();
       default -> false;
     };
+  }
+
+  /** Version 2 of MariaDB's driver gives several bits the type of bytes. */
+  boolean holdsBits() {
+    return type == Types.BIT || type == Types.BOOLEAN || typeName.equals("BIT");
   }
 
   boolean holdsText() {

@@ -3,7 +3,6 @@ package nearjoin.client.sync;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Types;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
@@ -83,8 +82,7 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
     if (column.holdsText() || column.holdsBytes()) {
       return reference;
     }
-    boolean bits = column.type() == Types.BIT || column.type() == Types.BOOLEAN;
-    return "CAST(" + reference + (bits ? " + 0" : "") + " AS CHAR)";
+    return "CAST(" + reference + (column.holdsBits() ? " + 0" : "") + " AS CHAR)";
   }
 
   /** MySQL's driver reads all rows at once under any other size. */

@@ -1,5 +1,7 @@
 package nearjoin.records.store;
 
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -89,6 +91,10 @@ final class CommitQueue {
     for (int changes = 0; changes < GROUP_CHANGES && waiting.drainTo(group, 1) > 0; ) {
       changes += group.getLast().changes().size();
     }
+    // They all wait at once, so any order is right, and this one refuses the fewest.
+    long now = System.nanoTime();
+    group.sort(
+        comparingLong(batch -> batch.guard().arrival().map(it -> it.nanos() - now).orElse(0L)));
     return group;
   }
 

@@ -198,7 +198,11 @@ paths:
       parameters:
         - $ref: "#/components/parameters/office"
       responses:
-        "200": {description: "`older_release_since`, the sequence number after the first such load that it remembers, or null."}
+        "200":
+          description: The sequence number after the first such load that it remembers, or null.
+          content:
+            application/json:
+              schema: {type: object, properties: {older_release_since: {type: [integer, "null"]}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Note that a file is being loaded, or has been

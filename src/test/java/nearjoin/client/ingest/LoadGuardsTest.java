@@ -139,6 +139,25 @@ class LoadGuardsTest {
   }
 
   @Test
+  void aFileDoesNotBringBackWhatTheDeletionsBesideItWithdrew() throws Exception {
+    write(2, id -> "owner" + id + ",x");
+    Path deletions = Files.writeString(folder.resolve("north.deletes"), "1\n");
+    assertThat(load(DEFAULT).error()).isNull();
+    assertThat(load(DEFAULT).error()).isNull();
+
+    Files.delete(deletions);
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsOnlyKeys("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\u001f"})
+  void aPackedFileThatEndsBeforeItsMagicNumberIsRefused(String start) throws Exception {
+    Files.writeString(folder.resolve("north.csv.gz"), start);
+    assertThat(load(DEFAULT).messages().getFirst()).contains("cut short");
+  }
+
+  @Test
   void aLoadThatRelease040NotedIsStillKnown() throws Exception {
     write(1, _ -> "Ann,x");
     correct("0");

@@ -1,0 +1,13 @@
+# 286. An empty `.gz` file loads as no records
+
+**Found by** the last tester of the clients.
+
+**How it showed.** A download that broke off in its first two bytes gave exit 0.
+
+**Cause.** Gzip was known by its magic number alone.
+
+**Fix.** A file with such a name and only a part of that number is cut short.
+
+**Test.** `LoadGuardsTest.aPackedFileThatEnds...`. There was no script.
+
+Status: fixed

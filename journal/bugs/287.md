@@ -1,0 +1,13 @@
+# 287. MariaDB's `BIT(8)` is refused as bytes under driver 2.7
+
+**Found by** the last tester of the clients.
+
+**How it showed.** The pass asked for `--exclude`.
+
+**Cause.** That driver reports the type as `VARBINARY`.
+
+**Fix.** The type's name counts too.
+
+**Test.** `SyncMariaDbTest.valuesAreTheDatabasesOwnText`. There was no script.
+
+Status: fixed
