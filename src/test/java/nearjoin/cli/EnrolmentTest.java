@@ -1,5 +1,10 @@
 package nearjoin.cli;
 
+import nearjoin.client.Target;
+import nearjoin.client.Patience;
+import nearjoin.client.ClusterClient;
+import java.util.Map;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -366,6 +371,29 @@ class EnrolmentTest {
 
     assertThat(enrolment.inviter("vaud", EnrolmentToken.parse(Files.readString(token)).secret()))
         .isEqualTo("root");
+  }
+
+  @Test
+  void aRepeatedInvitationEndsNoTokenAndAddsNoUse() throws Exception {
+    List<Path> tokens = new ArrayList<>();
+    try (ClusterClient client =
+        new ClusterClient(
+            Map.of(),
+            List.of(api(0)),
+            Files.readString(folder.resolve("secret")),
+            authority.httpsRoot(),
+            Patience.DEFAULT)) {
+      Map<String, Object> place = Map.of("address", "localhost:6", "api", api(6));
+      Target target = Target.of("members", "uri", "invitation");
+      for (int time = 0; time < 2; time++) {
+        tokens.add(save(client.voters().send("POST", target, place, "key").path("token").asText()));
+      }
+    }
+
+    enrol(tokens.getFirst(), "uri").succeeded();
+
+    assertRefused(tokens.getLast(), "has been used");
+    admin("office", "retire", "uri").succeeded();
   }
 
   @Test

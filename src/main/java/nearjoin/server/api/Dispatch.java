@@ -100,7 +100,7 @@ final class Dispatch {
     route.requireKnown(exchange.query().keySet());
     Router.Handler handler;
     if (writes) {
-      handler = unless(permit::refresh, route.handler());
+      handler = route.handler();
     } else if (changes) {
       Router.Handler fenced = change -> clusterChanges.serve(route, change, exchange.segments());
       // A copy of the credentials may have missed a revocation, and so authorises no change.
@@ -109,7 +109,9 @@ final class Dispatch {
       // A voter that was cut off may have caught up while the read waited for a quorum.
       handler = read -> permit.guard(route.handler().handle(read));
     }
-    if (route.access() != Access.ADMIN || !(changes || route.carriesFile())) {
+    if (route.touchesRecords()) {
+      return unless(permit::refresh, handler).handle(request);
+    } else if (route.access() != Access.ADMIN || !(changes || route.carriesFile())) {
       return handler.handle(request);
     }
     JsonNode asked = route.carriesFile() ? null : request.peekJson();

@@ -63,7 +63,7 @@ final class Permit {
     return Optional.of(secret).filter(credentials::isLogged).map(HashedCredential::hash);
   }
 
-  /** For a write of records, which cannot be taken back once a voter has shown a revocation. */
+  /** The same, after asking the voters if they have not been heard for a while. */
   Optional<String> refresh() throws InterruptedException {
     credentials.refreshFor(secret);
     return whyEnded();

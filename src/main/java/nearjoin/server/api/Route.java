@@ -18,6 +18,7 @@ public final class Route {
   private final SortedSet<String> parameters = new TreeSet<>();
   private boolean needsQuorum = true;
   private boolean carriesFile;
+  private boolean touchesRecords;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -53,6 +54,19 @@ public final class Route {
 
   boolean carriesFile() {
     return carriesFile;
+  }
+
+  /**
+   * For a call that saves or shows records at their office, whose copy of the credentials may be
+   * old. Other calls come too often from idle offices to be worth a question to the voters.
+   */
+  Route withRecords() {
+    touchesRecords = true;
+    return this;
+  }
+
+  boolean touchesRecords() {
+    return touchesRecords;
   }
 
   Route takes(List<String> names) {

@@ -1,5 +1,8 @@
 package nearjoin.server.enrolment;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -13,16 +16,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * An admin's leave for one office to get certificates.
  *
+ * @param secretHashes more than one if the request was repeated. They have one use between them
+ * @param requestKey from the request's {@code Idempotency-Key}
  * @param joining what makes the office a member; null if it is one already
  * @param used null until the token has been used
  */
 record Invitation(
-    String secretHash,
+    List<String> secretHashes,
+    @Nullable Long requestKey,
     String by,
     long expiresAtMillis,
     @Nullable Member joining,
     Basis basis,
     @Nullable Use used) {
+  private static final int MOST_REPEATS = 100;
 
   /**
    * How things stood when the admin gave leave. A later act against the office or the admin ends
@@ -52,11 +59,24 @@ record Invitation(
   }
 
   boolean isFor(String secret) {
-    return MessageDigest.isEqual(
-        secretHash.getBytes(UTF_8), HashedCredential.hash(secret).getBytes(UTF_8));
+    byte[] shown = HashedCredential.hash(secret).getBytes(UTF_8);
+    return secretHashes.stream().anyMatch(it -> MessageDigest.isEqual(it.getBytes(UTF_8), shown));
+  }
+
+  /** A repeat of the same request ends no token, since either answer may be the one that arrives. */
+  Invitation after(Invitation last) {
+    if (requestKey == null
+        || !requestKey.equals(last.requestKey)
+        || !by.equals(last.by)
+        || !Objects.equals(joining, last.joining)) {
+      return this;
+    }
+    List<String> all =
+        Stream.concat(secretHashes.stream(), last.secretHashes.stream()).limit(MOST_REPEATS).toList();
+    return new Invitation(all, requestKey, by, expiresAtMillis, joining, last.basis, last.used);
   }
 
   Invitation usedAs(Use use) {
-    return new Invitation(secretHash, by, expiresAtMillis, joining, basis, use);
+    return new Invitation(secretHashes, requestKey, by, expiresAtMillis, joining, basis, use);
   }
 }

@@ -73,7 +73,8 @@ final class Invitations {
     long expires = Instant.now().plusSeconds(asked.lifetimeSeconds()).toEpochMilli();
     Invitation invitation =
         new Invitation(
-            HashedCredential.hash(secret),
+            List.of(HashedCredential.hash(secret)),
+            ClientCall.current().map(call -> call.origin().key()).orElse(null),
             asked.by(),
             expires,
             asked.joining(),
@@ -84,7 +85,7 @@ final class Invitations {
             () -> {
               // Within the turn, so that a request that was given up replaces no later token.
               ClientCall.current().ifPresent(ClientCall::requireClient);
-              return files.save(asked.office(), invitation);
+              return files.save(asked.office(), files.read(asked.office()).map(invitation::after).orElse(invitation));
             });
     String key =
         config.https() == null

@@ -123,7 +123,7 @@ final class CredentialCopy {
     }
   }
 
-  /** An office that is cut off waits once. After that, its unreported writes keep it trying. */
+  /** An office that is cut off waits once. After that, it keeps trying in the background. */
   void awaitCheckUnlessCutOff() throws InterruptedException {
     if (caughtUpLog().isEmpty() && !cutOff && isOlderThan(context.timing().patience())) {
       Check check = recentCheck();
@@ -160,7 +160,7 @@ final class CredentialCopy {
   void catchUp() {
     long ticket = saved.ticket();
     caughtUpLog().ifPresent(log -> saved.take(ticket, allIn(log)));
-    if (differs && !roster.excludesThisOffice()) {
+    if ((differs || cutOff) && !roster.excludesThisOffice()) {
       var _ = recentCheck();
     }
     saved.save();

@@ -126,7 +126,7 @@ class PermitTest {
     Router.Handler done = _ -> Response.json(Map.of());
     router.post("/change", Access.ADMIN, done);
     router.post("/verdict", Access.READ_RESULTS, done);
-    router.post("/write", Access.WRITE_RECORDS, done);
+    router.post("/write", Access.WRITE_RECORDS, done).withRecords();
     router.post("/trust", Access.ADMIN, done).withoutQuorum();
     try (ApiServer server = serve(missedTheRevocation, router)) {
       assertThat(status(server, "POST", "/change", "s")).isEqualTo(401);

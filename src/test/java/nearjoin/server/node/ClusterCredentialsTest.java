@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
@@ -110,11 +111,17 @@ class ClusterCredentialsTest {
     cluster.isolate("b");
     cluster.control("a").retire("b");
     at("a").revoke("feed");
+    // Only the roster that it is sent can make b ask.
+    cluster.network.intercept(
+        (caller, _, route) -> lostIf(caller.equals("b") && !route.phase().equals("credentials")));
     cluster.network.heal();
 
-    cluster.control("a").putMember(member);
-
-    assertThat(persistently(() -> at("b").holderOf(secret))).isEmpty();
+    await(
+        "b has checked",
+        () -> {
+          cluster.control("a").putMember(member);
+          return at("b").knownHolderOf(secret).isEmpty();
+        });
   }
 
   @ParameterizedTest
@@ -164,6 +171,22 @@ class ClusterCredentialsTest {
     at("b").refreshFor(secret);
 
     await("b has checked", () -> at("b").knownHolderOf(secret).isEmpty());
+  }
+
+  @Test
+  void anOfficeThatMissedItsRetirementStopsServingOnceItsLinkIsBack() throws Exception {
+    await("b is told", () -> add(secret).isEmpty());
+    cluster.isolate("b");
+    cluster.control("a").retire("b");
+    at("a").revoke("feed");
+    cluster.shiftClock(Duration.ofMinutes(1));
+    at("b").refreshFor(secret);
+    assertThat(at("b").knownHolderOf(secret)).isPresent();
+
+    cluster.network.heal();
+
+    await("b knows", () -> catchThrowable(() -> at("b").knownHolderOf(secret)) != null);
+    assertFails(ErrorCode.NOT_ALLOWED, "not a member", () -> at("b").holderOf(secret));
   }
 
   @Test
