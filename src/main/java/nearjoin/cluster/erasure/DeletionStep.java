@@ -74,7 +74,7 @@ record DeletionStep(StoreContext context, String office, String id, @Nullable Lo
     try {
       bound = Optional.of(lastWrite());
     } catch (NearjoinException e) {
-      if (e.code() != ErrorCode.NOT_READY || context.log().read(this::officeIsUpgraded)) {
+      if (e.code() != ErrorCode.NOT_READY || context.log().read(state -> ErasureCalls.isUpgraded(office, state))) {
         throw e;
       }
     }
@@ -85,12 +85,6 @@ record DeletionStep(StoreContext context, String office, String id, @Nullable Lo
   private Position lastWrite() throws InterruptedException {
     return ErasureCalls.LAST_WRITE.ask(
         context.transport(), office, NOTHING, context.timing().briefPatience());
-  }
-
-  private boolean officeIsUpgraded(LogState state) {
-    return allAreUpgraded(state)
-        || state.members().release(office).map(Release::version).orElse(0)
-            >= Release.SECOND_VERSION;
   }
 
   private static boolean allAreUpgraded(LogState state) {

@@ -1,5 +1,6 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.cluster.log.Call;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -51,6 +52,13 @@ public final class Eraser {
           // Notes pass through the run log on their way into files.
           context.log().dropEntriesUpTo(context.log().applied());
           return old;
+        });
+    ErasureCalls.DROP_ENTRIES.serve(
+        context.transport(),
+        (_, logIndex) -> {
+          context.log().awaitApplied(logIndex);
+          context.log().dropEntriesUpTo(logIndex);
+          return Call.Nothing.NOTHING;
         });
   }
 

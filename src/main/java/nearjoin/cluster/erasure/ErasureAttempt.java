@@ -161,6 +161,10 @@ final class ErasureAttempt {
         || context.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
       return true;
     }
+    if (notes.wasJudged(name, List.of())) {
+      // Release 0.4.0 may have erased it, and left its notes in the run log.
+      var _ = ask(context.voters(), ErasureCalls.DROP_ENTRIES, context.log().applied());
+    }
     Set<String> nodes = new TreeSet<>(context.voters());
     nodes.addAll(office);
     Map<String, SetAside> old = ask(nodes, ErasureCalls.OLD_FILES, Call.Nothing.NOTHING);
@@ -209,6 +213,10 @@ final class ErasureAttempt {
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     ask(context.voters(), ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
+    List<String> behind = context.log().read(ErasureAttempt::votersNotUpgraded);
+    if (!behind.isEmpty() && notes.wasJudged(name, withTheRecord)) {
+      behind.forEach(it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
+    }
     if (notReached.isEmpty()) {
       context.log().submit(new Entry.EndErasure(name.office(), name.id()));
     }
@@ -246,6 +254,10 @@ final class ErasureAttempt {
 
   private Optional<Long> openErasure() {
     return context.log().read(state -> state.openErasure(name.office(), name.id()));
+  }
+
+  private static List<String> votersNotUpgraded(LogState state) {
+    return state.roster().voters().stream().filter(it -> !ErasureCalls.isUpgraded(it, state)).toList();
   }
 
   /** Those that may own a cell or lead a run. */

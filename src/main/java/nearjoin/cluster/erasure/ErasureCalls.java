@@ -1,5 +1,7 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.LogState;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -40,11 +42,20 @@ public final class ErasureCalls {
   /** Has a voter delete the files that the run log, from this index on, no longer names. */
   static final Call<Long, SetAside> SWEEP = new Call<>(19, PHASE, Long.class, SetAside.class);
 
+  /** Has a voter drop its run log's entries up to this index. From the second cluster version on. */
+  static final Call<Long, Nothing> DROP_ENTRIES = new Call<>(158, PHASE, Long.class, Nothing.class);
+
   /** Asks a node for its old files, and changes nothing. From the second cluster version on. */
   public static final Call<Nothing, SetAside> OLD_FILES =
       new Call<>(166, PHASE, Nothing.class, SetAside.class);
 
   private ErasureCalls() {}
+
+  /** Whether the node is known to run a release after 0.4.0. */
+  static boolean isUpgraded(String office, LogState state) {
+    int own = state.members().release(office).map(Release::version).orElse(0);
+    return Math.max(own, state.roster().clusterVersion()) >= Release.SECOND_VERSION;
+  }
 
   /** An id, and the last write that its deletion may undo. */
   public record DeleteUpTo(@JsonProperty("id") String id, @JsonProperty("upTo") Position upTo) {}

@@ -22,6 +22,13 @@ public record NoteEraser(VerdictStore store) {
     return !about(name, kept, 0).isEmpty();
   }
 
+  /** Whether the record was ever judged, even if those words are erased. It reads every verdict. */
+  public boolean wasJudged(Subject.Name name, List<RunSubjects> kept) throws InterruptedException {
+    VerdictView view = store.view();
+    return Parallel.onPlatformThread(
+        () -> view.changedAfter(0).anyMatch(it -> mayHave(it, name, kept)));
+  }
+
   /** That of the newest verdict. */
   public long serial() throws InterruptedException {
     return store.view().serial();

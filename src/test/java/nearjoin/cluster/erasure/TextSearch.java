@@ -1,5 +1,7 @@
 package nearjoin.cluster.erasure;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.Zstd;
@@ -23,7 +25,7 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * Looks for a word, in any case, in every file under a folder and every zstd frame and control
- * message within those. It cannot read a record log of over 128 KB, which has dictionaries.
+ * message within those. A record log's frames are opened with each of its dictionaries.
  */
 public final class TextSearch {
   private static final String ZSTD_MAGIC =
@@ -34,6 +36,9 @@ public final class TextSearch {
 
   private static final Pattern BASE64 =
       Pattern.compile("\"((?:[A-Za-z0-9+/]{4})++[A-Za-z0-9+/=]{0,4})\"");
+
+  private static final int LEAST_FRAME_BYTES = 13;
+  private static final int KIND_OFFSET = 8;
 
   private TextSearch() {}
 
@@ -70,15 +75,35 @@ public final class TextSearch {
     String raw = new String(bytes, ISO_8859_1);
     Pattern wanted = Pattern.compile(word, Pattern.LITERAL | Pattern.CASE_INSENSITIVE);
     boolean holds = wanted.matcher(raw).find();
-    for (int at = raw.indexOf(ZSTD_MAGIC); at >= 0; at = raw.indexOf(ZSTD_MAGIC, at + 1)) {
-      holds |= wanted.matcher(frameAt(bytes, at)).find();
+    for (byte[] dictionary : dictionariesIn(bytes)) {
+      for (int at = raw.indexOf(ZSTD_MAGIC); at >= 0; at = raw.indexOf(ZSTD_MAGIC, at + 1)) {
+        holds |= wanted.matcher(frameAt(bytes, at, dictionary)).find();
+      }
     }
     for (int at = raw.indexOf(CONTROL_MAGIC); at >= 0; at = raw.indexOf(CONTROL_MAGIC, at + 1)) {
-      for (Matcher value = BASE64.matcher(messageAt(bytes, at)); value.find(); ) {
+      String message = messageAt(bytes, at);
+      holds |= wanted.matcher(message).find();
+      for (Matcher value = BASE64.matcher(message); value.find(); ) {
         holds |= value.group(1).length() % 4 == 0 && holds(decode(value.group(1)), word);
       }
     }
     return holds;
+  }
+
+  /** The empty one, and those of a record log: see the layout of its frames. */
+  private static List<byte[]> dictionariesIn(byte[] bytes) {
+    List<byte[]> dictionaries = new ArrayList<>();
+    dictionaries.add(new byte[0]);
+    ByteBuffer log = ByteBuffer.wrap(bytes);
+    for (int at = 0, length; at + LEAST_FRAME_BYTES <= bytes.length; at += length) {
+      length = log.getInt(at);
+      if (length < LEAST_FRAME_BYTES || length > bytes.length - at) {
+        break;
+      } else if (bytes[at + KIND_OFFSET] == 'D') {
+        dictionaries.add(Arrays.copyOfRange(bytes, at + KIND_OFFSET + 1, at + length - Integer.BYTES));
+      }
+    }
+    return dictionaries;
   }
 
   private static byte[] decode(String base64) {
@@ -98,10 +123,10 @@ public final class TextSearch {
     }
   }
 
-  private static String frameAt(byte[] bytes, int at) {
+  private static String frameAt(byte[] bytes, int at, byte[] dictionary) {
     try (InputStream plain =
         new ZstdInputStreamNoFinalizer(
-            new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at)))) {
+            new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at))).setDict(dictionary)) {
       return new String(plain.readAllBytes(), ISO_8859_1);
     } catch (IOException | ZstdException notAFrame) {
       return "";
