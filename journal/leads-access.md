@@ -3,3 +3,7 @@
 - `KnownRoster.adopt` did lose a revocation on a full disk, and a voter on an old disk did obey revoked credentials. They are part of [124](bugs/124.md) and [111](bugs/111.md).
 - `MemberEndpoints.join`, `Authority.renew` and `CredentialCalls.Share` were bugs: [227](bugs/227.md), [228](bugs/228.md) and [229](bugs/229.md).
 - `Node.start` did report the expiry of a file that the transport had refused. It now reads the certificate as the transport does. No test shows this.
+- An office of 0.4.0 that joins after the cluster version has risen does hold up runs, as any absent member does. On real nodes, `status` and the run's failure both said "Upgrade it", and after that the run completed. It took a write meanwhile.
+- `DELETE /v1/notes` takes a cluster by its number in a kept run, so it cannot name one that no kept run has. No document says that it can, and erasing one of its records still reaches the notes. This is from reading the code.
+- An invitation that waited in a paused signer did replace a later token. It is part of [243](bugs/243.md). A rolled-back data disk did revive a member's token, which is part of [123](bugs/123.md).
+- A repeated `enrol`, an erasure among two releases, and an office that missed its retirement were bugs: [251](bugs/251.md), [272](bugs/272.md) and [273](bugs/273.md).

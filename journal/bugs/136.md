@@ -4,12 +4,22 @@
 
 **How it showed.** A command accepted a certificate that curl refused for its host.
 
-**Cause.** The JDK heeds a root's name constraints only if the root stands in the path.
+**Cause.** The JDK's `PKIXValidator` makes each trust anchor without its name constraints, and `PKIX` refuses an anchor that has some.
 
-**Tried or considered.** Nothing was built. Putting the root in the path would enforce the limits of the admin's copy. That copy is made before the other offices enrol, so every deployment by the manual would lose its other nodes at the upgrade, and each new office until all copies were replaced.
-Taking newer limits from the server would enforce nothing, since whoever can sign a certificate can sign those too.
-The limit is there for browsers, which use the root for every site. A command uses it only for the cluster's own hosts, which the root's holder can vouch for in any case.
+**Tried and failed.** Each way was run with the JDK's validator, against a copy of the root from step 2 of the manual, which names only the first voter.
 
-**Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` shows it.
+| Way | The first voter | An office that enrolled later | A host that the root never listed |
+|---|---|---|---|
+| As now | Accepted | Accepted | Accepted |
+| The limits on the trust anchor | "Not supported" | The same | The same |
+| The root in the path | Accepted | **Refused** | Refused |
+| Newer limits from the server | Not run | Not run | **Accepted**, since whoever signs a certificate can sign those too |
 
-Status: open (a fix would break the documented set-up; docs/access.md states the limit)
+**Why no fix keeps those copies working.** The last two columns are the same input: a certificate under the root's key, with the same extensions, for a host that the copy lacks. Any check that refuses one refuses the other.
+So every deployment by the manual would lose its other nodes at the upgrade, and each new office until all copies were replaced. Asking a listed host for the new limits fails while that voter is down, and whoever has the key can pose as it.
+
+The limit is there for browsers, which use the root for every site. A command uses it only for the URLs that it was given and the members' own, for which the root's holder can vouch in any case.
+
+**Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` is expected to fail.
+
+Status: open (no fix exists that keeps the documented set-up working; docs/access.md states the limit)
