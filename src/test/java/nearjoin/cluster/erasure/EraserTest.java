@@ -1,5 +1,6 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.cluster.log.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -160,6 +161,64 @@ class EraserTest {
     assertThat(Review.at(cluster, follower).noteOn("other")).contains("unrelated");
     completeRun();
     assertKeptRunsAreExact();
+  }
+
+  @Test
+  void aVoterOfTheLastReleaseIsNamedIfTheRecordWasJudged() throws Exception {
+    cluster = new TestCluster(folder, OFFICES.size(), 3).withTiming(TIMING);
+    List.of("a", "b", "c").forEach(cluster::start);
+    TestCluster.await("c is ready", () -> cluster.node("c").isReady());
+    RunLog log = cluster.node("c").runLog().orElseThrow();
+    log.submit(new Entry.NoteRelease("c", new Release("0.4.0", Release.FIRST_VERSION)));
+    cluster.up();
+    write("a", "pair", "deed", "x");
+    write("d", "pair", "deed", PAIRED);
+    write("d", "alone", "will", ALONE);
+    completeRun();
+    Review.at(cluster, "a").judge("pair", "Mrs " + PAIRED);
+
+    eraseAll("a", "d", "alone");
+    assertThat(erase("a", "d", "pair").notReached().get("c")).contains("Upgrade it");
+    assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("c");
+
+    cluster.stop("c");
+    cluster.up();
+    eraseAll("a", "d", "pair");
+  }
+
+  @Test
+  void aRepeatDropsTheEntriesThatTheLastReleaseLeft() throws Exception {
+    start(Protocol.SIGNATURES);
+    Review.at(cluster, "a").judge("pair", "Mrs Saltwicket");
+    cluster.network.intercept(
+        (_, _, route) ->
+            route.equals(ErasureCalls.SWEEP.route())
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+    assertThat(erase("a", "d", "pair").notesErased()).isOne();
+    cluster.node("a").runLog().orElseThrow().submit(new Entry.EndErasure("d", "pair"));
+    assertThat(filesWith("saltwicket")).anyMatch(it -> it.contains("/run-log/"));
+
+    TestCluster.await(
+        "the note is gone",
+        () -> erase("a", "d", "pair").complete() && filesWith("saltwicket").isEmpty());
+  }
+
+  @Test
+  void aFormerVoterIsNamedForItsFoldersAndWhileItIsAway() throws Exception {
+    start(Protocol.SIGNATURES);
+    TestCluster.persistently(
+        () -> {
+          cluster.control("a").replaceVoter("c", "d");
+          return true;
+        });
+    TestCluster.await("c has stepped down", () -> cluster.node("c").runLog().isEmpty());
+    cluster.up();
+    Path results = cluster.parts("c").resultsFolder();
+    assertThat(erase("a", "b", "member").notReached().get("c")).contains(results.toString());
+
+    cluster.stop("c");
+    assertThat(erase("a", "a", "mistyped").notReached()).containsOnlyKeys("c");
   }
 
   @Test
