@@ -1,10 +1,5 @@
 package nearjoin.cli;
 
-import nearjoin.client.Target;
-import nearjoin.client.Patience;
-import nearjoin.client.ClusterClient;
-import java.util.Map;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +13,15 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Patience;
+import nearjoin.client.Target;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Member;
 import nearjoin.config.BootstrapConfig;

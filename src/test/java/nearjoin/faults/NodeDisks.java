@@ -30,12 +30,9 @@ public record NodeDisks(Cluster cluster, Predicate<String> wasGivenOldFiles, His
     List<String> files = new ArrayList<>();
     for (String office : history.members()) {
       if (!wasGivenOldFiles.test(office)) {
-        boolean votes = cluster.service().voters().contains(office);
         search(word, cluster.mirrorFolder(office))
             .forEach(it -> files.add(office + "'s mirror/" + it));
-        search(word, cluster.dataFolder(office)).stream()
-            .filter(it -> votes || it.startsWith("store") || it.startsWith("work"))
-            .forEach(it -> files.add(office + "'s " + it));
+        search(word, cluster.dataFolder(office)).forEach(it -> files.add(office + "'s " + it));
       }
     }
     return files;

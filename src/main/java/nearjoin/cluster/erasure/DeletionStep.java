@@ -74,7 +74,8 @@ record DeletionStep(StoreContext context, String office, String id, @Nullable Lo
     try {
       bound = Optional.of(lastWrite());
     } catch (NearjoinException e) {
-      if (e.code() != ErrorCode.NOT_READY || context.log().read(state -> ErasureCalls.isUpgraded(office, state))) {
+      if (e.code() != ErrorCode.NOT_READY
+          || context.log().read(state -> ErasureCalls.isUpgraded(office, state))) {
         throw e;
       }
     }

@@ -1,11 +1,11 @@
 package nearjoin.cluster.erasure;
 
-import nearjoin.cluster.log.Call;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
 import nearjoin.cluster.coordinator.Coordinator;
 import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.resultstore.ResultEraser;
 import nearjoin.cluster.resultstore.ResultStore;

@@ -169,6 +169,7 @@ final class ErasureAttempt {
     nodes.addAll(office);
     Map<String, SetAside> old = ask(nodes, ErasureCalls.OLD_FILES, Call.Nothing.NOTHING);
     old.forEach(this::note);
+    noteFormerVoters(context.voters());
     return old.containsKey(name.office()) && !old.get(name.office()).folders().isEmpty();
   }
 
@@ -212,14 +213,45 @@ final class ErasureAttempt {
     }
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
-    ask(context.voters(), ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
+    List<String> voters = context.voters();
+    ask(voters, ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
+    noteFormerVoters(voters);
     List<String> behind = context.log().read(ErasureAttempt::votersNotUpgraded);
     if (!behind.isEmpty() && notes.wasJudged(name, withTheRecord)) {
-      behind.forEach(it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
+      behind.forEach(
+          it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
     }
     if (notReached.isEmpty()) {
       context.log().submit(new Entry.EndErasure(name.office(), name.id()));
     }
+  }
+
+  /**
+   * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only
+   * those that it knows of must answer, or a large cluster would never be complete.
+   */
+  private void noteFormerVoters(List<String> voters) throws InterruptedException {
+    Set<String> others = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
+    voters.forEach(others::remove);
+    Replies<SetAside> replies =
+        Parallel.askEach(
+            others,
+            node ->
+                ErasureCalls.FORMER_FILES.ask(
+                    context.transport(),
+                    node,
+                    Call.Nothing.NOTHING,
+                    context.timing().briefPatience()));
+    replies.answers().forEach(this::note);
+    Set<String> known = context.log().read(state -> state.members().formerRoles());
+    replies
+        .failures()
+        .forEach(
+            (node, e) -> {
+              if (known.contains(node)) {
+                note(node, String.valueOf(e.getMessage()));
+              }
+            });
   }
 
   private void replaceResults(long lastRun) throws InterruptedException {
@@ -257,15 +289,18 @@ final class ErasureAttempt {
   }
 
   private static List<String> votersNotUpgraded(LogState state) {
-    return state.roster().voters().stream().filter(it -> !ErasureCalls.isUpgraded(it, state)).toList();
+    return state.roster().voters().stream()
+        .filter(it -> !ErasureCalls.isUpgraded(it, state))
+        .toList();
   }
 
-  /** Those that may own a cell or lead a run. */
+  /** Those that may own a cell or lead a run, or once could. */
   private static Set<String> joinNodes(LogState state) {
     Set<String> members = state.roster().members().keySet();
     Set<String> nodes = new TreeSet<>(Owners.among(members, state.roster()));
     nodes.addAll(state.runs().joinState().owners());
     nodes.addAll(state.roster().voters());
+    nodes.addAll(state.members().formerRoles());
     nodes.retainAll(members);
     return nodes;
   }

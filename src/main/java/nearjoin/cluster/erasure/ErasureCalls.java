@@ -1,7 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import nearjoin.cluster.log.Release;
-import nearjoin.cluster.log.LogState;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.records.store.Position;
 
@@ -42,12 +42,18 @@ public final class ErasureCalls {
   /** Has a voter delete the files that the run log, from this index on, no longer names. */
   static final Call<Long, SetAside> SWEEP = new Call<>(19, PHASE, Long.class, SetAside.class);
 
-  /** Has a voter drop its run log's entries up to this index. From the second cluster version on. */
+  /**
+   * Has a voter drop its run log's entries up to this index. From the second cluster version on.
+   */
   static final Call<Long, Nothing> DROP_ENTRIES = new Call<>(158, PHASE, Long.class, Nothing.class);
 
   /** Asks a node for its old files, and changes nothing. From the second cluster version on. */
   public static final Call<Nothing, SetAside> OLD_FILES =
       new Call<>(166, PHASE, Nothing.class, SetAside.class);
+
+  /** Asks an office that is no voter what it has kept from a time as one. */
+  public static final Call<Nothing, SetAside> FORMER_FILES =
+      new Call<>(159, PHASE, Nothing.class, SetAside.class);
 
   private ErasureCalls() {}
 
@@ -76,9 +82,18 @@ public final class ErasureCalls {
     private static final String NAMES = "{set-aside*,run-log.*-*}";
 
     public static SetAside in(Path... parents) {
+      return matching(NAMES, parents);
+    }
+
+    /** A voter's own folders too, which a former one no longer changes. */
+    public static SetAside ofFormerVoter(Path data) {
+      return matching("{run-log,run-log.*-*,results,verdicts}", data);
+    }
+
+    private static SetAside matching(String names, Path... parents) {
       List<String> found = new ArrayList<>();
       for (Path parent : Stream.of(parents).filter(Files::isDirectory).toList()) {
-        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, NAMES)) {
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, names)) {
           folders.forEach(folder -> found.add(folder.toString()));
         } catch (IOException e) {
           throw DiskErrors.cannotRead(parent, e);

@@ -439,6 +439,13 @@ public final class LogState {
   }
 
   private void put(Member member) {
+    Member before = roster.members().get(member.office());
+    if (before != null
+        && before.ownerFit()
+        && !member.ownerFit()
+        && roster.clusterVersion() >= Release.SECOND_VERSION) {
+      members.noteLostRole(member.office());
+    }
     if (member.voter()) {
       // An office that does not know where the voters are cannot ask them.
       announce(roster.with(member));

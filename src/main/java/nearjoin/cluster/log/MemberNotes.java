@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,15 @@ public final class MemberNotes {
   @JsonProperty("newcomer")
   private @Nullable String newcomer;
 
+  /** Since cluster version 2. */
+  @JsonProperty("formerRoles")
+  private final SortedSet<String> formerRoles = new TreeSet<>();
+
+  /** The offices that were once voters or fit to own, and may still have files from then. */
+  public Set<String> formerRoles() {
+    return Set.copyOf(formerRoles);
+  }
+
   /** The voter that a half-done replacement has added. */
   public Optional<String> newcomer() {
     return Optional.ofNullable(newcomer);
@@ -51,6 +61,13 @@ public final class MemberNotes {
 
   void noteVoterChange(String office, boolean added) {
     newcomer = added ? office : null;
+    if (!added) {
+      noteLostRole(office);
+    }
+  }
+
+  void noteLostRole(String office) {
+    formerRoles.add(office);
   }
 
   void noteRetired(String office, long atMillis) {

@@ -70,17 +70,20 @@ final class RecordEndpoints {
     router.get(OFFICE, Access.READ_POSITION, this::position);
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
     router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
-    router.post(
-        OFFICE + "/differences", Access.WRITE_RECORDS, largeWrites.limit(this::differences)).withRecords();
+    router
+        .post(OFFICE + "/differences", Access.WRITE_RECORDS, largeWrites.limit(this::differences))
+        .withRecords();
     router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup).withRecords();
     router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).withRecords().takes("run");
     router.post(OFFICE + "/fencing-tokens", Access.WRITE_RECORDS, this::fencingToken);
     router
         .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(largeWrites.limit(this::put)))
-        .withRecords().takes(GuardedWrite.PARAMETERS);
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
     router
         .delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(this::delete))
-        .withRecords().takes(GuardedWrite.PARAMETERS);
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
     router
         .post(
             OFFICE + "/records",
@@ -88,13 +91,15 @@ final class RecordEndpoints {
             reported(
                 largeWrites.limit(
                     request -> bulk(request, line -> Change.put(ValidRecord.parse(line))))))
-        .withRecords().takes(GuardedWrite.PARAMETERS);
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
     router
         .post(
             OFFICE + "/deletions",
             Access.WRITE_RECORDS,
             reported(largeWrites.limit(request -> bulk(request, RecordEndpoints::deletion))))
-        .withRecords().takes(GuardedWrite.PARAMETERS);
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
   }
 
   private Response position(Request request) throws InterruptedException {

@@ -1,12 +1,12 @@
 package nearjoin.server.enrolment;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Member;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
@@ -63,7 +63,9 @@ record Invitation(
     return secretHashes.stream().anyMatch(it -> MessageDigest.isEqual(it.getBytes(UTF_8), shown));
   }
 
-  /** A repeat of the same request ends no token, since either answer may be the one that arrives. */
+  /**
+   * A repeat of the same request ends no token, since either answer may be the one that arrives.
+   */
   Invitation after(Invitation last) {
     if (requestKey == null
         || !requestKey.equals(last.requestKey)
@@ -72,7 +74,9 @@ record Invitation(
       return this;
     }
     List<String> all =
-        Stream.concat(secretHashes.stream(), last.secretHashes.stream()).limit(MOST_REPEATS).toList();
+        Stream.concat(secretHashes.stream(), last.secretHashes.stream())
+            .limit(MOST_REPEATS)
+            .toList();
     return new Invitation(all, requestKey, by, expiresAtMillis, joining, last.basis, last.used);
   }
 

@@ -85,7 +85,9 @@ final class Invitations {
             () -> {
               // Within the turn, so that a request that was given up replaces no later token.
               ClientCall.current().ifPresent(ClientCall::requireClient);
-              return files.save(asked.office(), files.read(asked.office()).map(invitation::after).orElse(invitation));
+              return files.save(
+                  asked.office(),
+                  files.read(asked.office()).map(invitation::after).orElse(invitation));
             });
     String key =
         config.https() == null

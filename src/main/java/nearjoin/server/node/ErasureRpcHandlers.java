@@ -25,6 +25,7 @@ import nearjoin.records.store.WriteGuard;
 /** What a node does for an erasure as the record's office, and as an owner. */
 record ErasureRpcHandlers(
     NodeContext context,
+    KnownRoster roster,
     RecordStore store,
     WriteGate gate,
     PositionReporter positions,
@@ -36,6 +37,18 @@ record ErasureRpcHandlers(
     ErasureCalls.ERASE.serve(voters, (_, deletion) -> erase(deletion));
     ErasureCalls.FORGET.serve(voters, (_, office) -> forget(office));
     ErasureCalls.OLD_FILES.serve(voters, (_, _) -> SetAside.in(context.foldersWithOldFiles()));
+    ErasureCalls.FORMER_FILES.serve(voters, (_, _) -> formerFiles());
+  }
+
+  private SetAside formerFiles() throws InterruptedException {
+    if (roster.get().hasVoter(context.office())) {
+      roster.refresh();
+    }
+    if (roster.get().hasVoter(context.office())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, context.office() + " has just begun or ceased to be a voter.");
+    }
+    return SetAside.ofFormerVoter(context.data());
   }
 
   private Position lastWrite() throws InterruptedException {

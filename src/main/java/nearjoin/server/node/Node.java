@@ -115,7 +115,7 @@ public final class Node implements AutoCloseable {
         new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy, forwarded);
     new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
-    new ErasureRpcHandlers(context, store, gate, positions, joins)
+    new ErasureRpcHandlers(context, roster, store, gate, positions, joins)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
     vitals = new MachineProbe(context);
     Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,7 +163,8 @@ class ErasedHistoriesTest {
   private void interruptErasure(Target target) throws Exception {
     String voter = anyVoter();
     Retry.Request<ErasureReceipt> rest =
-        persistently(() -> cluster.control(voter).eraser().begin(target.office(), target.id(), "ada"));
+        persistently(
+            () -> cluster.control(voter).eraser().begin(target.office(), target.id(), "ada"));
     AtomicInteger callsLeft = new AtomicInteger(random.nextInt(9));
     cluster.network.intercept(
         (_, _, route) ->
@@ -301,7 +301,8 @@ class ErasedHistoriesTest {
   }
 
   private List<String> voters() throws Exception {
-    String running = OFFICES.stream().filter(it -> cluster.node(it) != null).findFirst().orElseThrow();
+    String running =
+        OFFICES.stream().filter(it -> cluster.node(it) != null).findFirst().orElseThrow();
     return persistently(cluster.control(running)::members).stream()
         .filter(Member::voter)
         .map(Member::office)
@@ -323,7 +324,10 @@ class ErasedHistoriesTest {
   }
 
   private String secretWord() {
-    return random.ints(14, 'a', 'z' + 1).mapToObj(Character::toString).collect(Collectors.joining());
+    return random
+        .ints(14, 'a', 'z' + 1)
+        .mapToObj(Character::toString)
+        .collect(Collectors.joining());
   }
 
   private void write(String office, List<Change> records) throws Exception {
@@ -335,7 +339,9 @@ class ErasedHistoriesTest {
   }
 
   private static String text(String stem, String word) {
-    return IntStream.range(0, 20).mapToObj(at -> stem + at).collect(Collectors.joining(" ", "", " " + word));
+    return IntStream.range(0, 20)
+        .mapToObj(at -> stem + at)
+        .collect(Collectors.joining(" ", "", " " + word));
   }
 
   private static Change record(String id, String text) {

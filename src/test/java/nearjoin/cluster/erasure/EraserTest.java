@@ -1,6 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import nearjoin.cluster.log.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.ResultReplacement;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;

@@ -1,7 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.Zstd;
@@ -10,6 +8,7 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -100,7 +100,8 @@ public final class TextSearch {
       if (length < LEAST_FRAME_BYTES || length > bytes.length - at) {
         break;
       } else if (bytes[at + KIND_OFFSET] == 'D') {
-        dictionaries.add(Arrays.copyOfRange(bytes, at + KIND_OFFSET + 1, at + length - Integer.BYTES));
+        dictionaries.add(
+            Arrays.copyOfRange(bytes, at + KIND_OFFSET + 1, at + length - Integer.BYTES));
       }
     }
     return dictionaries;
@@ -126,7 +127,8 @@ public final class TextSearch {
   private static String frameAt(byte[] bytes, int at, byte[] dictionary) {
     try (InputStream plain =
         new ZstdInputStreamNoFinalizer(
-            new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at))).setDict(dictionary)) {
+                new ByteArrayInputStream(bytes, at, (int) Zstd.findFrameCompressedSize(bytes, at)))
+            .setDict(dictionary)) {
       return new String(plain.readAllBytes(), ISO_8859_1);
     } catch (IOException | ZstdException notAFrame) {
       return "";
