@@ -225,6 +225,7 @@ public final class LogState {
     epochEnds.put(term, index);
     if (founded() && rosterVersion > 0) {
       roster = roster.renumbered(rosterVersion);
+      recallPositions();
     }
   }
 
@@ -342,6 +343,7 @@ public final class LogState {
     Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
     overwrite(snapshot);
     roster = merged;
+    recallPositions();
     restoration.finish(part.digest());
     for (RunReport run : runs.unfinished()) {
       apply(
@@ -365,6 +367,17 @@ public final class LogState {
     reconciliation.finish(last.donor());
     // Offices may have another voter's roster under the same number.
     roster = roster.renumbered(last.part().atMillis());
+    recallPositions();
+  }
+
+  /**
+   * For a log that may lack positions which offices take for logged. An office that is sent the
+   * roster checks in, and then lodges its position again.
+   */
+  private void recallPositions() {
+    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
+      members.mustAllLearn(roster);
+    }
   }
 
   /** What describes this log itself stays: its voters and its epochs. */
@@ -420,6 +433,7 @@ public final class LogState {
     if (!founded()) {
       roster = Objects.requireNonNullElse(found.known(), Roster.founding(found.members()));
       changeSettings(found.settings(), found.atMillis());
+      recallPositions();
     }
   }
 

@@ -38,6 +38,10 @@ final class CopyKeeper implements AutoCloseable {
     }
   }
 
+  long rosterVersion() {
+    return roster.get().version();
+  }
+
   @Override
   public void close() {
     task.close();

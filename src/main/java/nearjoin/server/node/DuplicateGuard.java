@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Member;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * asking, so that the real office can name it in its status, and in case the address changes. A
  * node takes none either once an observer has found nobody at the address, since the office may be
  * down and this its copy. While no observer answers, it takes them only on its {@link HomeMachine}.
+ *
+ * <p>The office may also be given to another machine while this one hangs or is cut off. So the
+ * node asks again when the roster has another address for it, and now and then while it writes.
  */
 final class DuplicateGuard implements AutoCloseable {
   /**
@@ -55,6 +60,12 @@ final class DuplicateGuard implements AutoCloseable {
   private volatile boolean unreached;
   private volatile @Nullable Sighting sighting;
 
+  /** The office's address as it was at the start, or when an observer last answered. */
+  private volatile Optional<String> checkedAddress;
+
+  private volatile Instant askedAt;
+  private volatile CountDownLatch nextAnswer = new CountDownLatch(1);
+
   /**
    * @param whereabouts given once the claimant knows that it is not at the address. Until then the
    *     claim may be a late one, of a process that has since been restarted
@@ -75,10 +86,18 @@ final class DuplicateGuard implements AutoCloseable {
     this.home = home;
     this.context = context;
     this.roster = roster;
+    checkedAddress = address();
+    askedAt = context.clock().instant();
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
     OBSERVE.serve(forMembers, this::observe);
     task =
         new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
+    roster.onChange(
+        () -> {
+          if (hasMoved()) {
+            task.wake();
+          }
+        });
     task.start();
   }
 
@@ -92,6 +111,25 @@ final class DuplicateGuard implements AutoCloseable {
   /** An office that is cut off must go on working, so only the first try is waited for. */
   void awaitFirstTry(Duration limit) throws InterruptedException {
     var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Comes before a position is lodged, which would count against the real office's records. */
+  void checkAgainIfDue(Duration wait) throws InterruptedException {
+    Instant now = context.clock().instant();
+    if (Duration.between(askedAt, now).abs().compareTo(context.timing().patience()) > 0) {
+      askedAt = now;
+      CountDownLatch answer = nextAnswer;
+      task.wake();
+      var _ = answer.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Gives the check of a new address a moment. */
+  void awaitCheckOfMove(Duration limit) throws InterruptedException {
+    CountDownLatch answer = nextAnswer;
+    if (hasMoved() && !unreached) {
+      var _ = answer.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+    }
   }
 
   boolean hasTried() {
@@ -122,6 +160,12 @@ final class DuplicateGuard implements AutoCloseable {
                       + " process's records. It takes writes once one has reached it there. If it"
                       + " has moved, give 'nearjoin office join' the new address.")
                   .formatted(context.office())));
+    } else if (hasMoved()) {
+      return Optional.of(
+          new NearjoinException(
+              ErrorCode.NOT_READY,
+              "%s has the new address %s. This process takes writes once another node has reached it there."
+                  .formatted(context.office(), address().orElse(""))));
     } else if (home.isHere()) {
       return Optional.empty();
     }
@@ -193,7 +237,7 @@ final class DuplicateGuard implements AutoCloseable {
     if (duplicate && before) {
       Thread.sleep(context.timing().patience());
     }
-    return !duplicate;
+    return !duplicate && !hasMoved();
   }
 
   private void askObservers() throws InterruptedException {
@@ -210,10 +254,12 @@ final class DuplicateGuard implements AutoCloseable {
       throw failure;
     }
     // An only office has nobody to disagree with.
+    noteAnswered(address());
     home.confirm();
   }
 
   private void ask(String observer) throws InterruptedException {
+    Optional<String> address = address();
     Claim claim = new Claim(process, duplicate || unreached ? whereabouts() : null);
     try {
       duplicate =
@@ -225,20 +271,38 @@ final class DuplicateGuard implements AutoCloseable {
       noteUnreached();
       throw new NearjoinException(ErrorCode.UNREACHABLE, observer + " says: " + e.getMessage(), e);
     }
-    noteAnswered();
     if (!duplicate) {
       home.confirm();
     }
+    noteAnswered(address);
   }
 
   /** A slow observer's failure does not undo another's success. */
   private synchronized void noteUnreached() {
-    unreached = !known || duplicate;
+    unreached = !known || duplicate || hasMoved();
+    endWaits();
   }
 
-  private synchronized void noteAnswered() {
+  private synchronized void noteAnswered(Optional<String> address) {
     known = true;
     unreached = false;
+    checkedAddress = address;
+    endWaits();
+  }
+
+  private synchronized void endWaits() {
+    CountDownLatch answered = nextAnswer;
+    nextAnswer = new CountDownLatch(1);
+    answered.countDown();
+  }
+
+  private Optional<String> address() {
+    return Optional.ofNullable(roster.get().members().get(context.office())).map(Member::address);
+  }
+
+  private boolean hasMoved() {
+    Optional<String> checked = checkedAddress;
+    return checked.isPresent() && address().filter(it -> !it.equals(checked.get())).isPresent();
   }
 
   /** The other voters, from the one that a check-in asks first. A lone voter takes any member. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.Member;
@@ -28,8 +29,8 @@ final class KnownRoster implements Supplier<Roster> {
   private final AddressEdits edits;
   private final VoterSearch search;
   private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Roster roster;
-  private volatile Runnable onChange = () -> {};
   private volatile boolean unsaved;
 
   KnownRoster(NodeContext context) {
@@ -91,7 +92,7 @@ final class KnownRoster implements Supplier<Roster> {
   }
 
   void onChange(Runnable listener) {
-    onChange = listener;
+    listeners.add(listener);
   }
 
   /** Whether this disk has ever been part of the cluster. */
@@ -243,7 +244,7 @@ final class KnownRoster implements Supplier<Roster> {
   private void replaceBy(Roster other) {
     use(other);
     unsaved = true;
-    onChange.run();
+    listeners.forEach(Runnable::run);
     try {
       save();
     } catch (NearjoinException e) {

@@ -113,6 +113,8 @@ final class OfficeRpcHandlers {
       // Either the offer is late or the run log has gone back, and only a quorum can tell which.
       gate.checkIn();
     }
+    // The run log may have gone back, and lack this office's position.
+    gate.checkInSoon();
     roster.requireSaved();
     return NOTHING;
   }

@@ -44,6 +44,10 @@ final class PositionRegister {
   }
 
   private boolean submit(String office, PositionReport report) throws InterruptedException {
+    if (report.rosterVersion() < voter.log().read(state -> state.roster().version())) {
+      // The office may have moved, and this be its former machine.
+      return false;
+    }
     try {
       add(office, report).get();
     } catch (ExecutionException e) {

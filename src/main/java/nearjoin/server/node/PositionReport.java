@@ -9,7 +9,7 @@ import nearjoin.records.store.Position;
  * An office's request that the run log hold a later position for it.
  *
  * <pre>
- * version (1)   position   follows (4)
+ * version (1)   position   follows (4)   the roster's version, but not from release 0.4.0
  * </pre>
  *
  * The answer is a flag, whether the position was logged, and then the office's {@link
@@ -19,7 +19,7 @@ import nearjoin.records.store.Position;
  *     that the office has found in its history. If another is logged by now, the office must check
  *     that one first
  */
-record PositionReport(Position position, int follows) {
+record PositionReport(Position position, int follows, long rosterVersion) {
   static final Route ROUTE = Route.toAnyProcess(48, "positions");
 
   private static final int VERSION = 1;
@@ -28,6 +28,7 @@ record PositionReport(Position position, int follows) {
     return position
         .write(new ByteWriter().oneByte(VERSION))
         .fixed(follows, Integer.BYTES)
+        .number(rosterVersion)
         .toBytes();
   }
 
@@ -36,6 +37,9 @@ record PositionReport(Position position, int follows) {
     if (in.oneByte() != VERSION) {
       throw ByteReader.malformed("a position report of another version");
     }
-    return new PositionReport(Position.read(in), (int) in.fixed(Integer.BYTES));
+    return new PositionReport(
+        Position.read(in),
+        (int) in.fixed(Integer.BYTES),
+        in.remaining() == 0 ? Long.MAX_VALUE : in.number());
   }
 }

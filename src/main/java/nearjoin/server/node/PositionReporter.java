@@ -110,7 +110,7 @@ final class PositionReporter implements AutoCloseable {
 
   private boolean tryToReport() throws InterruptedException {
     try {
-      if (report()) {
+      if (!gate.isStillOpen(longestWait.dividedBy(3)) || report()) {
         return true;
       }
       gate.checkIn();
@@ -124,7 +124,7 @@ final class PositionReporter implements AutoCloseable {
 
   private boolean report() throws InterruptedException {
     int follows = Entry.ReportPositions.tag(gate.logged());
-    PositionReport report = new PositionReport(store.position(), follows);
+    PositionReport report = new PositionReport(store.position(), follows, copies.rosterVersion());
     Duration patience = context.timing().briefPatience();
     ByteReader in =
         new ByteReader(

@@ -70,6 +70,7 @@ final class WriteGate implements AutoCloseable {
     Duration wait = knownDisk ? graceLeft() : context.timing().patience();
     var _ = unchecked.await(wait.toNanos(), TimeUnit.NANOSECONDS);
     duplicates.awaitFirstTry(graceLeft());
+    duplicates.awaitCheckOfMove(context.timing().briefPatience().dividedBy(10));
     Optional<NearjoinException> obstacle = obstacle();
     if (obstacle.isPresent()) {
       reconsider();
@@ -95,6 +96,12 @@ final class WriteGate implements AutoCloseable {
     return roster.excludesThisOffice()
         ? Optional.of(roster.outsider())
         : Optional.ofNullable(refusal).or(duplicates::doubt);
+  }
+
+  /** Whether this process may still speak for its office. It waits only so long to find out. */
+  boolean isStillOpen(Duration wait) throws InterruptedException {
+    duplicates.checkAgainIfDue(wait);
+    return obstacle().isEmpty();
   }
 
   /** This office's position in the run log, as far as it knows. */

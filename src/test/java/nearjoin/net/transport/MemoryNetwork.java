@@ -78,6 +78,12 @@ public final class MemoryNetwork {
     return endpoint;
   }
 
+  /** A new process gets the office's calls, and the one that had them goes on as a clone. */
+  public Transport takeOver(String office) {
+    clones.add(endpoints.get(office));
+    return join(office);
+  }
+
   public void endClone(Transport clone) {
     clones.remove(clone);
   }

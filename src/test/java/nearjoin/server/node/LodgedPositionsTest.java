@@ -3,11 +3,13 @@ package nearjoin.server.node;
 import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Entry;
@@ -21,6 +23,8 @@ import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SideBySide
 class LodgedPositionsTest {
@@ -105,6 +109,60 @@ class LodgedPositionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOfficeLodgesItsPositionAgainAfterTheVotersAreLost(boolean restored) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      operator.backUp("a");
+      cluster.write("b", "1", 1);
+      awaitLodged(cluster, "b");
+
+      operator.swapDataDisks(List.of("a"));
+      if (restored) {
+        operator.restore("a");
+      }
+
+      awaitLodged(cluster, "b");
+    }
+  }
+
+  @Test
+  void aFormerMachineThatMissedItsOfficesMoveLodgesAndAcknowledgesNothing() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withTiming(PATIENT).up()) {
+      cluster.network.intercept(
+          (_, callee, _) ->
+              callee.equals("b")
+                  ? MemoryNetwork.Verdict.LOSE_REQUEST
+                  : MemoryNetwork.Verdict.DELIVER);
+      cluster.control("a").putMember(new Member("b", "localhost:2", "", false, true));
+
+      assertWriteIsNeitherLodgedNorAcknowledged(cluster);
+    }
+  }
+
+  @Test
+  void norDoesOneWhoseAddressAnotherHasTakenOver() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withTiming(PATIENT).up()) {
+      DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("b"), (_, _) -> false);
+      cluster.shiftClock(Duration.ofMinutes(10));
+
+      assertWriteIsNeitherLodgedNorAcknowledged(cluster);
+    }
+  }
+
+  private static void assertWriteIsNeitherLodgedNorAcknowledged(TestCluster cluster) {
+    assertThatThrownBy(
+            () -> {
+              cluster.write("b", "1", 1);
+              cluster.node("b").awaitReported();
+            })
+        .hasMessageContaining("address");
+    Optional<Position> logged =
+        cluster.node("a").runLog().orElseThrow().read(state -> state.position("b"));
+    assertThat(logged).isEmpty();
+  }
+
   @Test
   void anOfficeThatDoesNotWriteSendsNothing() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
@@ -145,7 +203,8 @@ class LodgedPositionsTest {
 
   @Test
   void aMangledLodgementIsReadOrRefused() {
-    PositionReport report = new PositionReport(new Position(0, 50_000, -7, 49_000, 30_000_000), -3);
+    PositionReport report =
+        new PositionReport(new Position(0, 50_000, -7, 49_000, 30_000_000), -3, 7);
     assertThat(PositionReport.decode(report.encode())).isEqualTo(report);
     Fuzz.DEFAULT.check(report.encode(), PositionReport::decode);
   }
