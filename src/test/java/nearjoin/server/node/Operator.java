@@ -10,10 +10,15 @@ import java.time.Duration;
 import java.util.List;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.erasure.ErasureCalls.SetAside;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.common.identity.Stamp;
+import nearjoin.records.store.Backup;
+import nearjoin.records.store.Restore;
 
 /** Carries out the runbook's procedures on a {@link TestCluster}, repeating what breaks off. */
 record Operator(TestCluster cluster, Path backupFile) {
@@ -50,13 +55,53 @@ record Operator(TestCluster cluster, Path backupFile) {
   }
 
   void restore(String via) throws Exception {
+    restore(via, false);
+  }
+
+  void restore(String via, boolean adopt) throws Exception {
     BackupArchive archive = new BackupArchive(backupFile);
     persistently(
         () -> {
           VoterRestore voter = cluster.control(via).restoreVoters();
           archive.forEachFile(voter::take);
-          voter.finish(archive.state(), false, List.of(), System.currentTimeMillis());
+          voter.finish(archive.state(), adopt, List.of(), System.currentTimeMillis());
           return null;
+        });
+  }
+
+  void backUpRecords(String office) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    cluster.node(office).store().backup().writeTo(bytes);
+    Backup.save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL, recordsFile(office));
+  }
+
+  /** For a stopped office. */
+  void restoreRecords(String office, ClusterId into, Disk disk) {
+    NodeContext parts = cluster.parts(office);
+    Restore restore =
+        new Restore(disk, new Stamp(into, office), List.of(parts.storeFolder(), parts.mirror()));
+    if (!into.equals(parts.cluster())) {
+      restore = restore.adopting(() -> ClusterCopies.delete(parts.data(), parts.mirror()));
+    }
+    restore.from(recordsFile(office), Restore.Mode.MERGE);
+  }
+
+  private Path recordsFile(String office) {
+    return backupFile.resolveSibling(office + ".backup");
+  }
+
+  /** Deletes the old files that a receipt names, and repeats the erasure until it is complete. */
+  void erase(String via, String office, String id, List<String> offices) throws Exception {
+    await(
+        "the erasure is complete",
+        () -> {
+          for (String each : offices) {
+            for (String old : SetAside.in(cluster.parts(each).foldersWithOldFiles()).folders()) {
+              Folders.delete(Path.of(old));
+            }
+          }
+          return persistently(() -> cluster.control(via).eraser().erase(office, id, "boss"))
+              .complete();
         });
   }
 

@@ -57,7 +57,7 @@ class StaleRosterTest {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       cluster.control("a").putMember(new Member("a", "localhost:2", "", true, true));
       cluster.control("a").putMember(new Member("a", "localhost:3", "", true, true));
-      cluster.editFounding("a", new Address("localhost", 2));
+      cluster.editFoundingFile("a", new Address("localhost", 2));
       cluster.stop("b");
 
       cluster.start("b");

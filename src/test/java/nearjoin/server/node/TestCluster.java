@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.log.LogSizes;
+import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
@@ -50,6 +52,8 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<String, NodeContext> parts = new ConcurrentSkipListMap<>();
   private final Map<String, Disk> disks = new ConcurrentSkipListMap<>();
+  private final Map<String, BootstrapConfig> ownFoundings = new ConcurrentSkipListMap<>();
+  private volatile ClusterId authority = new ClusterId(1);
   private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
   private volatile JoinFactory joinFactory =
@@ -92,20 +96,28 @@ public final class TestCluster implements AutoCloseable {
     Join create(Transport transport, Snapshots snapshots, Path workFolder);
   }
 
-  /** Nodes read it at their next start. */
-  void editFounding(String office, Address address) {
-    founding =
+  /** Its node takes this founding file from its next start on, in place of the common one. */
+  void giveFoundingFile(String office, Collection<Member> members) {
+    ownFoundings.put(
+        office,
         BootstrapConfig.of(
                 founding.matchSettings(),
-                founding.members().stream()
+                members.stream()
                     .map(
-                        one ->
-                            one.office().equals(office)
-                                ? new BootstrapConfig.Member(
-                                    office, address, one.api(), one.voter(), one.ownerFit())
-                                : one)
+                        it ->
+                            new BootstrapConfig.Member(
+                                it.office(),
+                                Address.parse(it.address()),
+                                URI.create(it.api()),
+                                it.voter(),
+                                it.ownerFit()))
                     .toList())
-            .with(founding.protocol());
+            .with(founding.protocol()));
+  }
+
+  /** For the nodes that start from now on. */
+  void changeAuthority(ClusterId other) {
+    authority = other;
   }
 
   /** For the nodes that start from now on. */
@@ -149,8 +161,8 @@ public final class TestCluster implements AutoCloseable {
     parts.put(
         office,
         new NodeContext(
-            new ClusterId(1),
-            founding,
+            authority,
+            ownFoundings.getOrDefault(office, founding),
             folder(office).resolve("data"),
             folder(office).resolve("mirror"),
             keyFolder(office),
