@@ -12,6 +12,6 @@
 
 **Cost.** Each office is sent the roster once after such an event, which includes a restart of all voters. That begins after 20 s, and `status` names the offices until then. It needs every node upgraded.
 
-**Test.** `LodgedPositionsTest.anOfficeLodgesItsPositionAgainAfterTheVotersAreLost`. SCRIPT
+**Test.** `LodgedPositionsTest.anOfficeLodgesItsPositionAgainAfterTheVotersAreLost`. The script exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@ For an address that has passed to another machine, a node also checks before a r
 **Cost.** By arithmetic, two more calls every 30 s for an office that is writing, and two more round trips for the first write after a pause.
 A former machine that reaches no voter still takes writes, like any office that is cut off. So does one whose address has passed to a machine that is down.
 
-**Test.** `LodgedPositionsTest.aFormerMachineThatMissedItsOfficesMoveLodgesAndAcknowledgesNothing`, and the one after it. SCRIPT
+**Test.** `LodgedPositionsTest.aFormerMachineThatMissedItsOfficesMoveLodgesAndAcknowledgesNothing`, and the one after it. The script exits 0.
 
 Status: fixed
