@@ -6,7 +6,7 @@ How it showed: `voter restore` refused the backup as another cluster's, and had 
 
 Cause: the cluster's id is a digest of the authority's key, and the check had no way round it.
 
-Fix: `voter restore --adopt`. The new cluster's members keep their addresses. They are put into the state before it is logged: as entries after it, they were lost if the restore broke off there. Voters that survive move to a new authority in the same way, through a backup.
+Fix: `voter restore --adopt`. The new cluster's members keep their addresses. Voters that survive move to a new authority in the same way, through a backup.
 
 Test: `VoterRestoreTest.anotherClustersBackupIsAdoptedWithThisOnesAddresses`. Script: exits 0.
 

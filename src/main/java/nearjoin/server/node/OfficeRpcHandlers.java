@@ -93,7 +93,7 @@ final class OfficeRpcHandlers {
 
   /** The news may be that this office has joined or retired, or that its loss was accepted. */
   private Nothing adopt(Roster offered) throws InterruptedException {
-    if (offered.version() > roster.get().version() + 1) {
+    if (offered.version() != roster.get().version() + 1 || roster.excludesThisOffice()) {
       // It may have missed its own retirement, and with it revocations that went only to members.
       credentials.compare(null);
     }

@@ -33,6 +33,7 @@ final class WriteGate implements AutoCloseable {
   private final DuplicateGuard duplicates;
   private final CredentialCopy credentials;
   private final KnownLosses losses;
+  private final PendingCheck pending;
   private final BackgroundTask checkingIn;
   private final CountDownLatch unchecked = new CountDownLatch(1);
   private final boolean knownDisk;
@@ -59,7 +60,12 @@ final class WriteGate implements AutoCloseable {
     this.store = store;
     this.roster = roster;
     this.voters = voters;
-    this.knownDisk = knownDisk;
+    pending = new PendingCheck(context);
+    // An empty disk may have been sent the roster before any check.
+    this.knownDisk = knownDisk && (store.position().sequence() > 0 || !pending.exists());
+    if (!knownDisk) {
+      pending.note(null);
+    }
     losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
@@ -149,6 +155,7 @@ final class WriteGate implements AutoCloseable {
     if (loss == null) {
       reconsider();
     } else {
+      pending.note(logged);
       refusal = loss;
       if (losses.explain(logged, store.position())) {
         checkingIn.wake();
@@ -179,7 +186,13 @@ final class WriteGate implements AutoCloseable {
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
     }
-    refusal = answer.member() ? lossAgainst(answer.logged()) : roster.outsider();
+    NearjoinException found = answer.member() ? lossAgainst(answer.logged()) : roster.outsider();
+    if (found == null) {
+      pending.passed();
+    } else if (answer.member()) {
+      pending.note(answer.logged());
+    }
+    refusal = found;
     stray = !answer.member() && answer.leavesUnread(written);
     lastContact = context.clock().instant();
     lastLogged = answer.logged();
@@ -217,6 +230,9 @@ final class WriteGate implements AutoCloseable {
   }
 
   private boolean checkInOnce() throws InterruptedException {
+    if (!checked() && refusal == null) {
+      pending.lacking().ifPresent(position -> refusal = lossAgainst(position));
+    }
     checkIn();
     return true;
   }

@@ -5,6 +5,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Timing;
+import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,37 @@ class LodgedPositionsTest {
     Optional<Position> logged =
         cluster.node("a").runLog().orElseThrow().read(state -> state.position("b"));
     assertThat(logged).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartWhileCutOffDoesNotForgetALoss(boolean emptied) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("b", "1", 1);
+      cluster.stop("b");
+      Path old = cluster.copy("b");
+      cluster.up().write("b", "2", 2);
+      awaitLodged(cluster, "b");
+      cluster.stop("b");
+      Path whole = cluster.wipe("b");
+      if (!emptied) {
+        Files.move(old, cluster.folder("b"));
+      }
+      cluster.start("b");
+      await("b knows", () -> cluster.node("b").problem().orElse("").contains("before write 2"));
+      cluster.stop("b");
+      cluster.stop("a");
+
+      cluster.start("b");
+      await(
+          "b still knows", () -> cluster.node("b").problem().orElse("").contains("before write 2"));
+      assertFails(ErrorCode.RECORDS_LOST, "before write 2", () -> cluster.write("b", "3", 3));
+
+      cluster.stop("b");
+      Folders.replace(cluster.parts("b").storeFolder(), whole.resolve("data/store"));
+      cluster.start("b");
+      await("the restored office goes on alone", () -> cluster.node("b").isReady());
+    }
   }
 
   @Test

@@ -141,10 +141,16 @@ class OutsidersTest {
       assertThat(cluster.control("new").status().nodes()).hasSize(3).allMatch(node -> node.up());
       cluster.completeRun("new");
 
+      List<Route> checks =
+          List.of(
+              DuplicateGuard.OBSERVE.route(),
+              DuplicateGuard.IDENTIFY.route(),
+              NodeCalls.CHECK_IN.route());
       AtomicInteger rosterCalls = new AtomicInteger();
       cluster.network.intercept(
           (_, _, route) -> {
-            rosterCalls.addAndGet(route.phase().equals("members") ? 1 : 0);
+            rosterCalls.addAndGet(
+                route.phase().equals("members") && !checks.contains(route) ? 1 : 0);
             return MemoryNetwork.Verdict.DELIVER;
           });
       for (String office : List.of("a", "b", "new")) {
