@@ -6,10 +6,12 @@
 
 **Cause.** The data folder's roster was taken even where the mirror's was newer.
 
-**Fix.** A start takes the newest of the three copies, as in [187](187.md).
+**Fix.** A start takes the newest of the three copies, as in [187](187.md). For a machine that has gone back whole, an only voter also asks the members at each start, and until one has answered. It gives way if two name a successor, and stops if one does.
 
-**Tried or considered.** An only voter with a log could ask the members at each start, but any member's key could then take its role. So it still leads again if its whole machine goes back, with both disks and its key's folder.
+**Tried or considered.** Giving way to one member would let any member's key take the role.
 
-**Test.** `FormerVotersTest.andToOneWhoseDataDiskIsFromItsTimeAsTheVoter`. The script exits 0.
+**Cost.** An only voter starts up to 2 s later if a member is silent. One that has gone back whole still serves its old log while it reaches no member that its old roster names.
+
+**Test.** `FormerVotersTest.andToOneWhoseDataDiskIsFromItsTimeAsTheVoter`, and the two after it. The script exits 0.
 
 Status: fixed

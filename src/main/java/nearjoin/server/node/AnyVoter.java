@@ -68,6 +68,8 @@ final class AnyVoter {
    */
   <A> A askHedged(Question<A> question, Duration delay) throws InterruptedException {
     Deque<String> unasked = new ArrayDeque<>(inTurn());
+    // A voter that is still catching up can log nothing itself.
+    roster.get().voters().stream().filter(it -> !unasked.contains(it)).forEach(unasked::add);
     NearjoinException failure = new NearjoinException(ErrorCode.NOT_READY, "No voter is known.");
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Map.Entry<String, A>> calls = new ExecutorCompletionService<>(threads);

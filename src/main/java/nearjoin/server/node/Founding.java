@@ -3,6 +3,7 @@ package nearjoin.server.node;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -13,18 +14,23 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.server.node.NodeCalls.RosterNews;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a voter without a run log begins one from. The founding file names the voters of the first
- * day, and the later roster may be lost with the disks. So the node asks who votes now. Otherwise
- * it might wait for a former voter, or begin a second log beside the real one.
+ * Whether a voter may open its run log, and what it begins one from. The founding file names the
+ * voters of the first day, and the later roster may be lost with the disks. So the node asks who
+ * votes now. Otherwise it might wait for a former voter, or begin a second log beside the real one.
  */
 final class Founding {
   private final NodeContext context;
   private final KnownRoster roster;
   private final boolean knownDisk;
   private volatile boolean trusted;
+  private volatile boolean vouchedFor;
+
+  /** A member's roster in which this only voter has been replaced. It outlasts their silence. */
+  private volatile @Nullable Roster replacedIn;
 
   /** A member's roster with other voters than the founding file's. It outlasts their silence. */
   private @Nullable Roster dispute;
@@ -71,7 +77,7 @@ final class Founding {
       Set<String> members = others(known.members().keySet());
       known.voters().forEach(members::remove);
       dispute =
-          roster.askForNewer(members).values().stream()
+          roster.askForNewer(members, context.timing().leaderWait()).values().stream()
               .flatMap(news -> Stream.ofNullable(news.roster()))
               .max(Comparator.comparingLong(Roster::version))
               .filter(newest -> !newest.voters().equals(known.voters()))
@@ -89,6 +95,49 @@ final class Founding {
               .formatted(context.office(), String.join(", ", dispute.voters())));
     }
     roster.adopt(dispute);
+  }
+
+  /**
+   * For an only voter with a log, whose whole machine may have gone back to before it handed its
+   * role on. One member's word stops it, and only that of two makes another the voter.
+   *
+   * @return whether there is nothing more to ask
+   */
+  boolean askWhetherReplaced() throws InterruptedException {
+    Roster known = roster.get();
+    Set<String> members = others(known.members().keySet());
+    if (vouchedFor
+        || trusted
+        || members.isEmpty()
+        || !known.voters().equals(List.of(context.office()))) {
+      return true;
+    }
+    Collection<RosterNews> answers =
+        roster.askForNewer(members, context.timing().election().dividedBy(5)).values();
+    List<Roster> without =
+        answers.stream()
+            .flatMap(news -> Stream.ofNullable(news.roster()))
+            .filter(newer -> !newer.hasVoter(context.office()))
+            .toList();
+    if (without.size() > 1) {
+      without.forEach(roster::adopt);
+    } else if (!without.isEmpty()) {
+      replacedIn = without.getFirst();
+    }
+    vouchedFor = without.isEmpty() && whyReplaced().isEmpty() && !answers.isEmpty();
+    return vouchedFor;
+  }
+
+  /** Present while a member says that this only voter has been replaced. */
+  Optional<String> whyReplaced() {
+    return Optional.ofNullable(replacedIn)
+        .filter(newer -> !trusted && newer.version() > roster.get().version())
+        .map(newer -> String.join(", ", newer.voters()))
+        .map(
+            voters ->
+                ("Another office says that %s has handed its role on to %s, so its disks may be old."
+                        + " If so, stop it, and move its run-log folder away; if not, trust this voter.")
+                    .formatted(context.office(), voters));
   }
 
   /**

@@ -1,6 +1,7 @@
 package nearjoin.server.node;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -187,15 +188,17 @@ final class KnownRoster implements Supplier<Roster> {
 
   /** Returns whether any has answered. */
   boolean refreshFrom(Collection<String> members) throws InterruptedException {
-    Collection<RosterNews> answers = askForNewer(members).values();
+    Collection<RosterNews> answers = askForNewer(members, context.timing().leaderWait()).values();
     answers.forEach(this::adopt);
     return !answers.isEmpty();
   }
 
   /** Adopts none of the answers. */
-  Map<String, RosterNews> askForNewer(Collection<String> members) throws InterruptedException {
-    return Parallel.askEach(
+  Map<String, RosterNews> askForNewer(Collection<String> members, Duration quiet)
+      throws InterruptedException {
+    return Parallel.askEachUntilQuiet(
             members,
+            quiet,
             member ->
                 NodeCalls.NEWER_ROSTER.ask(
                     context.transport(),

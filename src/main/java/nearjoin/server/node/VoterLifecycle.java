@@ -100,7 +100,10 @@ final class VoterLifecycle implements AutoCloseable {
 
   /** The operator lets this voter go on without the nodes that it cannot reach. */
   void trust() {
-    if (isVoter() && voter == null && whyHalted == null && hasNoLog()) {
+    if (isVoter()
+        && voter == null
+        && whyHalted == null
+        && (hasNoLog() || founding.whyReplaced().isPresent())) {
       founding.trust();
     } else {
       require().log().trustDisk();
@@ -125,12 +128,19 @@ final class VoterLifecycle implements AutoCloseable {
       }
       if (isVoter() && hasNoLog()) {
         founding.askBeforeOpening();
+      } else if (isVoter()) {
+        var _ = founding.askWhetherReplaced();
+      }
+      Optional<String> replaced = founding.whyReplaced();
+      if (replaced.isPresent()) {
+        throw new NearjoinException(ErrorCode.NOT_READY, replaced.get());
       }
       if (isVoter() && !formerLog.isMarked() && whyHalted == null) {
         undisturbed(this::start);
       }
     } else if (!isVoter()
         || formerLog.isMarked()
+        || founding.whyReplaced().isPresent()
         || !running.log().alive()
         || roster.whyOutdated().isPresent()) {
       whyHalted = running.log().whyHalted().or(roster::whyOutdated).orElse(null);
@@ -165,7 +175,7 @@ final class VoterLifecycle implements AutoCloseable {
       founding.askWhileWaiting();
     }
     boolean settled = new MovedVoters(parts, roster).look(current().map(Voter::log));
-    if (founded && settled) {
+    if (founded && founding.askWhetherReplaced() && settled) {
       return true;
     }
     Thread.sleep(parts.timing().election());

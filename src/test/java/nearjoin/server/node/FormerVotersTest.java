@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Folders;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Offices that have handed their votes on, and come back with an old run log or with none. */
 @SideBySide
@@ -61,6 +64,49 @@ class FormerVotersTest {
     handOn("b", "a");
 
     assertHoldsRevocation("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOnlyVoterWhoseWholeMachineGoesBackGivesWayToTheWordOfTwo(boolean cutOff) throws Exception {
+    rollBackToBeforeTheReplacement(3);
+    if (cutOff) {
+      cluster.isolate("a");
+    }
+    cluster.start("a");
+    if (cutOff) {
+      await("a leads", () -> cluster.node("a").runLog().filter(RunLog::leads).isPresent());
+      cluster.network.heal();
+    }
+
+    await("a knows", () -> votersKnownTo("a").equals(List.of("b")));
+    assertThat(cluster.completeRun("b").run()).isEqualTo(1);
+  }
+
+  @Test
+  void andStopsAtTheWordOfOne() throws Exception {
+    rollBackToBeforeTheReplacement(2);
+    cluster.start("a");
+
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("its role on to b"));
+    assertThat(votersKnownTo("a")).containsExactly("a");
+
+    cluster.stop("a");
+    Folders.delete(cluster.parts("a").runLogFolder());
+    cluster.start("a");
+    await("a knows", () -> votersKnownTo("a").equals(List.of("b")));
+  }
+
+  private void rollBackToBeforeTheReplacement(int offices) throws Exception {
+    found(offices, 1);
+    cluster.stop("a");
+    Path old = cluster.copy("a");
+    cluster.up();
+    handOn("a", "b");
+    await("all know", () -> persistently(() -> cluster.control("b").revoke("abc")).isEmpty());
+    cluster.stop("a");
+    cluster.putBack("a", old);
+    Folders.delete(cluster.keyFolder("a"));
   }
 
   @Test

@@ -17,6 +17,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.codec.Fuzz;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Timing;
@@ -193,6 +194,22 @@ class LodgedPositionsTest {
       Folders.replace(cluster.parts("b").storeFolder(), whole.resolve("data/store"));
       cluster.start("b");
       await("the restored office goes on alone", () -> cluster.node("b").isReady());
+    }
+  }
+
+  @Test
+  void aVoterThatCannotLogItsOwnPositionTurnsToTheOthers() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      cluster.network.intercept(
+          (caller, callee, route) ->
+              (caller.equals("c") || callee.equals("c")) && route.phase().equals("run-log")
+                  ? MemoryNetwork.Verdict.LOSE_REQUEST
+                  : MemoryNetwork.Verdict.DELIVER);
+
+      cluster.write("c", "1", 1);
+
+      RunLog log = cluster.node("a").runLog().orElseThrow();
+      await("c has lodged its position", () -> log.read(state -> state.position("c")).isPresent());
     }
   }
 
