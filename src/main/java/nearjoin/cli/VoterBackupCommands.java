@@ -18,6 +18,8 @@ import picocli.CommandLine.Parameters;
 
 /** Saves and restores what only the voters hold. */
 final class VoterBackupCommands {
+  private static final int WAIT_SECONDS = 20;
+
   private VoterBackupCommands() {}
 
   /** What a backup holds. */
@@ -92,7 +94,11 @@ final class VoterBackupCommands {
                 "lacking",
                 backup.lacking().stream().map(String::valueOf).collect(Collectors.joining(",")));
       }
-      client.voters().send("POST", restore, saved.encode());
+      // One long wait would be taken for silence.
+      restore = restore.with("wait", WAIT_SECONDS);
+      while (!client.voters().send("POST", restore, saved.encode()).path("restored").asBoolean()) {
+        terminal.progress("The other voters are copying the files.");
+      }
       Contents restored = Contents.of(backup, terminal);
       json.print(terminal, restored, () -> terminal.line("Restored " + restored.inWords() + "."));
     }

@@ -2,8 +2,13 @@ package nearjoin.cluster.backup;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
@@ -15,6 +20,7 @@ import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Waits;
 import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
@@ -83,7 +89,7 @@ public final class VoterRestore {
   }
 
   /**
-   * Logs the state, and returns once a majority of the voters has every file that it names.
+   * Logs the state. The restore is complete once {@link #awaitCopies} says so.
    *
    * @param lacking the runs whose results the backup itself lacks
    */
@@ -104,8 +110,31 @@ public final class VoterRestore {
         context.log().submit(entry);
       }
     }
-    new Replication(context, Waits.briefly(context.timing()))
-        .spread(SECURE, context.log().applied());
+  }
+
+  /**
+   * Whether a majority of the voters has every file that the log names, by the end of the wait.
+   * They go on copying afterwards, since each repairs itself.
+   */
+  public boolean awaitCopies(Duration wait) throws InterruptedException {
+    Replication replication = new Replication(context, Waits.briefly(context.timing()));
+    FutureTask<Nothing> copies =
+        new FutureTask<>(
+            () -> {
+              replication.spread(SECURE, context.log().applied());
+              return NOTHING;
+            });
+    Thread.startVirtualThread(copies);
+    try {
+      var _ = copies.get(wait.toSeconds(), TimeUnit.SECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException e) {
+      throw Parallel.explain(e);
+    } finally {
+      copies.cancel(true);
+    }
   }
 
   private SavedState asRestored(SavedState offered) throws InterruptedException {

@@ -1,6 +1,7 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ record VoterBackupEndpoints(Control control) {
     router
         .post("/v1/voters/restore", Access.ADMIN, this::restore)
         .withFile()
-        .takes("check", "adopt", "lacking");
+        .takes("check", "adopt", "lacking", "wait");
   }
 
   private Response backup(Request request) throws InterruptedException {
@@ -39,10 +40,14 @@ record VoterBackupEndpoints(Control control) {
     SavedState saved = SavedState.decode(BackupEntry.STATE.check(request.body(MAX_FILE_BYTES)));
     boolean onlyCheck = request.query("check").isPresent();
     boolean adopt = request.query("adopt").filter("true"::equals).isPresent();
+    Duration wait = Duration.ofSeconds(request.number("wait").orElse(Long.MAX_VALUE));
     if (onlyCheck) {
       control.restoreVoters().check(saved, adopt);
     } else {
       control.restoreVoters().finish(saved, adopt, lacking(request), System.currentTimeMillis());
+      if (!control.restoreVoters().awaitCopies(wait)) {
+        return Response.json(Map.of("restored", false)).withStatus(202);
+      }
     }
     return Response.json(Map.of("restored", !onlyCheck));
   }

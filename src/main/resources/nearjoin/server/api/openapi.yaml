@@ -719,6 +719,7 @@ paths:
         - {name: check, in: query, description: Only say whether it would be refused., schema: {type: boolean}}
         - {name: adopt, in: query, description: Take the backup although it is another cluster's., schema: {type: boolean}}
         - {name: lacking, in: query, description: "The runs, with commas between them, whose results the archive lacks. Any other result must be whole on the voters.", schema: {type: string}}
+        - {name: wait, in: query, description: "Seconds to wait for the other voters' copies. Default: until they have them.", schema: {type: integer}}
       requestBody:
         content:
           application/octet-stream: {}
@@ -728,6 +729,8 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {restored: {type: boolean, description: False under check.}}}
+        "202":
+          description: The state is logged, and the other voters are still copying. Ask again.
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/replace:
     post:

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -272,6 +273,7 @@ class VoterRestoreTest {
     voter.check(archive.state(), false);
     archive.forEachFile(voter::take);
     voter.finish(archive.state(), false, List.of(), System.currentTimeMillis());
+    assertThat(voter.awaitCopies(Duration.ofMinutes(1))).isTrue();
     return true;
   }
 }

@@ -8,10 +8,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import nearjoin.cli.Cli;
+import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,30 @@ class VoterBackupEndpointsTest {
       call(cluster, Role.ADMIN, "restore", file).succeeded();
 
       assertThat(Review.at(cluster, "a").noteOn("1")).contains("saved");
+    }
+  }
+
+  @Test
+  void theWaitForOtherVotersCopiesEndsAndCanBeRepeated() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      cluster.completeRun("a");
+      VoterRestore restore = cluster.control("a").restoreVoters();
+      Semaphore link = new Semaphore(0);
+      cluster.network.intercept(
+          (_, _, route) -> {
+            if (route.phase().equals("result-copies")) {
+              link.acquireUninterruptibly();
+              link.release();
+            }
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+      try {
+        assertThat(restore.awaitCopies(Duration.ofSeconds(1))).isFalse();
+      } finally {
+        link.release();
+      }
+
+      assertThat(restore.awaitCopies(Duration.ofMinutes(1))).isTrue();
     }
   }
 
