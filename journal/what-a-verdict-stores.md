@@ -12,7 +12,8 @@ A verdict, withdrawal or assignment is a **word** about the tokens that its audi
 | The ids of all records | With the word | Which records a finding or an erasure concerns |
 | A digest of the tokens, and one for each field | Moments later, by the leader | Whether other versions have the judged tokens, under any later settings, when the offices no longer have the text |
 | Whether some versions have those tokens, under which settings | When a result first has them | So that reading asks no office |
-| Which records a change of settings, a retirement or a loss has parted | With a lapse | Which findings are not fixed, though they match nothing |
+| Which records a change of settings, a retirement or a loss has parted | With a lapse, and at later changes | Which findings are not fixed, though they match nothing |
+| The partners of a cluster's records that had at most 16 | With a lapse | On which pairs a finding rested |
 | Each change of rules, in the run log's state | At the next request for a run | Whose words count under which name |
 
 A word holds, differs, or is not known to do either. The third makes its subject **pending**, in every read, and no bulk write touches it.
@@ -38,7 +39,7 @@ Most cases need no office. A version's name lasts only while its tokens do. So i
 
 ## What is left
 
-- A record that is corrected in the very night of a stricter setting does not count as fixed.
+- A record that is corrected in the very night in which an office of its pair retires or accepts a loss does not count as fixed.
 - If an office is away from the verdict until it has forgotten that cutoff, and the record was rewritten, the pair stays pending until someone judges it.
-- Release 0.4.0 stored neither members nor digests. They are fetched if a kept run still shows the verdict. Otherwise a large cluster's findings and erasure reach only its first 16 records and their present clusters.
+- Release 0.4.0 stored neither members nor digests. They are fetched if a kept run still shows the verdict. Otherwise a large cluster's findings reach only its first 16 records, and an erasure [names its note](bugs/119.md).
 - A voter of 0.4.0 does not see verdicts under a rule that a later leader has renamed, so rules should not change during the upgrade.

@@ -6,10 +6,15 @@ How it showed: a confirmed cluster of a, b and c lost c. The reopened pair of a 
 
 Cause: only a pair's words from before its cluster's lapse were looked at.
 
-Fix: a fixed finding names a partner that nobody has excepted since, here c.
+Fix: a former finding names a partner on which no auditor has said otherwise, by a verdict on the pair or by *distinct* on a later cluster with both. A record without one is neither fixed nor reopened.
+The index of former findings follows those verdicts. A lapse records the partners of each record that had at most 16, so that the end of a chain is not fixed with a member that it never matched.
 
-Test: `FindingsTest.aFixedFindingDoesNotNameAPartnerThatWasClearedSince`. It was not run on the old code.
+Tried and failed: the first fix only preferred such a partner, and otherwise named any.
+
+Cost: a few bytes for each pair of a lapsed cluster, and 16 bytes of heap for each record of a lapsed *distinct* cluster. A verdict on a pair of a lapsed cluster has that cluster indexed again.
+
+Test: in `FindingsTest`, `aRecordWhosePairsWereAllClearedAfterTheLapseIsNotFixed`, which was expected to fail before, `aPairThatIsClearedInALaterClusterIsNeverFixed` and `aRecordAtTheEndOfAChainRestsOnItsOnlyPartner`.
 
 Script: exit 0 on the fix.
 
-Status: open, in part. If every pair of the record is marked distinct after the lapse, it is still listed as fixed, with one of them. Leaving it out needs the index of former findings to follow the verdicts on a lapsed cluster's pairs. `FindingsTest.aRecordWhosePairsWereAllClearedAfterTheLapseIsNotFixed` shows that, and is expected to fail.
+Status: fixed

@@ -2,16 +2,20 @@
 
 Found by: the tester of results.
 
-How it showed: All fixed findings vanished, and no older one was fixed again.
+How it showed: all fixed findings vanished, and no older one was fixed again.
 
-Cause: The settings of the judged run were compared with those of the run being read.
+Cause: the settings of the judged run were compared with those of the run being read.
 
-Fix: The leader logs which records a change has parted, in the run in which it does. Any other record that matches nothing is fixed. A lower threshold or a new name excuses none. A correction in the very night of a stricter setting still does not count.
+Fix: the leader logs which records a change has parted, in the run in which it does. Any other record that matches nothing is fixed. It then asks the offices whether the parted records are as they were judged.
+If not, it fetches the hashes of their tokens, and compares them under the settings of the run before. Those that match nothing there either are fixed after all.
 
-Cost: see [what a verdict stores](../what-a-verdict-stores.md).
+Tried and failed: the first fix counted no correction in the very night of a stricter setting. Counting every edit of that night would call a record fixed that the old threshold still paired.
+Waiting for the offices before logging anything would show parted records as fixed while one is away.
 
-Test: `FindingsTest.aFindingIsFixedByACorrectionButNotByAnEditThatStillMatchesOrByANewThreshold`, `VerdictModelTest`. It was not run on the old code.
+Cost: one more event and one digest of each field for each parted confirmation, and 8 bytes a token where a record has changed. The comparison waits until every node is upgraded.
+
+Test: `FindingsTest.aDeletionInTheNightOfAStricterThresholdIsAFix`, which was expected to fail before, and `anEditInTheNightOfAStricterThresholdIsAFixOnlyIfTheOldThresholdWouldSaySo`. `VerdictModelTest` now works out each night under the settings of the night before too.
 
 Script: exit 0 on the fix.
 
-Status: fixed as it was shown. The README's known issues have what remains.
+Status: fixed

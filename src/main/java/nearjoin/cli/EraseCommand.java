@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Target;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Has a voter erase a record, and prints the receipt. */
@@ -23,6 +24,12 @@ final class EraseCommand extends ClusterCall {
   @Parameters(index = "1", paramLabel = "ID", description = "The record's id.")
   String id;
 
+  @Option(
+      names = "--unlisted-notes",
+      description =
+          "Also erase the notes that an earlier release saved without listing all their records, if the receipt has named any.")
+  boolean unlistedNotes;
+
   @Override
   void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     JsonNode receipt = await(terminal, client);
@@ -32,11 +39,13 @@ final class EraseCommand extends ClusterCall {
 
   private JsonNode await(Terminal terminal, ClusterClient client) throws InterruptedException {
     String key = UUID.randomUUID().toString();
+    // A voter of 0.4.0 refuses the field.
+    Map<String, ?> wanted =
+        unlistedNotes
+            ? Map.of("office", office, "id", id, "unlisted_notes", true)
+            : Map.of("office", office, "id", id);
     while (true) {
-      JsonNode answer =
-          client
-              .voters()
-              .send("POST", Target.of("erasures"), Map.of("office", office, "id", id), key);
+      JsonNode answer = client.voters().send("POST", Target.of("erasures"), wanted, key);
       if (answer.has("complete")) {
         return answer;
       }

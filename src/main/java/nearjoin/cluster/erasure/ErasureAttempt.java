@@ -55,6 +55,8 @@ final class ErasureAttempt {
   private final SortedMap<String, String> notReached = new TreeMap<>();
   private boolean retired;
   private @Nullable Deletion deletion;
+  private final boolean withUnlistedNotes;
+  private int unlistedErased;
   private long versions;
   private final Set<Subject.Key> notesErased = new HashSet<>();
 
@@ -63,7 +65,9 @@ final class ErasureAttempt {
       ResultStore results,
       NoteEraser notes,
       InstantSource clock,
-      Subject.Name name) {
+      Subject.Name name,
+      boolean withUnlistedNotes) {
+    this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
     this.results = results;
     this.notes = notes;
@@ -89,6 +93,7 @@ final class ErasureAttempt {
       } else if (deletion != null) {
         eraseOfMember(deletion, by);
       }
+      notes.warningOfUnlisted(name.office()).ifPresent(it -> note(context.self(), it));
     } catch (NearjoinException e) {
       note(context.self(), "The erasure broke off here. " + e.getMessage());
     }
@@ -99,7 +104,7 @@ final class ErasureAttempt {
         versions,
         List.copyOf(rewrittenRuns),
         List.copyOf(failedRuns),
-        notesErased.size(),
+        notesErased.size() + unlistedErased,
         notReached);
   }
 
@@ -189,7 +194,8 @@ final class ErasureAttempt {
                         .versionsOf(name.office(), name.id())
                         .findAny()
                         .isPresent())
-        || notes.knows(name, kept);
+        || notes.knows(name, kept)
+        || (withUnlistedNotes && notes.hasUnlisted(name.office()));
   }
 
   /** Returns the last run that may have the record. */
@@ -204,6 +210,7 @@ final class ErasureAttempt {
     noteUnreadable(withTheRecord, lastRun);
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
+    unlistedErased = withUnlistedNotes ? notes.eraseUnlisted(name.office(), by) : 0;
     long latest = latestRun();
     replaceResults(lastRun);
     if (latestRun() != latest) {

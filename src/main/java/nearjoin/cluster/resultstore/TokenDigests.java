@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import nearjoin.cluster.log.Call;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -64,8 +65,13 @@ public record TokenDigests(
   }
 
   static Optional<byte[]> fields(Snapshots store, Position cutoff, String id) {
+    return unlessLost(() -> store.at(cutoff).get(id).map(Version::fields));
+  }
+
+  /** Empty if the store no longer has the cutoff that is read. */
+  static <T> Optional<T> unlessLost(Supplier<Optional<T>> reading) {
     try {
-      return store.at(cutoff).get(id).map(Version::fields);
+      return reading.get();
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.STATE_LOST || e.code() == ErrorCode.RECORDS_LOST) {
         return Optional.empty();

@@ -42,7 +42,7 @@ final class Backlog {
     Set<String> absent = new TreeSet<>();
     LongStream.Builder left = LongStream.builder();
     for (int from = 0; from < anchors.length; from += ANCHORS_IN_A_BATCH) {
-      SubjectDigests digests = new SubjectDigests(store.context());
+      OfficeAnswers answers = new OfficeAnswers(store.context());
       long[] batch =
           Arrays.copyOfRange(anchors, from, Math.min(anchors.length, from + ANCHORS_IN_A_BATCH));
       while (batch.length > 0) {
@@ -52,10 +52,10 @@ final class Backlog {
                 .parallel()
                 .boxed()
                 .flatMap(anchor -> view.dossiersAt(anchor).stream())
-                .map(it -> outcome(it, new JudgedTokens(it, results, digests), step))
+                .map(it -> outcome(it, new JudgedTokens(it, results, answers), step))
                 .toList();
         // After a slow answer the view may be too old to append to, so it is read again.
-        boolean answered = digests.ask(absent);
+        boolean answered = answers.ask(absent);
         if (!answered) {
           store.appendOwn(view, outcomes.stream().flatMap(it -> it.events().stream()).toList());
           outcomes.stream()

@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,8 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Word.Fit;
-import nearjoin.records.store.Position;
-import org.jspecify.annotations.Nullable;
 
 /** How one verdict fares through the kept runs, and what its history has yet to say about that. */
 final class Course {
@@ -49,13 +48,12 @@ final class Course {
     if (word.lapse().isPresent() && !word.hasLapsedBy(lastHeld)) {
       return IntStream.range(1, kept.size())
           .boxed()
-          .flatMap(at -> laterExcuse(at).stream())
+          .flatMap(at -> laterParting(at).stream())
           .findFirst();
     }
     return has(kept.size() - 1, Fit.UNKNOWN)
         ? Optional.empty()
-        : Optional.of(
-            word.lapsedIn(kept.get(since), excusedOnLapsing(since, lastHeld > 0, triedRun)));
+        : Optional.of(word.lapsedIn(kept.get(since), factsOfLapse(since, lastHeld > 0, triedRun)));
   }
 
   private Optional<VerdictEvent> carried() {
@@ -66,25 +64,58 @@ final class Course {
         .map(word::carriedTo);
   }
 
-  /** A record that had no confirmed partner had no finding to fix, either. */
-  private BitSet excusedOnLapsing(int at, boolean heldBefore, long triedRun) {
+  /** Has the offices tell who was corrected in the very night in which new terms parted it. */
+  void findCorrected(JudgedTokens tokens, ReadableResults results) {
+    for (int at = 0; at < kept.size(); at++) {
+      RunSubjects run = kept.get(at);
+      if (word.aftermath().isOpenIn(run.number())) {
+        RuleSuccession rules = dossier.view().succession();
+        long before =
+            Math.max(
+                word.run(),
+                at > 0 ? kept.get(at - 1).number() : rules.completeBefore(run.number()));
+        tokens.findCorrected(
+            word,
+            run,
+            results.settingsOf(before).stream()
+                .flatMap(it -> it.byRule().stream())
+                .filter(it -> rules.scopeOf(it.rule(), before).includes(word.event()))
+                .toList());
+      }
+    }
+  }
+
+  /** The first fact is always there, which tells such a lapse from one of 0.4.0. */
+  private List<Fact> factsOfLapse(int at, boolean heldBefore, long triedRun) {
     if (!word.confirms()) {
-      return new BitSet();
+      return List.of(new Fact.Excused(new BitSet()));
     }
     Matches matches = new Matches(dossier, word);
     if (wasWithdrawnUnseen()) {
-      return matches.all();
+      return List.of(new Fact.Excused(matches.all()));
     }
-    BitSet excused =
-        heldBefore && dossier.size() > 2 ? matches.unmatchedIn(kept.get(at - 1)) : new BitSet();
+    RunSubjects run = kept.get(at);
+    BitSet hadAFinding = matches.all();
+    List<Fact> facts = new ArrayList<>(List.of(new Fact.Excused(new BitSet())));
+    if (heldBefore && dossier.size() > 2) {
+      hadAFinding = matches.matchedIn(kept.get(at - 1));
+      facts.set(0, new Fact.Excused(without(matches.all(), hadAFinding)));
+      facts.add(
+          matches.fewPartnersIn(
+              in(at - 1).stream().filter(it -> word.fit(it) == Fit.HOLDS).toList()));
+    }
     long before = at > 0 ? kept.get(at - 1).number() : Math.min(triedRun, kept.getFirst().number());
     Collection<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
-    if (mayEndPairs(Math.max(before, word.run()), at)
-        || judged.stream().anyMatch(it -> hasLeftOrLost(it.office(), it.cutoff(), at))
-        || matches.offices().anyMatch(it -> !kept.get(at).report().cutoffs().containsKey(it))) {
-      excused.or(matches.unmatchedIn(kept.get(at)));
+    boolean disturbed =
+        mayEndPairs(Math.max(before, word.run()), at)
+            || judged.stream().anyMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()))
+            || matches.offices().anyMatch(it -> !run.report().cutoffs().containsKey(it));
+    if (disturbed || (at > 0 && !run.hasTheTermsOf(kept.get(at - 1)))) {
+      BitSet matching = matches.matchedIn(run);
+      facts.add(
+          new Fact.Parted(disturbed ? without(hadAFinding, matching) : new BitSet(), matching));
     }
-    return excused;
+    return facts;
   }
 
   /** A withdrawal on a subject where this verdict was only pending has not replaced it. */
@@ -95,45 +126,48 @@ final class Course {
         .filter(it -> word.fit(it) != Fit.DIFFERS)
         .flatMap(
             it ->
-                dossier
-                    .on(it)
-                    .newestThatMayHold(it)
-                    .filter(newest -> newest.fit(it) == Fit.HOLDS)
-                    .stream())
-        .anyMatch(
-            it ->
-                it.serial() > word.serial() && new Standing(it.verdict(), false).finding() == null);
+                dossier.on(it).lastThatMayHold(it).stream()
+                    .filter(last -> last.fit(it) == Fit.HOLDS))
+        .filter(it -> dossier.view().succession().follows(it.event(), word.event()))
+        .anyMatch(it -> it.serial() > word.serial() && it.finding() == null);
   }
 
-  /** Records that still matched after the lapse may be parted by a later change. */
-  private Optional<VerdictEvent> laterExcuse(int at) {
+  /**
+   * Records that still matched after the lapse may be parted by later terms, and parted ones may
+   * match again.
+   */
+  private Optional<VerdictEvent> laterParting(int at) {
     RunSubjects before = kept.get(at - 1);
     RunSubjects run = kept.get(at);
-    if (!word.confirms() || !word.hasLapsedBy(before.number()) || run.hasTheTermsOf(before)) {
+    if (!word.confirms()
+        || !word.hasLapsedBy(before.number())
+        || word.aftermath().tellsOf(run.number())) {
       return Optional.empty();
     }
     Matches matches = new Matches(dossier, word);
+    BitSet watched = run.hasTheTermsOf(before) ? matches.partedAsOf(run) : matches.all();
+    if (watched.isEmpty()) {
+      return Optional.empty();
+    }
     boolean disturbed =
         mayEndPairs(before.number(), at)
             || matches
                 .offices()
-                .anyMatch(it -> hasLeftOrLost(it, before.report().cutoffs().get(it), at));
-    BitSet excused = matches.excusedIn(before);
-    if (disturbed) {
-      excused.or(matches.matchedIn(before));
-    }
-    excused.and(matches.unmatchedIn(run));
-    return Optional.of(word.noting(run.number(), new Fact.Excused(excused)))
-        .filter(_ -> !excused.equals(matches.excusedIn(run)));
+                .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
+    BitSet matching = matches.matchedIn(run);
+    BitSet parted = disturbed ? without(matches.matchedIn(before), matching) : new BitSet();
+    return Optional.of(word.noting(run.number(), new Fact.Parted(parted, matching)))
+        .filter(_ -> !parted.isEmpty() || matching.intersects(watched));
+  }
+
+  private static BitSet without(BitSet places, BitSet others) {
+    BitSet rest = (BitSet) places.clone();
+    rest.andNot(others);
+    return rest;
   }
 
   private boolean mayEndPairs(long from, int at) {
     return dossier.view().succession().mayEndPairs(word.event(), from, kept.get(at).number());
-  }
-
-  private boolean hasLeftOrLost(String office, @Nullable Position before, int at) {
-    Position now = kept.get(at).report().cutoffs().get(office);
-    return before != null && (now == null || now.incarnation() != before.incarnation());
   }
 
   private boolean has(int at, Fit fit) {

@@ -13,7 +13,7 @@ public record Dossier(VerdictView view, List<VerdictHistory> histories) {
 
   /** Those that count for a rule in a run. */
   public Words under(String rule, long run) {
-    return new Words(histories, view.succession().scopeOf(rule, run));
+    return new Words(histories, view.succession(), view.succession().scopeOf(rule, run));
   }
 
   Words on(Sighting sighting) {

@@ -36,6 +36,9 @@ sealed interface Fact {
       case Excused.KIND -> new Excused(BitSet.valueOf(in.bytes()));
       case Members.KIND -> new Members(in.list(() -> Subject.Name.read(in)));
       case ByField.KIND -> ByField.read(in);
+      case Parted.KIND -> new Parted(BitSet.valueOf(in.bytes()), BitSet.valueOf(in.bytes()));
+      case Corrected.KIND -> new Corrected(BitSet.valueOf(in.bytes()));
+      case FewPartners.KIND -> FewPartners.read(in);
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
     };
   }
@@ -159,16 +162,63 @@ sealed interface Fact {
   }
 
   /**
-   * The records that, from the event's run on, match none of the others although nobody fixed them.
-   *
-   * @param places among the {@link Dossier#names}
+   * What became of a lapsed confirmation's records, by their places among {@link Dossier#names}.
    */
-  record Excused(BitSet places) implements Fact {
+  sealed interface OfAftermath extends Fact {}
+
+  /** The records that had no finding, and so none to fix. */
+  record Excused(BitSet places) implements OfAftermath {
     private static final int KIND = 5;
 
     @Override
     public void write(ByteWriter out) {
       out.number(KIND).bytes(places.toByteArray());
+    }
+  }
+
+  /**
+   * What the event's run did, where its terms were new or had parted some records before.
+   *
+   * @param places the records that lost their last match there, perhaps through the new terms alone
+   * @param matching those that have one there
+   */
+  record Parted(BitSet places, BitSet matching) implements OfAftermath {
+    private static final int KIND = 8;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).bytes(places.toByteArray()).bytes(matching.toByteArray());
+    }
+  }
+
+  /** Those that the event's run has {@link Parted}, and that the former terms would have too. */
+  record Corrected(BitSet places) implements OfAftermath {
+    private static final int KIND = 9;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).bytes(places.toByteArray());
+    }
+  }
+
+  /** The partners that some of a cluster's records had. For the others, any member may be one. */
+  record FewPartners(SortedMap<Integer, List<Integer>> byPlace) implements OfAftermath {
+    private static final int KIND = 10;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND)
+          .list(
+              byPlace.entrySet(),
+              it -> out.number(it.getKey()).list(it.getValue(), at -> out.number(at)));
+    }
+
+    private static FewPartners read(ByteReader in) {
+      SortedMap<Integer, List<Integer>> byPlace = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        byPlace.put(in.smallNumber(), in.list(in::smallNumber));
+      }
+      return new FewPartners(byPlace);
     }
   }
 

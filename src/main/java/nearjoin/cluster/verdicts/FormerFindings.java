@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,17 +17,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.FormerFinding.Outcome;
+import nearjoin.results.NumberColumn;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 
 /**
- * Where to find each {@link FormerFinding} of one run, as of one event, in about 30 bytes. It never
+ * Where to find each {@link FormerFinding} of one run, as of one event, in about 40 bytes. It never
  * changes.
  *
  * <p>A record is listed as fixed only if no confirmation of it stands, under any rule, and it
- * matches nothing that it was ever confirmed with, under the rule of that confirmation. It is
- * listed as reopened only while it waits for an auditor.
+ * matches nothing that it was ever confirmed with, under the rule of that confirmation, and its
+ * last match did not go through new terms alone. It is listed as reopened only while it waits for
+ * an auditor.
  */
 public final class FormerFindings implements LatestState.State {
   private static final OfOffice NONE =
@@ -34,6 +39,7 @@ public final class FormerFindings implements LatestState.State {
 
   private final long serial;
   private final Map<String, OfOffice> byOffice;
+  private final DistinctClusters distinct;
 
   /**
    * One office's entries, and those of them that are listed.
@@ -48,14 +54,17 @@ public final class FormerFindings implements LatestState.State {
     }
   }
 
-  private FormerFindings(long serial, Map<String, OfOffice> byOffice) {
+  private FormerFindings(long serial, Map<String, OfOffice> byOffice, DistinctClusters distinct) {
     this.serial = serial;
+    this.distinct = distinct;
     this.byOffice = byOffice;
   }
 
   /** Reads every dossier in which a verdict has lapsed. */
   static FormerFindings of(VerdictReader reader, RunVerdicts verdicts) {
-    return new FormerFindings(0, Map.of())
+    DistinctClusters distinct =
+        DistinctClusters.NONE.with(reader.view().withLapses(), _ -> false, reader.run());
+    return new FormerFindings(0, Map.of(), distinct)
         .with(reader, verdicts, new ConcurrentHashMap<>(), reader.view().withLapses());
   }
 
@@ -80,7 +89,10 @@ public final class FormerFindings implements LatestState.State {
         }
       }
       return Objects.requireNonNull(byRecord.get(entries.records.get(at))).stream()
-          .filter(it -> it.fixed() == fixed && it.rule().hashCode() == entries.rules.get(at))
+          .filter(
+              it ->
+                  it.outcome() == entries.outcome(at)
+                      && it.rule().hashCode() == entries.rules.get(at))
           .findFirst()
           .orElseThrow();
     };
@@ -99,7 +111,20 @@ public final class FormerFindings implements LatestState.State {
   FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<Dossier> changed) {
     LongHashSet anchors = new LongHashSet();
     changed.stream().filter(Dossier::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
-    List<Dossier> again = changed.stream().filter(it -> anchors.contains(it.anchor())).toList();
+    DistinctClusters now =
+        distinct.with(
+            changed.stream().filter(it -> anchors.contains(it.anchor())),
+            anchors::contains,
+            reader.run());
+    changed.stream()
+        .filter(it -> it.size() == 2 || it.hasEverLapsed())
+        .flatMapToLong(this::mayOverrule)
+        .forEach(anchors::add);
+    List<Dossier> again =
+        Arrays.stream(anchors.toArray())
+            .boxed()
+            .flatMap(it -> reader.view().dossiersAt(it).stream())
+            .toList();
     Map<String, Entries> found = new ConcurrentHashMap<>();
     again.stream()
         .flatMap(dossier -> dossier.names().stream())
@@ -108,16 +133,27 @@ public final class FormerFindings implements LatestState.State {
                 found.computeIfAbsent(
                     name.office(),
                     it -> byOffice.getOrDefault(it, NONE).entries().without(anchors)));
-    return with(reader, verdicts, found, again.stream());
+    return new FormerFindings(serial, byOffice, now).with(reader, verdicts, found, again.stream());
   }
 
-  /** A lone pair that is fixed has both records fixed, which spares a search of all segments. */
-  private static Map<Long, List<FormerFinding>> byRecord(
+  /** The anchors of the lapsed confirmations that have two or more of a dossier's records. */
+  private LongStream mayOverrule(Dossier dossier) {
+    LongHashSet once = new LongHashSet();
+    return dossier.names().stream()
+        .flatMapToLong(
+            it -> byOffice.getOrDefault(it.office(), NONE).entries().anchorsOf(it.hash()))
+        .filter(it -> !once.add(it));
+  }
+
+  /**
+   * A lone pair that is fixed has neither record matched, which spares a search of all segments.
+   */
+  private Map<Long, List<FormerFinding>> byRecord(
       List<Dossier> dossiers, RunSubjects run, boolean fixed) {
     Dossier first = dossiers.getFirst();
     return (fixed && dossiers.size() == 1 && first.size() == 2 && first.histories().size() == 1
-            ? FormerFinding.allFixedIn(first, run).stream()
-            : dossiers.stream().flatMap(it -> FormerFinding.allIn(it, run).stream()))
+            ? LapsedConfirmation.allUnmatchedIn(first, run, distinct).stream()
+            : dossiers.stream().flatMap(it -> LapsedConfirmation.allIn(it, run, distinct).stream()))
         .collect(Collectors.groupingBy(it -> it.record().hash()));
   }
 
@@ -131,14 +167,19 @@ public final class FormerFindings implements LatestState.State {
         .parallel()
         .forEach(
             dossier -> {
-              for (FormerFinding it : FormerFinding.allIn(dossier, reader.run())) {
+              for (FormerFinding it : LapsedConfirmation.allIn(dossier, reader.run(), distinct)) {
                 Subject.Name name = it.record();
                 Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
                 // One entry for each rule under which the result has the record, or one for none.
                 int[] numbers = result.records().versionsOf(name.office(), name.id()).toArray();
                 for (int number : numbers.length == 0 ? new int[] {ABSENT} : numbers) {
                   entries.add(
-                      name.hash(), it.rule().hashCode(), dossier.anchor(), it.fixed(), number);
+                      name.hash(),
+                      it.rule().hashCode(),
+                      dossier.anchor(),
+                      it.outcome(),
+                      it.since(),
+                      number);
                 }
               }
             });
@@ -155,7 +196,7 @@ public final class FormerFindings implements LatestState.State {
                         new int[0],
                         new int[0])));
     all.replaceAll((office, own) -> listed(own, found.containsKey(office), result, verdicts));
-    return new FormerFindings(reader.view().serial(), all);
+    return new FormerFindings(reader.view().serial(), all, distinct);
   }
 
   private static OfOffice listed(OfOffice own, boolean isNew, Result result, RunVerdicts verdicts) {
@@ -184,15 +225,22 @@ public final class FormerFindings implements LatestState.State {
     IntArrayList reopened = new IntArrayList();
     for (int from = 0, to = 0; from < entries.records.size(); from = to) {
       boolean isFixed = true;
+      long parted = 0;
       for (;
           to < entries.records.size() && entries.records.get(to) == entries.records.get(from);
           to++) {
-        isFixed &= entries.fixed.get(to) && !confirmed.get(to);
+        Outcome outcome = entries.outcome(to);
+        isFixed &=
+            outcome != Outcome.REOPENED && outcome != Outcome.OVERRULED && !confirmed.get(to);
+        parted = Math.max(parted, outcome == Outcome.PARTED ? entries.since.get(to) : 0);
       }
       IntArrayList list = isFixed ? fixed : reopened;
       for (int at = from, last = -1; at < to; at++) {
-        if ((isFixed || !(entries.fixed.get(at) || decided.get(at)))
-            && (last < 0 || entries.rules.get(last) != entries.rules.get(at))) {
+        boolean listed =
+            isFixed
+                ? entries.outcome(at) == Outcome.FIXED && entries.since.get(at) > parted
+                : entries.outcome(at) == Outcome.REOPENED && !decided.get(at);
+        if (listed && (last < 0 || entries.rules.get(last) != entries.rules.get(at))) {
           list.add(at);
           last = at;
         }
@@ -206,20 +254,36 @@ public final class FormerFindings implements LatestState.State {
     private final LongArrayList records = new LongArrayList();
     private final IntArrayList rules = new IntArrayList();
     private final LongArrayList anchors = new LongArrayList();
-    private final BitSet fixed = new BitSet();
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private final LongArrayList since = new LongArrayList();
 
     /** The result's numbers for the records that are present in it. */
     private final IntArrayList numbers = new IntArrayList();
 
     private final BitSet present = new BitSet();
 
-    synchronized void add(long record, int rule, long anchor, boolean isFixed, int number) {
-      fixed.set(records.size(), isFixed);
+    synchronized void add(
+        long record, int rule, long anchor, Outcome outcome, long run, int number) {
+      outcomes.add(outcome);
+      since.add(run);
       present.set(records.size(), number != ABSENT);
       records.add(record);
       rules.add(rule);
       anchors.add(anchor);
       numbers.add(number);
+    }
+
+    Outcome outcome(int at) {
+      return outcomes.get(at);
+    }
+
+    /** Each once. The entries are sorted. */
+    LongStream anchorsOf(long record) {
+      return IntStream.range(
+              NumberColumn.firstAtLeast(record, records.size(), records::get), records.size())
+          .takeWhile(at -> records.get(at) == record)
+          .mapToLong(anchors::get)
+          .distinct();
     }
 
     Entries without(LongHashSet stale) {
@@ -242,7 +306,12 @@ public final class FormerFindings implements LatestState.State {
       places.forEach(
           at ->
               copy.add(
-                  records.get(at), rules.get(at), anchors.get(at), fixed.get(at), numbers.get(at)));
+                  records.get(at),
+                  rules.get(at),
+                  anchors.get(at),
+                  outcome(at),
+                  since.get(at),
+                  numbers.get(at)));
       return copy;
     }
   }

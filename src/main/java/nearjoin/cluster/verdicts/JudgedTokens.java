@@ -3,28 +3,34 @@ package nearjoin.cluster.verdicts;
 import static nearjoin.cluster.resultstore.TokenDigests.UNKNOWN;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what a dossier's words are about, and whether a subject has those tokens. */
 final class JudgedTokens {
   private final Dossier dossier;
   private final ReadableResults results;
+  private final OfficeAnswers answers;
   private final SubjectDigests digests;
   private final List<VerdictEvent> learnt = new ArrayList<>();
   private @Nullable List<Subject.Name> names;
   private boolean waits;
 
-  JudgedTokens(Dossier dossier, ReadableResults results, SubjectDigests digests) {
+  JudgedTokens(Dossier dossier, ReadableResults results, OfficeAnswers answers) {
     this.dossier = dossier;
     this.results = results;
-    this.digests = digests;
+    this.answers = answers;
+    digests = new SubjectDigests(answers);
   }
 
   /** The events that record what it has found out. */
@@ -103,6 +109,43 @@ final class JudgedTokens {
     long versions = sighting.subject().versions();
     same.ifPresent(
         it -> learnt.add(word.noting(now.run(), new Fact.Compared(now.reading(), versions, it))));
+  }
+
+  /**
+   * Learns which of the records that a run has parted would have matched nothing under the former
+   * rules either. Nearly all are as they were judged, which the digests show in far fewer bytes.
+   */
+  void findCorrected(Word word, RunSubjects run, List<MatchSettings> formerRules) {
+    List<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
+    Map<String, Position> cutoffs = run.report().cutoffs();
+    if (judged.isEmpty()
+        || formerRules.isEmpty()
+        || names().size() < dossier.size()
+        || !answers.allAreUpgraded()
+        || judged.stream().anyMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()))) {
+      return;
+    }
+    List<Fact.Share> now =
+        judged.stream()
+            .map(
+                it ->
+                    new Fact.Share(
+                        it.office(), Objects.requireNonNull(cutoffs.get(it.office())), 0))
+            .toList();
+    Optional<Fact.ByField> fields = word.byField();
+    Optional<Boolean> unchanged =
+        fields.isEmpty()
+            ? Optional.of(false)
+            : digests.byField(names(), now, fields.get().reading()).map(fields.get()::equals);
+    Optional<BitSet> corrected =
+        unchanged.flatMap(
+            it ->
+                it
+                    ? Optional.of(new BitSet())
+                    : new Corrections(answers, new Matches(dossier, word), cutoffs)
+                        .among(word.aftermath().partedIn(run.number()), formerRules));
+    waits |= corrected.isEmpty();
+    corrected.ifPresent(it -> learnt.add(word.noting(run.number(), new Fact.Corrected(it))));
   }
 
   /**

@@ -2,20 +2,33 @@ package nearjoin.cluster.verdicts;
 
 import static nearjoin.results.RecordTable.ABSENT;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import nearjoin.results.Blocks;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 
 /** Which records of a confirmed pair or cluster still match one that they were confirmed with. */
 final class Matches {
+  /** With these, the partners of a cluster's records take 250 KB at most. */
+  private static final int FEW_PARTNERS = 16;
+
+  private static final int MOST_RECORDS_WITH_PARTNERS = 5000;
+
   private final Dossier dossier;
   private final Word word;
   private final List<Subject.Name> names;
@@ -39,6 +52,16 @@ final class Matches {
 
   /** By their places among the names. */
   Map<Integer, Match> in(RunSubjects run) {
+    return in(run, this::wasExcepted);
+  }
+
+  /** The same, less the pairs that were given another verdict after the lapse. */
+  Map<Integer, Match> notOverruledIn(RunSubjects run) {
+    return in(run, this::isExcepted);
+  }
+
+  private Map<Integer, Match> in(
+      RunSubjects run, BiPredicate<Subject.Name, Subject.Name> excepted) {
     Map<Integer, Match> matches = new HashMap<>();
     Result result = run.result();
     for (String rule : dossier.heirs(word, run)) {
@@ -48,7 +71,10 @@ final class Matches {
               .mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id())))
               .toArray();
       IntUnaryOperator partner =
-          partners(run, Arrays.stream(now).filter(it -> it != ABSENT).sorted().toArray());
+          partners(
+              result,
+              Arrays.stream(now).filter(it -> it != ABSENT).sorted().toArray(),
+              (a, b) -> !excepted.test(run.name(a), run.name(b)));
       for (int at = 0; at < now.length; at++) {
         int other = now[at] == ABSENT ? ABSENT : partner.applyAsInt(now[at]);
         if (other != ABSENT) {
@@ -71,48 +97,82 @@ final class Matches {
     return matched;
   }
 
-  BitSet unmatchedIn(RunSubjects run) {
-    BitSet unmatched = matchedIn(run);
-    unmatched.flip(0, names.size());
-    return unmatched;
-  }
-
-  /** See {@link Fact.Excused}. A lapse of 0.4.0 does not say, so there it is all or none. */
-  BitSet excusedIn(RunSubjects run) {
-    return word.excusedIn(run.number())
-        .orElseGet(
-            () -> {
-              RuleSuccession rules = dossier.view().succession();
-              long lapsed = word.lapse().orElseThrow().event().run();
-              return rules.mayEndPairs(word.event(), rules.completeBefore(lapsed), lapsed)
-                      || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it))
-                  ? all()
-                  : new BitSet();
-            });
+  /** The records that new terms have parted from the others, and that have had no match since. */
+  BitSet partedAsOf(RunSubjects run) {
+    IntToLongFunction since = partedSince(run);
+    BitSet parted = new BitSet();
+    IntStream.range(0, names.size()).filter(at -> since.applyAsLong(at) > 0).forEach(parted::set);
+    return parted;
   }
 
   /**
-   * One with which a record was confirmed, if possible one that nobody has excepted since. It
-   * starts from the end that has other offices.
+   * For each of those places the run that parted it, and 0 for the others. A lapse of 0.4.0 does
+   * not say, so there it is all or none.
    */
-  Subject.Name confirmedWith(Subject.Name own) {
-    List<Subject.Name> others =
-        own.office().equals(names.getFirst().office()) ? names.reversed() : names;
-    Supplier<Stream<Subject.Name>> confirmed =
-        () ->
-            others.stream()
-                .filter(it -> !it.office().equals(own.office()) && !wasExcepted(own, it));
-    return confirmed
-        .get()
-        .filter(it -> !wasExcepted(own, it, Long.MAX_VALUE))
-        .findFirst()
-        .or(() -> confirmed.get().findFirst())
-        .orElse(own);
+  IntToLongFunction partedSince(RunSubjects run) {
+    long all =
+        word.bareLapse().map(VerdictEvent::run).filter(it -> mayHavePartedAll(it, run)).orElse(0L);
+    Aftermath aftermath = word.aftermath();
+    return at -> {
+      long parted = Math.max(all, aftermath.lastParted(at, run.number()));
+      return parted > aftermath.lastMatched(at, run.number()) ? parted : 0;
+    };
   }
 
-  private IntUnaryOperator partners(RunSubjects run, int[] present) {
-    Result result = run.result();
-    Partners.PairTest counts = (a, b) -> !wasExcepted(run.name(a), run.name(b));
+  /** Takes the cluster under each rule that has it. A block's pairs are too many to go through. */
+  Fact.FewPartners fewPartnersIn(List<Sighting> sightings) {
+    SortedMap<Integer, List<Integer>> byPlace = new TreeMap<>();
+    if (sightings.size() == 1 && names.size() == dossier.size()) {
+      RunSubjects run = sightings.getFirst().run();
+      Map<Subject.Name, Integer> places = new HashMap<>();
+      names.forEach(name -> places.put(name, places.size()));
+      int first = sightings.getFirst().subject().records()[0];
+      LiveSegment home = run.result().segments().ofRecord(first);
+      BiConsumer<Integer, Integer> note =
+          (own, other) -> {
+            if (run.result().blockOf(own) == Blocks.NONE
+                && home.segment().partnerCount(own - home.firstRecord()) <= FEW_PARTNERS) {
+              byPlace
+                  .computeIfAbsent(places.get(run.name(own)), _ -> new ArrayList<>())
+                  .add(places.get(run.name(other)));
+            }
+          };
+      int cluster = home.clusters().of(first - home.firstRecord());
+      home.segment()
+          .pairs()
+          .forEach(
+              cluster,
+              cluster + 1,
+              home.firstRecord(),
+              (a, b, _, _) -> {
+                note.accept(a, b);
+                note.accept(b, a);
+              });
+    }
+    while (byPlace.size() > MOST_RECORDS_WITH_PARTNERS) {
+      byPlace.pollLastEntry();
+    }
+    return new Fact.FewPartners(byPlace);
+  }
+
+  /** Those with which a record may have been paired, from the end that has other offices. */
+  Stream<Subject.Name> formerPartners(int place, List<Subject.Name> among) {
+    String office = names.get(place).office();
+    return word.aftermath()
+        .partnersOf(place)
+        .map(it -> it.stream().map(names::get))
+        .orElseGet(
+            () -> (office.equals(names.getFirst().office()) ? among.reversed() : among).stream())
+        .filter(it -> !it.office().equals(office));
+  }
+
+  private boolean mayHavePartedAll(long lapsed, RunSubjects run) {
+    RuleSuccession rules = dossier.view().succession();
+    return rules.mayEndPairs(word.event(), rules.completeBefore(lapsed), lapsed)
+        || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it));
+  }
+
+  private IntUnaryOperator partners(Result result, int[] present, Partners.PairTest counts) {
     if (names.size() < dossier.size()) {
       // Any partner may be one of the members that are not known.
       return it ->
@@ -133,9 +193,14 @@ final class Matches {
   }
 
   /** Whether a pair had a verdict of its own against that of its cluster, until that lapsed. */
-  private boolean wasExcepted(Subject.Name a, Subject.Name b) {
+  boolean wasExcepted(Subject.Name a, Subject.Name b) {
     return wasExcepted(
         a, b, word.lapse().map(VerdictHistory.Numbered::serial).orElse(Long.MAX_VALUE));
+  }
+
+  /** The same, or whether it has been given one since. */
+  boolean isExcepted(Subject.Name a, Subject.Name b) {
+    return wasExcepted(a, b) || wasExcepted(a, b, Long.MAX_VALUE);
   }
 
   private boolean wasExcepted(Subject.Name a, Subject.Name b, long until) {

@@ -34,7 +34,7 @@ final class MemberList {
 
   /** The events that are lacking for a subject, if it needs any. */
   static List<VerdictEvent> lacking(VerdictView view, Sighting sighting) {
-    int size = sighting.subject().records().length;
+    int size = sighting.subject().judged().length;
     if (size <= VerdictEvent.NAMED_RECORDS) {
       return List.of();
     }

@@ -1,6 +1,7 @@
 package nearjoin.cluster.verdicts;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +28,28 @@ public record NoteEraser(VerdictStore store) {
     VerdictView view = store.view();
     return Parallel.onPlatformThread(
         () -> view.changedAfter(0).anyMatch(it -> mayHave(it, name, kept)));
+  }
+
+  /** Whether there are {@link UnlistedNotes} that may be about one of an office's records. */
+  public boolean hasUnlisted(String office) throws InterruptedException {
+    return UnlistedNotes.of(store, office).count() > 0;
+  }
+
+  /** Says where they are, if there are any. */
+  public Optional<String> warningOfUnlisted(String office) throws InterruptedException {
+    return Optional.of(UnlistedNotes.of(store, office))
+        .filter(it -> it.count() > 0)
+        .map(
+            it ->
+                ("Every voter has notes that may quote it, which an earlier release saved without listing all their records: on %s. Erase them too with --unlisted-notes.")
+                    .formatted(it.places()));
+  }
+
+  /** Returns on how many subjects they were. */
+  public int eraseUnlisted(String office, String by) throws InterruptedException {
+    UnlistedNotes notes = UnlistedNotes.of(store, office);
+    notes.erase(by);
+    return notes.count();
   }
 
   /** That of the newest verdict. */

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +21,9 @@ import nearjoin.results.NumberColumn;
  * Whose words count under which rule. When a run drops rules and brings in others, the words under
  * the old names count under the new ones, and the other way round for the runs before. Nothing is
  * copied, so a correction or withdrawal under either name is the newest word under both.
+ *
+ * <p>Rules that ran side by side keep their words apart. Where the words of several pass to one
+ * rule, {@link Words} lets none of them replace another.
  *
  * <p>A run that did not complete may have had an interim result. Its rules see the words of those
  * that they would have replaced, and hand back what was said there.
@@ -35,11 +40,33 @@ final class RuleSuccession {
    * The words that count under a rule.
    *
    * @param others for each other rule, the run before which its words were given
+   * @param kin by the first run of each period, how the rules of that period stand to this one
    */
-  record Scope(String rule, SortedMap<String, Long> others) {
+  record Scope(
+      String rule,
+      SortedMap<String, Long> others,
+      NavigableMap<Long, SortedMap<String, Kinship>> kin) {
     boolean includes(VerdictEvent word) {
-      return word.rule().equals(rule) || word.runOnShow() < others.getOrDefault(word.rule(), 0L);
+      return word.rule().equals(rule)
+          || (word.runOnShow() < others.getOrDefault(word.rule(), 0L)
+              && kinshipOf(word) != Kinship.APART);
     }
+
+    Kinship kinshipOf(VerdictEvent word) {
+      return Optional.ofNullable(kin.floorEntry(word.runOnShow()))
+          .map(it -> it.getValue().get(word.rule()))
+          .orElse(Kinship.OWN);
+    }
+  }
+
+  /** What another rule, in the runs of one period, is to this one. */
+  enum Kinship {
+    /** No rule of that time is more like this one. */
+    OWN,
+    /** It ran beside one that is, and has been merged into this one. */
+    MERGED,
+    /** It ran beside one that is, and one that is more like it runs beside this one. */
+    APART
   }
 
   private record Place(String rule, int period) {}
@@ -97,6 +124,12 @@ final class RuleSuccession {
     return scopes.computeIfAbsent(new Place(rule, periodOf(run)), this::scopeOf);
   }
 
+  /** Whether a word was given under a rule for which an earlier one counted, and so follows it. */
+  boolean follows(VerdictEvent word, VerdictEvent earlier) {
+    return word.rule().equals(earlier.rule())
+        || scopeOf(word.rule(), word.runOnShow()).includes(earlier);
+  }
+
   /** Whether a change of settings between two runs can have ended a pair that a word is about. */
   boolean mayEndPairs(VerdictEvent word, long from, long to) {
     return termsFor(word, from)
@@ -131,7 +164,51 @@ final class RuleSuccession {
       }
     }
     others.remove(place.rule());
-    return new Scope(place.rule(), others);
+    return new Scope(place.rule(), others, others.isEmpty() ? new TreeMap<>() : kinOf(place));
+  }
+
+  /** It leaves out the rule's own, and each period that is like the one before. */
+  private NavigableMap<Long, SortedMap<String, Kinship>> kinOf(Place place) {
+    long firstRun = periods.get(place.period()).firstRun();
+    List<Terms> beside = periods.get(place.period()).rules();
+    NavigableMap<Long, SortedMap<String, Kinship>> kin = new TreeMap<>();
+    for (Terms own : beside.stream().filter(it -> it.name().equals(place.rule())).toList()) {
+      SortedMap<String, Kinship> last = new TreeMap<>();
+      for (Period period : periods) {
+        SortedMap<String, Kinship> now = new TreeMap<>();
+        for (Terms other : period.rules()) {
+          if (hasACloser(period.rules(), own, other)) {
+            // What it said before it took this rule's place never counted here.
+            boolean onlyLater =
+                period.firstRun() <= firstRun
+                    && period.firstRun()
+                        >= bound(inherited.get(place.period()), own.name(), other.name());
+            now.put(
+                other.name(),
+                onlyLater || hasACloser(beside, other, own) ? Kinship.APART : Kinship.MERGED);
+          }
+        }
+        if (!now.equals(last)) {
+          kin.put(period.firstRun(), now);
+          last = now;
+        }
+      }
+    }
+    return kin;
+  }
+
+  private static boolean hasACloser(List<Terms> rules, Terms to, Terms than) {
+    return rules.stream().anyMatch(it -> likeness(it, to) > likeness(than, to));
+  }
+
+  /** A name counts for more than the terms, and a threshold only with all other terms. */
+  private static int likeness(Terms one, Terms other) {
+    if (one.name().equals(other.name())) {
+      return 3;
+    } else if (one.others() != other.others()) {
+      return 0;
+    }
+    return one.threshold().equals(other.threshold()) ? 2 : 1;
   }
 
   /** It is -1 for a run that is older than all that are remembered. */

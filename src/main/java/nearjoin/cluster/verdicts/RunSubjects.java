@@ -3,6 +3,8 @@ package nearjoin.cluster.verdicts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +28,7 @@ import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
+import org.jspecify.annotations.Nullable;
 
 /** Goes between one result's records and the subjects of verdicts. */
 public final class RunSubjects {
@@ -83,7 +87,8 @@ public final class RunSubjects {
   }
 
   /** The incarnation counts because sequence numbers can repeat after an accepted loss. */
-  public Subject of(int... records) {
+  public Subject of(int... all) {
+    int[] records = newestOf(all);
     ResultRecords table = result.records();
     long[] hashes = Arrays.stream(records).mapToLong(this::hash).toArray();
     long versions = 0;
@@ -92,13 +97,14 @@ public final class RunSubjects {
           Hashes.mix(table.sequence(records[at])) + incarnation(table.office(records[at]));
       versions += Hashes.mix(hashes[at] ^ Hashes.mix(version));
     }
-    return new Subject(Subject.keyOf(table.rule(records[0]), hashes), records, versions);
+    return new Subject(Subject.keyOf(table.rule(records[0]), hashes), all, records, versions);
   }
 
   /**
    * For each office of a pair or cluster, the cutoff as of which the result has its records there.
    * An interim result pairs an office that is behind with others' records as they were then, which
-   * may have changed since. A version has its tokens at the first cutoff that includes it.
+   * may have changed since, also in an office that is itself less far behind. A version has its
+   * tokens at the first cutoff that includes it.
    */
   public Map<String, Position> cutoffs(int... records) {
     return shares(records).stream()
@@ -116,11 +122,7 @@ public final class RunSubjects {
         (office, sequence) ->
             shares.add(
                 new Fact.Share(
-                    office,
-                    lags && !behind.contains(office)
-                        ? firstCutoffWith(office, sequence)
-                        : cutoff(office),
-                    sequence)));
+                    office, lags ? firstCutoffWith(office, sequence) : cutoff(office), sequence)));
     return shares;
   }
 
@@ -159,6 +161,12 @@ public final class RunSubjects {
             .allMatch(it -> incarnation(it) == other.incarnation(it));
   }
 
+  /** Whether an office has retired, or accepted a loss, since one of its cutoffs. */
+  boolean hasLeftOrLost(String office, @Nullable Position before) {
+    Position now = report.cutoffs().get(office);
+    return before != null && (now == null || now.incarnation() != before.incarnation());
+  }
+
   Reading reading(String rule) {
     return readings.computeIfAbsent(
         rule, _ -> Reading.of(report.settings().ofRule(rule).orElseThrow()));
@@ -189,7 +197,8 @@ public final class RunSubjects {
   private Stream<int[]> candidates(int first, Dossier dossier) {
     LiveSegment home = result.segments().ofRecord(first);
     int cluster = home.clusters().of(first - home.firstRecord());
-    if (home.clusters().size(cluster) == dossier.size()) {
+    int size = home.clusters().size(cluster);
+    if (size == dossier.size() || (mayHaveARecordTwice(dossier.size()) && size > dossier.size())) {
       return Stream.of(
           Arrays.stream(home.clusters().members(cluster))
               .map(it -> home.firstRecord() + it)
@@ -200,6 +209,25 @@ public final class RunSubjects {
         : versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
             .filter(second -> result.score(first, second).isPresent())
             .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
+  }
+
+  private boolean mayHaveARecordTwice(int records) {
+    return records > 2 && !behind.isEmpty();
+  }
+
+  /** A complete run will have each record once, as its office last told of it. */
+  private int[] newestOf(int[] records) {
+    if (!mayHaveARecordTwice(records.length)) {
+      return records;
+    }
+    Map<Long, Integer> newest = new HashMap<>();
+    for (int record : records) {
+      newest.merge(
+          hash(record),
+          record,
+          BinaryOperator.maxBy(Comparator.comparingLong(result.records()::sequence)));
+    }
+    return newest.values().stream().mapToInt(it -> it).sorted().toArray();
   }
 
   private static IntStream versions(RecordFinder finder, Subject.Name name) {
@@ -214,6 +242,7 @@ public final class RunSubjects {
     return earlier.stream()
         .flatMap(run -> Stream.ofNullable(run.cutoffs().get(office)))
         .filter(it -> it.incarnation() == incarnation(office) && it.sequence() >= sequence)
+        .filter(it -> it.sequence() <= cutoff(office).sequence())
         .findFirst()
         .orElse(cutoff(office));
   }

@@ -15,10 +15,10 @@ record Sighting(RunSubjects run, Subject subject) {
   }
 
   List<Subject.Name> names() {
-    return Arrays.stream(subject.records()).mapToObj(run::name).toList();
+    return Arrays.stream(subject.judged()).mapToObj(run::name).toList();
   }
 
   Fact.Basis basis() {
-    return new Fact.Basis(run.number(), reading(), run.shares(subject.records()));
+    return new Fact.Basis(run.number(), reading(), run.shares(subject.judged()));
   }
 }

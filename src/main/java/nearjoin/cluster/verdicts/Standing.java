@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * How a subject stands in one result.
  *
  * @param verdict null if there is none, or it is pending
- * @param pending whether a word on other versions may hold, which only the offices can tell
+ * @param pending whether a word on other versions may hold, which only the offices can tell, or
+ *     those of several former rules differ
  */
 public record Standing(@Nullable Verdict verdict, boolean pending) {
   static final Standing NONE = new Standing(null, false);

@@ -15,9 +15,10 @@ import nearjoin.results.segment.LiveSegment;
  * The records of a pair or a whole cluster, in one run. A cluster of two is its pair.
  *
  * @param records ascending
+ * @param judged the same, less any older version that an interim result has beside a newer one
  * @param versions a hash of their sequence numbers and their offices' incarnations
  */
-public record Subject(Key key, int[] records, long versions) {
+public record Subject(Key key, int[] records, int[] judged, long versions) {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   /**

@@ -131,6 +131,7 @@ final class VerdictCarrier {
         Course course = new Course(dossier, word, readable.kept());
         // Who is excused is told by places among all members, so those come first.
         course.next(triedRun).filter(_ -> !tokens.locate(word)).ifPresent(events::add);
+        course.findCorrected(tokens, readable);
         if (course.awaitsALaterRun()) {
           watched.add(dossier.anchor());
         }
@@ -141,10 +142,8 @@ final class VerdictCarrier {
   }
 
   private static void settle(Dossier dossier, Sighting sighting, JudgedTokens tokens) {
-    dossier
-        .on(sighting)
-        .newestThatMayHold(sighting)
+    dossier.on(sighting).lastThatMayHold(sighting).stream()
         .filter(word -> word.fit(sighting) == Word.Fit.UNKNOWN && !tokens.locate(word))
-        .ifPresent(word -> tokens.compare(word, sighting));
+        .forEach(word -> tokens.compare(word, sighting));
   }
 }

@@ -77,8 +77,8 @@ public record VerdictEvent(
         kind,
         subject.versions(),
         0,
-        subject.records().length,
-        Arrays.stream(subject.records())
+        subject.judged().length,
+        Arrays.stream(subject.judged())
             .limit(NAMED_RECORDS)
             .mapToObj(sighting.run()::name)
             .toList(),
@@ -160,7 +160,7 @@ public record VerdictEvent(
   /** Whether a subject may stand otherwise after it, in some result. */
   boolean bearsOnWhatHolds() {
     return facts.isEmpty()
-        || !facts.stream().allMatch(it -> it.isADigest() || it instanceof Fact.Excused);
+        || !facts.stream().allMatch(it -> it.isADigest() || it instanceof Fact.OfAftermath);
   }
 
   <T extends Fact> Optional<T> fact(Class<T> type) {

@@ -3,13 +3,17 @@ package nearjoin.cluster.verdicts;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -24,9 +28,15 @@ import nearjoin.results.query.Result;
 record VerdictImporter(VerdictStore store) {
 
   /** The first two records lead back from a verdict to its subject. */
-  private record Original(Verdict verdict, int size, List<Anchor> anchors) {}
+  record Original(Verdict verdict, int size, List<Anchor> anchors) {
+    /** Records ascend by office. */
+    boolean mayHaveARecordOf(String office) {
+      return anchors.stream().anyMatch(it -> it.office().equals(office))
+          || (size > anchors.size() && anchors.getLast().office().compareTo(office) < 0);
+    }
+  }
 
-  private record Anchor(String office, long sequence) {}
+  record Anchor(String office, long sequence) {}
 
   void importInto(RunSubjects run) throws InterruptedException {
     if (run.result().hasRules()) {
@@ -50,6 +60,31 @@ record VerdictImporter(VerdictStore store) {
       }
     }
     save(run, events, keys);
+  }
+
+  /** The originals that no kept run has had so far, by key. */
+  Map<String, Original> waiting() {
+    Map<String, Original> all = new TreeMap<>();
+    store
+        .context()
+        .log()
+        .read(LogState::verdicts)
+        .forEach((key, json) -> parse(json).ifPresent(it -> all.put(key, it)));
+    return all;
+  }
+
+  void blankNote(String key) throws InterruptedException {
+    RunLog log = store.context().log();
+    String json = log.read(LogState::verdicts).get(key);
+    if (json != null) {
+      try {
+        JsonNode original = Json.MAPPER.readTree(json);
+        original.withObjectProperty("verdict").put("note", "");
+        log.submit(new Entry.PutVerdict(key, original.toString()));
+      } catch (JsonProcessingException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void save(RunSubjects run, List<byte[]> events, List<String> keys)

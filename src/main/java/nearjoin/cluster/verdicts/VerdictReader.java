@@ -86,10 +86,9 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
             });
     for (String rule : run.result().rules()) {
       run.reading(rule).write(out.text(rule));
-      view.succession()
-          .scopeOf(rule, run.number())
-          .others()
-          .forEach((other, before) -> out.text(other).number(before));
+      RuleSuccession.Scope scope = view.succession().scopeOf(rule, run.number());
+      scope.others().forEach((other, before) -> out.text(other).number(before));
+      scope.kin().forEach((from, kin) -> out.number(from).text(kin.toString()));
     }
     return Hashes.digest(out.toBytes());
   }

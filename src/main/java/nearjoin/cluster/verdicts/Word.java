@@ -1,16 +1,13 @@
 package nearjoin.cluster.verdicts;
 
 import java.time.Instant;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +31,7 @@ final class Word {
   private final Set<Long> announced = new HashSet<>();
 
   private VerdictHistory.@Nullable Numbered lapse;
-  private final NavigableMap<Long, BitSet> excusedByRun = new TreeMap<>();
+  private Aftermath aftermath = new Aftermath();
   private boolean erased;
 
   /** Whether a subject has the tokens that a word is about. */
@@ -67,9 +64,13 @@ final class Word {
     return event.verdict();
   }
 
-  boolean confirms() {
+  Verdict.@Nullable Finding finding() {
     Verdict verdict = verdict();
-    return verdict != null && verdict.finding() == Verdict.Finding.DUPLICATE;
+    return verdict == null ? null : verdict.finding();
+  }
+
+  boolean confirms() {
+    return finding() == Verdict.Finding.DUPLICATE;
   }
 
   long run() {
@@ -108,9 +109,8 @@ final class Word {
     return lapse != null && lapse.event().run() <= run;
   }
 
-  Optional<BitSet> excusedIn(long run) {
-    return Optional.ofNullable(excusedByRun.floorEntry(run))
-        .map(it -> (BitSet) it.getValue().clone());
+  Aftermath aftermath() {
+    return aftermath;
   }
 
   boolean isAnnouncedOn(long versions) {
@@ -182,7 +182,7 @@ final class Word {
     }
     if (!later.isHidden()) {
       lapse = carries ? null : numbered;
-      excusedByRun.clear();
+      aftermath = new Aftermath();
     }
     for (Fact fact : later.facts()) {
       switch (fact) {
@@ -191,7 +191,7 @@ final class Word {
         case Fact.ByField found -> byField = found;
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
-        case Fact.Excused(BitSet places) -> excusedByRun.put(later.run(), places);
+        case Fact.OfAftermath found -> aftermath.add(later.run(), found);
         case Fact.Assigned _, Fact.Members _ -> {}
       }
     }
@@ -205,15 +205,15 @@ final class Word {
   VerdictEvent carriedTo(Sighting now) {
     long versions = now.subject().versions();
     Fact same = new Fact.Compared(now.reading(), versions, true);
-    return next(VerdictEvent.Kind.CARRIED, versions, event.versions(), now.run(), same);
+    return next(VerdictEvent.Kind.CARRIED, versions, event.versions(), now.run(), List.of(same));
   }
 
-  VerdictEvent lapsedIn(RunSubjects run, BitSet excused) {
-    return next(VerdictEvent.Kind.LAPSED, event.versions(), 0, run, new Fact.Excused(excused));
+  VerdictEvent lapsedIn(RunSubjects run, List<Fact> facts) {
+    return next(VerdictEvent.Kind.LAPSED, event.versions(), 0, run, facts);
   }
 
   private VerdictEvent next(
-      VerdictEvent.Kind kind, long versions, long detail, RunSubjects run, Fact fact) {
+      VerdictEvent.Kind kind, long versions, long detail, RunSubjects run, List<Fact> facts) {
     Instant at = Instant.ofEpochMilli(run.report().finishedAtMillis());
     return new VerdictEvent(
         event.key(),
@@ -227,6 +227,6 @@ final class Word {
         at,
         null,
         Rule.NONE,
-        List.of(fact));
+        facts);
   }
 }

@@ -7,10 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What has been said of some records, as far as it counts under one rule. A subject shows the
  * newest word that is about its tokens.
+ *
+ * <p>A word replaces only those that counted under its own rule. So where rules that ran side by
+ * side have become one, each may have a last word. Those of the rule's own line then come first,
+ * and findings that still differ leave the subject pending.
  */
 public final class Words {
   private final List<VerdictHistory.Numbered> events = new ArrayList<>();
@@ -19,10 +24,14 @@ public final class Words {
   private final List<Word> standing = new ArrayList<>();
 
   private final Map<Subject.Key, String> rules = new HashMap<>();
+  private final RuleSuccession succession;
+  private final RuleSuccession.Scope scope;
   private final boolean whole;
   private long revision;
 
-  Words(List<VerdictHistory> histories, RuleSuccession.Scope scope) {
+  Words(List<VerdictHistory> histories, RuleSuccession succession, RuleSuccession.Scope scope) {
+    this.succession = succession;
+    this.scope = scope;
     for (VerdictHistory history : histories) {
       rules.put(history.key(), history.rule());
       boolean begun = false;
@@ -59,19 +68,32 @@ public final class Words {
   }
 
   Standing on(Sighting sighting) {
-    return newestThatMayHold(sighting)
-        .map(
-            it ->
-                it.fit(sighting) == Word.Fit.HOLDS
-                    ? new Standing(it.verdict(), false)
-                    : Standing.PENDING)
-        .orElse(Standing.NONE);
+    List<Word> last = lastThatMayHold(sighting);
+    if (last.stream().anyMatch(it -> it.fit(sighting) == Word.Fit.UNKNOWN)) {
+      return Standing.PENDING;
+    }
+    last = preferring(last, it -> it.verdict() != null);
+    last = preferring(last, it -> it.finding() != null);
+    last = preferring(last, it -> scope.kinshipOf(it.event()) == RuleSuccession.Kinship.OWN);
+    if (last.isEmpty()) {
+      return Standing.NONE;
+    }
+    Word newest = last.getFirst();
+    return last.stream().allMatch(it -> it.finding() == newest.finding())
+        ? new Standing(newest.verdict(), false)
+        : Standing.PENDING;
   }
 
-  Optional<Word> newestThatMayHold(Sighting sighting) {
-    return standing.reversed().stream()
-        .filter(it -> it.fit(sighting) != Word.Fit.DIFFERS)
-        .findFirst();
+  /** Newest first: one for each line of rules, and so nearly always one or none. */
+  List<Word> lastThatMayHold(Sighting sighting) {
+    List<Word> last = new ArrayList<>();
+    for (Word word : standing.reversed()) {
+      if (last.stream().noneMatch(it -> succession.follows(it.event(), word.event()))
+          && word.fit(sighting) != Word.Fit.DIFFERS) {
+        last.add(word);
+      }
+    }
+    return last;
   }
 
   boolean areAllOfTheirDossier() {
@@ -85,7 +107,7 @@ public final class Words {
   /** Of the words with a finding, the one that held last as of a run, or else the newest. */
   Optional<Word> lastFinding(long run) {
     return standing.reversed().stream()
-        .filter(it -> new Standing(it.verdict(), false).finding() != null)
+        .filter(it -> it.finding() != null)
         .max(
             Comparator.comparingLong(
                 it ->
@@ -94,6 +116,12 @@ public final class Words {
 
   boolean mayHoldOtherwiseAfter(long serial) {
     return events.stream().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  private static List<Word> preferring(List<Word> words, Predicate<Word> better) {
+    return words.size() > 1 && words.stream().anyMatch(better)
+        ? words.stream().filter(better).toList()
+        : words;
   }
 
   private void apply(VerdictHistory.Numbered numbered) {
@@ -105,7 +133,10 @@ public final class Words {
       return;
     }
     Word word = new Word(numbered);
-    List<Word> replaced = standing.stream().filter(it -> it.isReplacedBy(word)).toList();
+    List<Word> replaced =
+        standing.stream()
+            .filter(it -> it.isReplacedBy(word) && succession.follows(event, it.event()))
+            .toList();
     if (event.kind() != VerdictEvent.Kind.IMPORTED) {
       replaced.forEach(word::takeOverFrom);
       standing.removeAll(replaced);

@@ -24,7 +24,7 @@ final class ErasureEndpoint {
   /** The audit trail keeps a call's status, so an erasure that is not complete has its own. */
   private static final int INCOMPLETE = 207;
 
-  private record Wanted(String office, String id) {}
+  private record Wanted(String office, String id, @Nullable Boolean unlistedNotes) {}
 
   private record Key(String chosen, Wanted wanted) {}
 
@@ -51,7 +51,7 @@ final class ErasureEndpoint {
     if (job == null) {
       // On this thread, and so before any 202: a client that has had one may write again.
       job =
-          goOn(key, control.eraser().begin(wanted.office(), wanted.id(), request.caller().name()));
+          goOn(key, control.eraser().begin(wanted.office(), wanted.id(), request.caller().name(), Boolean.TRUE.equals(wanted.unlistedNotes())));
     }
     try {
       ErasureReceipt receipt = job.get(WAIT.toMillis(), TimeUnit.MILLISECONDS);

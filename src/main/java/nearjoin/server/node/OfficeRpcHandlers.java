@@ -12,6 +12,7 @@ import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.TokenDigests;
+import nearjoin.cluster.resultstore.TokenHashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
@@ -59,6 +60,7 @@ final class OfficeRpcHandlers {
     RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
+    TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
     NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
   }
 
@@ -130,6 +132,11 @@ final class OfficeRpcHandlers {
   }
 
   private byte[] fieldDigests(FieldDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  private byte[] tokenHashes(TokenHashes question) throws InterruptedException {
     gate.requireOpen();
     return question.answer(store);
   }

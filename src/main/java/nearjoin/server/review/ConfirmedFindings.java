@@ -107,6 +107,8 @@ final class ConfirmedFindings implements FindingsByOffice.Source {
 
   private Confirmed on(int[] subject, IntUnaryOperator partner) {
     return new Confirmed(
-        subject.length, Objects.requireNonNull(review.verdicts().on(subject)), partner);
+        review.onceEach(subject).length,
+        Objects.requireNonNull(review.verdicts().on(subject)),
+        partner);
   }
 }

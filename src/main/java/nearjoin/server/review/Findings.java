@@ -55,8 +55,7 @@ public record Findings(Review review, Optional<String> office) {
             .sum();
     return pending == 0
         ? page
-        : page.withNotice(
-            "This list may grow: some records have a verdict that is not known yet, until their offices confirm them.");
+        : page.withNotice("This list may grow: some records have a verdict that is not known yet.");
   }
 
   /** Those under the selection's rule whose record is in a cluster that it selects. */

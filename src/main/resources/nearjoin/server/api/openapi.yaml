@@ -393,6 +393,7 @@ paths:
               properties:
                 office: {type: string}
                 id: {type: string}
+                unlisted_notes: {type: boolean, description: "Also erase the notes that an earlier release saved without listing all their records, and that may be about this one."}
       responses:
         "200":
           description: The receipt of a complete erasure.
@@ -1629,7 +1630,7 @@ components:
       type: object
       properties:
         verdict: {$ref: "#/components/schemas/Verdict"}
-        pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell. Clusters and partners have it too."}
+        pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell, or those of former rules differ. Clusters and partners have it too."}
         revision: {type: integer, description: "Changes with each verdict and withdrawal, and not with an assignment."}
         assignee: {type: [string, "null"]}
     Verdict:

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.ResultReplacement;
@@ -27,6 +28,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.Subject.Name;
+import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
@@ -237,6 +239,39 @@ class EraserTest {
 
     assertThat(receipt.complete()).isFalse();
     assertThat(receipt.notReached().get("a")).contains("run 1 intact");
+  }
+
+  @Test
+  void notesOfEarlierReleasesThatMayBeAboutTheRecordAreNamedUntilTheyAreErasedToo()
+      throws Exception {
+    start(Protocol.SIGNATURES);
+    VerdictStore verdicts = cluster.control("a").verdicts();
+    StoredWords.addUnlisted(verdicts, "c", Review.duplicate("quoted by 0.4.0"));
+    StoredWords.logOf(verdicts)
+        .submit(
+            new Entry.PutVerdict(
+                "v1:00",
+                """
+                {"verdict":{"finding":"distinct","note":"quoted by 0.3.0","by":"ada","at":"2026-01-01T00:00:00Z","run":1},\
+                "size":2,"anchors":[{"office":"b","sequence":900},{"office":"d","sequence":900}]}"""));
+    Eraser eraser = cluster.control("a").eraser();
+
+    assertThat(eraser.erase("a", "long gone", "root").complete())
+        .as("neither has a record of a")
+        .isTrue();
+    ErasureReceipt receipt = eraser.erase("d", "long gone", "root");
+    assertThat(receipt.complete()).isFalse();
+    assertThat(receipt.notReached().get("a"))
+        .contains("a cluster of 21 with old0 at c", "2 records that ada judged in run 1")
+        .doesNotContain("quoted");
+    assertThat(filesWith("quoted by")).isNotEmpty();
+
+    TestCluster.await(
+        "it is complete", () -> eraser.begin("d", "long gone", "root", true).make().complete());
+    assertThat(filesWith("quoted by")).isEmpty();
+    assertThat(StoredWords.logOf(verdicts).read(LogState::verdicts).get("v1:00"))
+        .contains("distinct");
+    assertThat(eraser.erase("d", "another", "root").complete()).isTrue();
   }
 
   @Test

@@ -14,7 +14,6 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.common.disk.Disk;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
@@ -51,9 +50,14 @@ class RuleSuccessionTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 218)
-  void twoRulesThatAreRenamedAndEditedAtOnceDoNotMixTheirWords() {
-    assertThat(after("a b", "c d").scopeOf("c", 2).others()).hasSizeLessThan(2);
+  void twoRulesThatWereOneForAWhileTakeBackOnlyTheirOwnWords() {
+    for (String back : List.of("a b", "a2 b2")) {
+      RuleSuccession rules = after("a b", "c", back);
+
+      assertThat(rules.scopeOf(back.split(" ")[0], 3).kin().get(1L))
+          .isEqualTo(Map.of("b", RuleSuccession.Kinship.APART));
+      assertThat(rules.scopeOf("c", 2).kin()).isEmpty();
+    }
   }
 
   @Test

@@ -1,7 +1,10 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.records.tokens.Rule;
 
 /** What a voter has stored about verdicts, beyond what its API tells. */
 public final class StoredWords {
@@ -9,6 +12,32 @@ public final class StoredWords {
 
   public static RunLog logOf(VerdictStore store) {
     return store.context().log();
+  }
+
+  /** Logs a verdict as 0.4.0 did, on a cluster of 21 with these first records that no run has. */
+  public static void addUnlisted(VerdictStore store, String office, Verdict verdict)
+      throws InterruptedException {
+    Subject.Name[] names =
+        IntStream.range(0, 21)
+            .mapToObj(it -> new Subject.Name(office, "old" + it))
+            .toArray(Subject.Name[]::new);
+    store.append(
+        store.view(),
+        verdict.run(),
+        List.of(
+            new VerdictEvent(
+                Subject.keyOf(Rule.NONE, names),
+                VerdictEvent.Kind.GIVEN,
+                1,
+                0,
+                names.length,
+                List.of(names).subList(0, VerdictEvent.NAMED_RECORDS),
+                verdict.run(),
+                verdict.by(),
+                verdict.at(),
+                verdict,
+                Rule.NONE,
+                List.of())));
   }
 
   /** Whether the leader has fetched the digests of every word. */

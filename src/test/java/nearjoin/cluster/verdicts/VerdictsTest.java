@@ -263,6 +263,9 @@ public class VerdictsTest {
                 new Fact.ByField(reading, new TreeMap<>(Map.of("text", 3L))),
                 new Fact.Compared(reading, 7, true),
                 new Fact.Excused(BitSet.valueOf(new long[] {5})),
+                new Fact.Parted(BitSet.valueOf(new long[] {2}), BitSet.valueOf(new long[] {8})),
+                new Fact.Corrected(BitSet.valueOf(new long[] {2})),
+                new Fact.FewPartners(new TreeMap<>(Map.of(1, List.of(0, 2)))),
                 new Fact.Members(names)));
     assertThat(VerdictEvent.decode(event.encode())).isEqualTo(event);
     Fuzz.DEFAULT.check(event.encode(), VerdictEvent::decode);

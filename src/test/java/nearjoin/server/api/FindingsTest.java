@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,7 +151,6 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 219)
   void aStricterThresholdFixesNoRecordWhoseOtherPartnerWasDeletedEarlier() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
@@ -160,7 +162,6 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 220)
   void aRecordWhosePairsWereAllClearedAfterTheLapseIsNotFixed() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
     cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");
@@ -175,13 +176,80 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 45)
   void aDeletionInTheNightOfAStricterThresholdIsAFix() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
     cluster.delete("c", "d3");
     cluster.runUnder("[{'name':'strict','threshold':'0.9'}]");
 
     assertThat(cluster.get("findings?state=fixed").path("items")).hasSize(2);
+  }
+
+  @Test
+  void anEditInTheNightOfAStricterThresholdIsAFixOnlyIfTheOldThresholdWouldSaySo()
+      throws Exception {
+    cluster.putPairs(3);
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=parcel", DUPLICATE);
+    cluster.put("b", "p0", "parcel", "Corrected");
+    cluster.put("b", "p1", "parcel", "w0x1 w1x1 w2x1 w3x1 w4x1 w5x1 w6x1 w7x1 edited");
+    cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+
+    assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @Test
+  void aRecordThatOneRuleHasLetGoIsFixedOnceItsLastMatchIsDeleted() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, DUPLICATE);
+    cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier edited");
+    cluster.put("c", "d3", "deed", AuditedCluster.DEED + "Meier edited");
+    cluster.nodes.completeRun("a");
+    cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+    assertThat(fixed()).isEmpty();
+
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d1", "d3");
+  }
+
+  @Test
+  void aPairThatIsClearedInALaterClusterIsNeverFixed() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
+    cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");
+    cluster.nodes.completeRun("a");
+    cluster.delete("a", "d1");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d1");
+
+    cluster.call(cluster.secret, "PUT verdicts?run=2&cluster=1", "{'finding':'distinct'}");
+    assertThat(fixed()).isEmpty();
+    assertThat(cluster.get("findings?state=reopened").path("items")).isEmpty();
+    cluster.call(cluster.secret, "DELETE verdicts?run=2&cluster=1", "");
+    assertThat(fixed()).containsExactly("d1");
+  }
+
+  @Test
+  void aRecordAtTheEndOfAChainRestsOnItsOnlyPartner() throws Exception {
+    String words = "a b c d e f g h i j ";
+    cluster.put("a", "middle", "chain", words);
+    cluster.put("b", "left", "chain", words + "k l");
+    cluster.put("c", "right", "chain", words + "m n");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=chain", DUPLICATE);
+    cluster.put("d", "fourth", "chain", words + "o p");
+    cluster.nodes.completeRun("a");
+    String left = "verdicts?run=3&office_a=a&id_a=middle&office_b=b&id_b=left";
+    assertThat(cluster.get("findings?state=reopened").path("total").asInt()).isEqualTo(3);
+    cluster.call(cluster.secret, "PUT " + left, "{'finding':'distinct'}");
+    assertThat(cluster.get("findings?state=reopened").findValuesAsText("other_id"))
+        .containsExactly("right", "middle");
+
+    cluster.delete("a", "middle");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("middle", "right");
+    cluster.call(cluster.secret, "DELETE " + left, "");
+    assertThat(cluster.get("findings?state=fixed&office=b").findValuesAsText("other_id"))
+        .containsExactly("middle");
   }
 
   @Test
@@ -208,6 +276,17 @@ class FindingsTest {
 
     cluster.nodes.completeRun("a");
     assertThat(cluster.get("clusters?show=new").path("items")).isEmpty();
+  }
+
+  /** Readers wait only so long for the leader to ask the offices. */
+  private List<String> fixed() throws Exception {
+    RunLog log = StoredWords.logOf(cluster.nodes.control("a").verdicts());
+    TestCluster.await(
+        "the verdicts are carried",
+        () ->
+            log.read(
+                it -> it.verdictLog().head().carriedRun() == it.runs().kept().getLast().run()));
+    return cluster.get("findings?state=fixed").findValuesAsText("id");
   }
 
   private String progress(String office) throws Exception {

@@ -13,11 +13,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The deeds d1, d2 and d3 are a cluster under each of two rules. */
 @SideBySide
 class RuleVerdictsTest {
   private static final String PAIR = "office_a=a&id_a=d1&office_b=b&id_b=d2";
+  private static final String OTHER_PAIR = "office_a=a&id_a=d1&office_b=c&id_b=d3";
   private static final Rule ALL = rule("all", "*", "0.8");
 
   private AuditedCluster cluster;
@@ -63,6 +66,60 @@ class RuleVerdictsTest {
   }
 
   @Test
+  void verdictsThatDifferAreSetAsideIfNothingTellsWhichRuleBecameWhich() throws Exception {
+    judge(1, "all", PAIR, "duplicate");
+    judge(1, "deeds", PAIR, "distinct");
+    judge(1, "all", OTHER_PAIR, "duplicate");
+    judge(1, "deeds", OTHER_PAIR, "unsure");
+    cluster.call(cluster.secret, "DELETE verdicts?run=1&rule=deeds&" + OTHER_PAIR, "");
+    cluster.runUnder("[{'name':'one','fields':['text']}, {'name':'two','fields':['text','kind']}]");
+
+    for (String rule : List.of("one", "two")) {
+      assertThat(
+              cluster.get("verdicts?run=2&rule=" + rule + "&" + PAIR).path("pending").asBoolean())
+          .isTrue();
+      assertThat(finding(2, rule, OTHER_PAIR)).isEqualTo("duplicate");
+    }
+    assertThat(cluster.get("findings").findValuesAsText("id")).containsOnly("d1", "d3");
+    judge(2, "one", PAIR, "unsure");
+    assertThat(finding(2, "one")).isEqualTo("unsure");
+    assertThat(finding(2, "two")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[]",
+        "[{'name':'one','fields':['text']}]",
+        "[{'name':'one','where':{'kind':['deed']}}]"
+      })
+  void twoRulesThatComeBackHaveTheirOwnVerdictsAgain(String meanwhile) throws Exception {
+    judge(1, "all", PAIR, "duplicate");
+    judge(1, "deeds", PAIR, "distinct");
+    judge(1, "deeds", OTHER_PAIR, "unsure");
+    cluster.runUnder(meanwhile);
+    runUnder(ALL, rule("deeds", "deed", "0.8"));
+
+    for (long run : List.of(1L, 3L)) {
+      assertThat(finding(run, "all")).isEqualTo("duplicate");
+      assertThat(finding(run, "deeds")).isEqualTo("distinct");
+      assertThat(finding(run, "all", OTHER_PAIR)).isEmpty();
+      assertThat(finding(run, "deeds", OTHER_PAIR)).isEqualTo("unsure");
+    }
+  }
+
+  @Test
+  void aRenamedRuleKeepsItsVerdictAgainstThatOfOneThatEndsBesideIt() throws Exception {
+    judge(1, "all", PAIR, "duplicate");
+    judge(1, "deeds", PAIR, "distinct");
+    judge(1, "deeds", OTHER_PAIR, "unsure");
+    runUnder(rule("renamed", "*", "0.8"));
+
+    assertThat(finding(2, "renamed")).isEqualTo("duplicate");
+    assertThat(finding(2, "renamed", OTHER_PAIR)).isEqualTo("unsure");
+  }
+
+  @Test
   void anInterimResultNamesEachPairsRule() throws Exception {
     cluster.put("b", "d4", "deed", AuditedCluster.DEED + "Meier");
     cluster.awaitInterimWithout("d", 11);
@@ -73,9 +130,20 @@ class RuleVerdictsTest {
         .containsExactlyInAnyOrder("all", "deeds");
   }
 
+  private void judge(long run, String rule, String pair, String finding) throws Exception {
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=" + run + "&rule=" + rule + "&" + pair,
+        "{'finding':'" + finding + "'}");
+  }
+
   private String finding(long run, String rule) throws Exception {
+    return finding(run, rule, PAIR);
+  }
+
+  private String finding(long run, String rule, String pair) throws Exception {
     return cluster
-        .get("verdicts?run=" + run + "&rule=" + rule + "&" + PAIR)
+        .get("verdicts?run=" + run + "&rule=" + rule + "&" + pair)
         .at("/verdict/finding")
         .asText();
   }

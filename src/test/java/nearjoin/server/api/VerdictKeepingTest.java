@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Settings;
@@ -128,6 +129,47 @@ class VerdictKeepingTest {
     cluster.nodes.awaitEnd("a", run);
     TestCluster.await(
         "it has lapsed", () -> cluster.get("findings?state=reopened").path("total").asInt() == 2);
+  }
+
+  @Test
+  void aVerdictOnAnInterimClusterThatHasTwoVersionsOfARecordHoldsInTheCompleteRun()
+      throws Exception {
+    cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier edited");
+    long run = cluster.awaitInterimWithout("c", 5);
+    String interim = "interim=" + cluster.get("interim").at("/interim/id").asText();
+    assertThat(call("POST verdicts?kind=deed&" + interim, DUPLICATE).path("saved").asInt()).isOne();
+    assertThat(cluster.get("clusters?verdict=duplicate&" + interim).path("items")).hasSize(1);
+    assertThat(cluster.get("findings?" + interim).findValuesAsText("records")).containsOnly("3");
+
+    cluster.nodes.up();
+    cluster.nodes.awaitEnd("a", run);
+    assertThat(cluster.get("findings").findValuesAsText("id")).containsExactly("d1", "d2", "d3");
+  }
+
+  @Test
+  void anOldPairIsJudgedOnItsOldTextThoughItsCorrectedOfficeHasLeftToo() throws Exception {
+
+    cluster.put("c", "p0", "parcel", WORDS + " more");
+    cluster.put("a", "p0", "parcel", "Corrected");
+    cluster.nodes.completeRun("a");
+    cluster.put("b", "p0", "parcel", WORDS + " more corrected");
+    cluster.put("b", "new", "parcel", "The sign that b has been heard");
+    cluster.put("d", "new", "parcel", "The sign that b has been heard");
+    cluster.awaitInterimWithout("c", 6);
+    cluster.nodes.stop("b");
+    long run = cluster.nodes.startRun("a", Duration.ofMinutes(5));
+    TestCluster.await(
+        "the next interim result", () -> cluster.get("interim").at("/interim/run").asLong() == run);
+    String pair = "&office_a=b&id_a=p0&office_b=c&id_b=p0";
+    call(
+        "PUT verdicts?interim=" + cluster.get("interim").at("/interim/id").asText() + pair,
+        DUPLICATE);
+
+    cluster.nodes.up();
+    cluster.nodes.awaitEnd("a", run);
+    assertThat(cluster.get("verdicts?run=2" + pair).at("/verdict/finding").asText())
+        .isEqualTo("duplicate");
+    assertThat(cluster.get("verdicts?run=" + run + pair).path("verdict").isNull()).isTrue();
   }
 
   @Test

@@ -296,7 +296,7 @@ class VerdictModelTest {
             wereFixed.stream()
                 .filter(it -> now.partners(it).isEmpty() && !judged.contains(it))
                 .toList());
-    boolean stricter = now.withRemark() != before.withRemark() || now.percent() > before.percent();
+    Night asBefore = new Night(now.texts(), before.withRemark(), before.percent());
     wereConfirmed.forEach(
         (name, partners) -> {
           if (judged.contains(name) || confirmed.contains(name)) {
@@ -310,12 +310,10 @@ class VerdictModelTest {
                         it -> now.match(name, it) && model.isUntouched(Set.of(name, it), now))) {
               assertThat(reopened).containsKey(name);
             }
-          } else if (!stricter && now.partners(name).isEmpty()) {
+          } else if (asBefore.partners(name).isEmpty() && now.partners(name).isEmpty()) {
             assertThat(fixed).contains(name);
-          } else if (model.confirmations(name) == 1
-              && Stream.concat(Stream.of(name), partners.stream())
-                  .allMatch(it -> before.texts().get(it).equals(now.texts().get(it)))) {
-            assertThat(fixed).as("only the settings changed for %s", name).doesNotContain(name);
+          } else if (partners.stream().anyMatch(it -> asBefore.match(name, it))) {
+            assertThat(fixed).as("only the settings parted %s", name).doesNotContain(name);
           }
         });
     return fixed.stream().filter(it -> now.partners(it).isEmpty()).collect(Collectors.toSet());

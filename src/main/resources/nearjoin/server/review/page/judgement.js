@@ -40,7 +40,7 @@ export class Judgement {
       const note = verdict.note && `: “${verdict.note}”`;
       return `${verdict.by} has marked it ${verdict.finding}${changed ? " meanwhile" : ""}${note}.`;
     } else if (pending) {
-      return "An earlier verdict may hold, which its offices have yet to confirm.";
+      return "An earlier verdict may hold. History has it.";
     }
     return changed ? "Its verdict was withdrawn meanwhile." : undefined;
   }

@@ -146,7 +146,10 @@ export function verdictForm(noun, subject, loaded, onSaved) {
  */
 function describe({ verdict, pending }, inFields) {
   if (!verdict) {
-    return pending && "Its verdict is not known yet: an office has still to confirm its records. ";
+    return (
+      pending &&
+      "Its verdict is not known yet: an office has still to confirm its records, or former rules gave different ones. "
+    );
   }
   const words = inFields ? "" : `: ${verdict.finding}${verdict.note && `, “${verdict.note}”`}`;
   return `Saved by ${verdict.by} on ${time(verdict.at)}, in run ${verdict.run}${words}. `;

@@ -1,0 +1,78 @@
+package nearjoin.cluster.verdicts;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * What is logged of a confirmation's records since it lapsed. A record that matches none of the
+ * others is fixed unless this says otherwise. Records go by their places among {@link
+ * Dossier#names}.
+ */
+final class Aftermath {
+  private final BitSet excused = new BitSet();
+  private final NavigableMap<Long, Fact.Parted> parted = new TreeMap<>();
+  private final Map<Long, BitSet> corrected = new HashMap<>();
+  private Map<Integer, List<Integer>> partners = Map.of();
+
+  void add(long run, Fact.OfAftermath fact) {
+    switch (fact) {
+      case Fact.Excused(BitSet places) -> excused.or(places);
+      case Fact.Parted found -> parted.put(run, found);
+      case Fact.Corrected(BitSet places) -> corrected.put(run, places);
+      case Fact.FewPartners found -> partners = found.byPlace();
+    }
+  }
+
+  boolean isExcused(int place) {
+    return excused.get(place);
+  }
+
+  Optional<List<Integer>> partnersOf(int place) {
+    return Optional.ofNullable(partners.get(place));
+  }
+
+  boolean tellsOf(long run) {
+    return parted.containsKey(run);
+  }
+
+  BitSet partedIn(long run) {
+    Fact.Parted fact = parted.get(run);
+    return fact == null ? new BitSet() : fact.places();
+  }
+
+  /** Whether a run has parted records that may also have been corrected in its night. */
+  boolean isOpenIn(long run) {
+    return !partedIn(run).isEmpty() && !corrected.containsKey(run);
+  }
+
+  /** The last run, up to one, whose new terms took a record's last match. It is 0 if none did. */
+  long lastParted(int place, long run) {
+    return last(run, it -> it.getValue().places().get(place) && !isCorrected(place, it.getKey()));
+  }
+
+  /** The last run, up to one, in which a record is known to have had a match, or 0. */
+  long lastMatched(int place, long run) {
+    return Math.max(
+        last(run, it -> it.getValue().matching().get(place)),
+        last(run, it -> it.getValue().places().get(place)) - 1);
+  }
+
+  private boolean isCorrected(int place, long run) {
+    BitSet places = corrected.get(run);
+    return places != null && places.get(place);
+  }
+
+  private long last(long run, Predicate<Map.Entry<Long, Fact.Parted>> test) {
+    return parted.headMap(run, true).descendingMap().entrySet().stream()
+        .filter(test)
+        .mapToLong(Map.Entry::getKey)
+        .findFirst()
+        .orElse(0);
+  }
+}
