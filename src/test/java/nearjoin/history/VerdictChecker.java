@@ -99,10 +99,9 @@ final class VerdictChecker {
     return !wasSent(other, pair) && belongsTo(other, pair) && !verdicts.wasKnownBefore(other, own);
   }
 
-  /** A run before the judged one may name the same records by earlier writes. */
+  /** A newer note from the rule's other name may be on other versions. */
   private boolean needsNoOffice(String note, Read read) {
     return judgedIn(note).equals(records(read))
-        && verdicts.writes.get(note).run() <= read.run()
         && verdicts.sentBy(read).stream().noneMatch(it -> mayBeNewer(it, note, read.pair()));
   }
 

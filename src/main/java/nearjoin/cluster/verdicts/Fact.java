@@ -84,6 +84,20 @@ sealed interface Fact {
                   && other.newest() <= own.cutoff().sequence());
     }
 
+    /**
+     * Whether an earlier result read the same records in the same way, as of cutoffs by which they
+     * had the judged names' writes. It may itself name them by earlier ones.
+     */
+    boolean reachesBackTo(Basis earlier) {
+      return reading.equals(earlier.reading)
+          && allOf(
+              earlier.shares,
+              (own, other) ->
+                  haveOneIncarnation(own, other)
+                      && own.newest() <= other.cutoff().sequence()
+                      && other.cutoff().sequence() <= own.cutoff().sequence());
+    }
+
     boolean isAcrossALossFrom(List<Share> others) {
       return !allOf(others, Basis::haveOneIncarnation);
     }

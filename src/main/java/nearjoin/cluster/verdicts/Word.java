@@ -123,7 +123,7 @@ final class Word {
   }
 
   private Fit fit(long versions, Fact.Basis other) {
-    if (basis != null && basis.spans(other.shares())) {
+    if (basis != null && (basis.spans(other.shares()) || basis.reachesBackTo(other))) {
       return Fit.HOLDS;
     }
     Boolean same = compared.get(new Versions(other.reading(), versions));

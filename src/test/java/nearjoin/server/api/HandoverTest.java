@@ -41,11 +41,11 @@ class HandoverTest {
     assertThat(verdict(2, "texts").path("by").asText()).isEqualTo("ada");
     assertThat(cluster.get("clusters?verdict=unsure").path("total").asInt()).isEqualTo(2);
 
-    judge(2, "all", "distinct");
     judge(2, "texts", "unsure");
     judge(2, "texts", "duplicate");
-    cluster.runUnder("[{'name':'deeds'}]");
-    assertThat(finding(3, "deeds")).as("the newer of two").isEqualTo("duplicate");
+    judge(2, "all", "distinct");
+    cluster.runUnder("[{'name':'deeds','fields':['text']}]");
+    assertThat(finding(3, "deeds")).as("that of the rule with its settings").isEqualTo("duplicate");
     assertThat(finding(2, "all")).isEqualTo("distinct");
 
     cluster.delete("b", "d2");

@@ -106,6 +106,18 @@ class VerdictKeepingTest {
   }
 
   @Test
+  void aVerdictOnALaterRunNeedsNoOfficeInAnEarlierOneThatHadTheSameRecords() throws Exception {
+    cluster.put("b", "p0", "parcel", "more " + WORDS);
+    cluster.nodes.completeRun("a");
+    cluster.runUnder("[{'name':'all'}]");
+    cluster.nodes.stop("b");
+
+    call("PUT verdicts?run=3&" + PAIR, DUPLICATE);
+
+    assertThat(finding("run=2")).isEqualTo("duplicate");
+  }
+
+  @Test
   void anInterimResultShowsAndJudgesTheTextThatItsPairHas() throws Exception {
     cluster.put("a", "p0", "parcel", WORDS + " corrected");
     cluster.put("c", "p0", "parcel", WORDS + " corrected");
