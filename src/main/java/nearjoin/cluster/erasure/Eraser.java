@@ -68,18 +68,25 @@ public final class Eraser {
    * @param by who asks, for the verdicts' histories
    */
   public ErasureReceipt erase(String office, String id, String by) throws InterruptedException {
-    return begin(office, id, by, false).make();
+    return begin(office, id, by).make();
+  }
+
+  public Retry.Request<ErasureReceipt> begin(String office, String id, String by)
+      throws InterruptedException {
+    return begin(office, id, by, false);
   }
 
   /**
    * Has the office delete the record. Returns the rest, which is done with or without a client.
    *
-   * @param withUnlistedNotes also erase the notes of earlier releases that may or may not be about it
+   * @param withUnlistedNotes also erase the notes of earlier releases that may or may not be about
+   *     it
    */
-  public Retry.Request<ErasureReceipt> begin(String office, String id, String by, boolean withUnlistedNotes)
-      throws InterruptedException {
+  public Retry.Request<ErasureReceipt> begin(
+      String office, String id, String by, boolean withUnlistedNotes) throws InterruptedException {
     Subject.Name name = new Subject.Name(office, ValidRecord.checkId(id));
-    ErasureAttempt attempt = new ErasureAttempt(context, results, notes, clock, name, withUnlistedNotes);
+    ErasureAttempt attempt =
+        new ErasureAttempt(context, results, notes, clock, name, withUnlistedNotes);
     attempt.delete();
     return () -> turns.take(() -> attempt.finish(by));
   }

@@ -90,11 +90,15 @@ final class Course {
     if (!word.confirms()) {
       return List.of(new Fact.Excused(new BitSet()));
     }
-    Matches matches = new Matches(dossier, word);
+    RunSubjects run = kept.get(at);
+    long ended = word.heldBefore(run.number());
+    Matches matches = new Matches(dossier, word, ended);
     if (wasWithdrawnUnseen()) {
       return List.of(new Fact.Excused(matches.all()));
+    } else if (ended > run.number()) {
+      // An erasure has ended it, whatever else that run changed.
+      return List.of(new Fact.Excused(new BitSet()));
     }
-    RunSubjects run = kept.get(at);
     BitSet hadAFinding = matches.all();
     List<Fact> facts = new ArrayList<>(List.of(new Fact.Excused(new BitSet())));
     if (heldBefore && dossier.size() > 2) {
@@ -141,6 +145,7 @@ final class Course {
     RunSubjects run = kept.get(at);
     if (!word.confirms()
         || !word.hasLapsedBy(before.number())
+        || word.heldBefore() > run.number()
         || word.aftermath().tellsOf(run.number())) {
       return Optional.empty();
     }

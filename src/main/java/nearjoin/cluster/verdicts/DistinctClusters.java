@@ -63,12 +63,12 @@ record DistinctClusters(long[] records, long[] anchors) {
         .mapToLong(at -> anchors[at]);
   }
 
-  /** The members of those with an anchor that were marked after a confirmation had lapsed. */
+  /** The members of those with an anchor that held after a confirmation had lapsed. */
   static List<Set<Subject.Name>> overruling(
       Word confirmation, long anchor, VerdictView view, RunSubjects run) {
     Predicate<Word> overrules =
         it ->
-            confirmation.hasLapsedBy(it.run())
+            it.heldSince() >= confirmation.heldBefore()
                 && view.succession()
                     .scopeOf(it.event().rule(), it.run())
                     .includes(confirmation.event());

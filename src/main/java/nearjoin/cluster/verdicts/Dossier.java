@@ -1,7 +1,8 @@
 package nearjoin.cluster.verdicts;
 
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -20,14 +21,25 @@ public record Dossier(VerdictView view, List<VerdictHistory> histories) {
     return under(sighting.rule(), sighting.run().number());
   }
 
-  /** The words that nobody has replaced, under their own rule or one that took its place. */
+  /** The words that nobody has replaced under every rule for which they count. */
   List<Word> standing() {
-    return fromEachHistory(words -> words.standing().stream());
+    return onceEach(
+        Stream.concat(
+                histories.stream().map(this::underItsRule),
+                underRulesOf(view.succession().latestComplete()))
+            .flatMap(words -> words.standing().stream()));
   }
 
   /** Those of {@link #standing} that are the last finding. Rules side by side each have one. */
   List<Word> lastFindings(long run) {
-    return fromEachHistory(words -> words.lastFinding(run).stream());
+    return onceEach(
+        Stream.concat(
+            histories.stream()
+                .flatMap(
+                    history ->
+                        underItsRule(history).lastFinding(run).stream()
+                            .filter(it -> it.event().key().equals(history.key()))),
+            underRulesOf(run).flatMap(words -> words.lastFinding(run).stream())));
   }
 
   /** The subject under each of a result's rules for which a word counts. */
@@ -82,13 +94,21 @@ public record Dossier(VerdictView view, List<VerdictHistory> histories) {
     return histories.stream().flatMap(it -> it.events().stream());
   }
 
-  private List<Word> fromEachHistory(Function<Words, Stream<Word>> choice) {
-    return histories.stream()
-        .flatMap(
-            history ->
-                choice
-                    .apply(under(history.rule(), history.lastRunOnShow()))
-                    .filter(it -> it.event().key().equals(history.key())))
-        .toList();
+  private Words underItsRule(VerdictHistory history) {
+    return under(history.rule(), history.lastRunOnShow());
+  }
+
+  /** A word that passed to several rules may be replaced under one, and stand under another. */
+  private Stream<Words> underRulesOf(long run) {
+    return histories.size() == 1
+        ? Stream.empty()
+        : view.succession()
+            .scopesOf(run)
+            .map(scope -> new Words(histories, view.succession(), scope));
+  }
+
+  private static List<Word> onceEach(Stream<Word> words) {
+    Set<Long> serials = new HashSet<>();
+    return words.filter(it -> serials.add(it.serial())).toList();
   }
 }

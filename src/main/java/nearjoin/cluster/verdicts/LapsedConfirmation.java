@@ -96,10 +96,7 @@ final class LapsedConfirmation {
     } else if (parted > 0) {
       return finding(own, own, rule, Outcome.PARTED, parted);
     }
-    long since =
-        Math.max(
-            word.lapse().orElseThrow().event().run(),
-            word.aftermath().lastMatched(place, run.number()) + 1);
+    long since = Math.max(word.heldBefore(), word.aftermath().lastMatched(place, run.number()) + 1);
     return finding(own, other.get(), rule, Outcome.FIXED, since);
   }
 

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -31,12 +32,19 @@ final class Matches {
 
   private final Dossier dossier;
   private final Word word;
+  private final long ended;
   private final List<Subject.Name> names;
 
   /** A record's partner, and the rule that pairs them. */
   record Match(Subject.Name other, String rule) {}
 
   Matches(Dossier dossier, Word word) {
+    this(dossier, word, word.heldBefore());
+  }
+
+  /** Takes the first run without the word. */
+  Matches(Dossier dossier, Word word, long ended) {
+    this.ended = ended;
     this.dossier = dossier;
     this.word = word;
     names = dossier.names();
@@ -192,35 +200,25 @@ final class Matches {
     return new Partners(result, present, counts)::of;
   }
 
-  /** Whether a pair had a verdict of its own against that of its cluster, until that lapsed. */
+  /** Whether a pair had a verdict of its own against that of its cluster, when that last held. */
   boolean wasExcepted(Subject.Name a, Subject.Name b) {
-    return wasExcepted(
-        a, b, word.lapse().map(VerdictHistory.Numbered::serial).orElse(Long.MAX_VALUE));
+    return exception(a, b).filter(it -> it.heldSince() < ended).isPresent();
   }
 
-  /** The same, or whether it has been given one since. */
+  /** The same, or whether it has had one since. */
   boolean isExcepted(Subject.Name a, Subject.Name b) {
-    return wasExcepted(a, b) || wasExcepted(a, b, Long.MAX_VALUE);
+    return exception(a, b).isPresent();
   }
 
-  private boolean wasExcepted(Subject.Name a, Subject.Name b, long until) {
-    if (dossier.size() == 2) {
-      return false;
-    }
+  private Optional<Word> exception(Subject.Name a, Subject.Name b) {
     String rule = word.event().rule();
-
-    boolean excepted = false;
-    for (VerdictHistory.Numbered one :
-        dossier.view().dossier(Subject.keyOf(rule, a, b), rule).under(rule, word.run()).events()) {
-      VerdictEvent event = one.event();
-      if (one.serial() < until && event.isAWord()) {
-        excepted = new Standing(event.verdict(), false).isAgainstADuplicate();
-      } else if (one.serial() < until
-          && event.kind() == VerdictEvent.Kind.LAPSED
-          && event.run() <= word.run()) {
-        excepted = false;
-      }
-    }
-    return excepted;
+    return dossier.size() == 2
+        ? Optional.empty()
+        : dossier
+            .view()
+            .dossier(Subject.keyOf(rule, a, b), rule)
+            .under(rule, word.run())
+            .lastFinding(Long.MAX_VALUE)
+            .filter(it -> !it.confirms() && it.heldBefore() >= ended);
   }
 }

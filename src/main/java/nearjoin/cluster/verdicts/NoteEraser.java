@@ -41,7 +41,7 @@ public record NoteEraser(VerdictStore store) {
         .filter(it -> it.count() > 0)
         .map(
             it ->
-                ("Every voter has notes that may quote it, which an earlier release saved without listing all their records: on %s. Erase them too with --unlisted-notes.")
+                "Every voter has notes that may quote it, which an earlier release saved without listing all their records: on %s. Erase them too with --unlisted-notes."
                     .formatted(it.places()));
   }
 

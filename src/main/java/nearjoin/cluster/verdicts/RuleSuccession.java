@@ -124,6 +124,18 @@ final class RuleSuccession {
     return scopes.computeIfAbsent(new Place(rule, periodOf(run)), this::scopeOf);
   }
 
+  /** Those of all a run's rules. */
+  Stream<Scope> scopesOf(long run) {
+    return periodOf(run) < 0
+        ? Stream.empty()
+        : periods.get(periodOf(run)).rules().stream().map(it -> scopeOf(it.name(), run));
+  }
+
+  /** A run that has the rules of the latest complete one. */
+  long latestComplete() {
+    return completeBefore(Long.MAX_VALUE);
+  }
+
   /** Whether a word was given under a rule for which an earlier one counted, and so follows it. */
   boolean follows(VerdictEvent word, VerdictEvent earlier) {
     return word.rule().equals(earlier.rule())

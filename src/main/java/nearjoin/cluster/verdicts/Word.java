@@ -34,6 +34,12 @@ final class Word {
   private Aftermath aftermath = new Aftermath();
   private boolean erased;
 
+  /** The run in which it was given, or last returned. */
+  private long heldSince;
+
+  /** The latest run when one of its records was erased, if it had not lapsed by then. */
+  private long heldUntil;
+
   /** Whether a subject has the tokens that a word is about. */
   enum Fit {
     HOLDS,
@@ -49,6 +55,7 @@ final class Word {
     basis = event.fact(Fact.Basis.class).orElse(null);
     underAnyReading.add(event.versions());
     announced.add(event.versions());
+    heldSince = run();
   }
 
   VerdictEvent event() {
@@ -109,6 +116,23 @@ final class Word {
     return lapse != null && lapse.event().run() <= run;
   }
 
+  long heldSince() {
+    return heldSince;
+  }
+
+  /**
+   * The first run without it, or {@link Long#MAX_VALUE}. An erasure takes a subject out of earlier
+   * runs too, and so its lapse is logged for one in which the word still held.
+   */
+  long heldBefore() {
+    return lapse == null ? Long.MAX_VALUE : heldBefore(lapse.event().run());
+  }
+
+  /** The same, for a lapse that is about to be logged for a run. */
+  long heldBefore(long lapsedIn) {
+    return Math.max(lapsedIn, heldUntil + 1);
+  }
+
   Aftermath aftermath() {
     return aftermath;
   }
@@ -146,6 +170,23 @@ final class Word {
         : underAnyReading.contains(versions) || fit(versions, later.basis) == Fit.HOLDS;
   }
 
+  /**
+   * Whether a later word on the same tokens leaves room for this one: it read them otherwise, so
+   * under this one's settings it may be about another text. A withdrawal never does.
+   */
+  boolean outlasts(Word later) {
+    if (basis == null
+        || later.basis == null
+        || (later.finding() == null && !later.event.isAnAssignment())) {
+      return false;
+    }
+    Reading own = basis.reading();
+    Reading other = later.basis.reading();
+    return !(other.covers(own)
+        && other.tokeniser().equals(own.tokeniser())
+        && other.values() == own.values());
+  }
+
   /** What is known of the tokens of a word that this one replaces is true of its own. */
   void takeOverFrom(Word replaced) {
     announced.addAll(replaced.announced);
@@ -170,6 +211,8 @@ final class Word {
     long about = carries ? later.detail() : later.versions();
     if (later.kind() == VerdictEvent.Kind.NOTES_ERASED) {
       erased |= later.erasesARecord();
+      heldUntil =
+          later.erasesARecord() && lapse == null && heldUntil == 0 ? later.run() : heldUntil;
       return;
     } else if (later.facts().isEmpty() ? !announced.contains(about) : about != event.versions()) {
       return;
@@ -181,6 +224,7 @@ final class Word {
       }
     }
     if (!later.isHidden()) {
+      heldSince = carries && lapse != null ? later.run() : heldSince;
       lapse = carries ? null : numbered;
       aftermath = new Aftermath();
     }

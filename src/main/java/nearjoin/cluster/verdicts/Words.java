@@ -109,9 +109,7 @@ public final class Words {
     return standing.reversed().stream()
         .filter(it -> it.finding() != null)
         .max(
-            Comparator.comparingLong(
-                it ->
-                    it.hasLapsedBy(run) ? it.lapse().orElseThrow().event().run() : Long.MAX_VALUE));
+            Comparator.comparingLong(it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE));
   }
 
   boolean mayHoldOtherwiseAfter(long serial) {
@@ -139,7 +137,7 @@ public final class Words {
             .toList();
     if (event.kind() != VerdictEvent.Kind.IMPORTED) {
       replaced.forEach(word::takeOverFrom);
-      standing.removeAll(replaced);
+      standing.removeIf(it -> replaced.contains(it) && !it.outlasts(word));
       standing.add(word);
     } else if (replaced.isEmpty()) {
       // It was given before all the others, however late it was imported.

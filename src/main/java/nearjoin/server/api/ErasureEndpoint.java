@@ -51,7 +51,15 @@ final class ErasureEndpoint {
     if (job == null) {
       // On this thread, and so before any 202: a client that has had one may write again.
       job =
-          goOn(key, control.eraser().begin(wanted.office(), wanted.id(), request.caller().name(), Boolean.TRUE.equals(wanted.unlistedNotes())));
+          goOn(
+              key,
+              control
+                  .eraser()
+                  .begin(
+                      wanted.office(),
+                      wanted.id(),
+                      request.caller().name(),
+                      Boolean.TRUE.equals(wanted.unlistedNotes())));
     }
     try {
       ErasureReceipt receipt = job.get(WAIT.toMillis(), TimeUnit.MILLISECONDS);

@@ -54,7 +54,7 @@ class RuleSuccessionTest {
     for (String back : List.of("a b", "a2 b2")) {
       RuleSuccession rules = after("a b", "c", back);
 
-      assertThat(rules.scopeOf(back.split(" ")[0], 3).kin().get(1L))
+      assertThat(rules.scopeOf(back.substring(0, back.indexOf(" ")), 3).kin().get(1L))
           .isEqualTo(Map.of("b", RuleSuccession.Kinship.APART));
       assertThat(rules.scopeOf("c", 2).kin()).isEmpty();
     }

@@ -213,6 +213,38 @@ class FindingsTest {
   }
 
   @Test
+  void aPairsVerdictOnAnotherTextDoesNotExceptItFromItsCluster() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
+    cluster.put("b", "d2", "deed", AuditedCluster.DEED + "Other");
+    cluster.nodes.completeRun("a");
+    for (String pair : List.of(D1_D2, "office_a=b&id_a=d2&office_b=c&id_b=d3")) {
+      cluster.call(cluster.secret, "PUT verdicts?run=2&" + pair, "{'finding':'distinct'}");
+    }
+    cluster.put("b", "d2", "deed", AuditedCluster.DEED + "Meyer");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).isEmpty();
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("d2");
+  }
+
+  @Test
+  void anErasureFixesTheConfirmationThatHeldAndNotAnEarlierVerdict() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
+    cluster.put("b", "d2", "deed", AuditedCluster.DEED + "Other");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT verdicts?run=2&" + D1_D2, "{'finding':'distinct'}");
+    cluster.put("b", "d2", "deed", AuditedCluster.DEED + "Meyer");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).isEmpty();
+    cluster.erase("b", "d2");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("d1", "d2");
+  }
+
+  @Test
   void aPairThatIsClearedInALaterClusterIsNeverFixed() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
     cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");

@@ -54,6 +54,17 @@ class HandoverTest {
   }
 
   @Test
+  void aVerdictThatOneOfTwoRulesHasReplacedIsStillFixedUnderTheOther() throws Exception {
+    cluster.runUnder("[{'name':'all'}, {'name':'texts','fields':['text']}]");
+    judge(2, "all", "distinct");
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
+        .containsExactly("d1", "d2");
+  }
+
+  @Test
   void aVerdictPassesOnlyToARuleWhoseTokensAreUnchanged() throws Exception {
     cluster.put("a", "d1", "transfer", AuditedCluster.DEED + "Meier");
     cluster.runUnder("[{'name':'all','threshold':'0.6'}, {'name':'texts','fields':['text']}]");

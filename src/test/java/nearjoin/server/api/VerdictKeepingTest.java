@@ -271,6 +271,21 @@ class VerdictKeepingTest {
   }
 
   @Test
+  void anAssignmentUnderFewerFieldsLeavesTheVerdictOnTheWholeText() throws Exception {
+    call("PUT verdicts?run=1&" + PAIR, DUPLICATE);
+    cluster.put("a", "p0", "edited", WORDS);
+    cluster.runUnder("[{'name':'texts','fields':['text']}]");
+    TestCluster.await("it is carried", () -> finding("run=2").equals("duplicate"));
+    call("PUT assignments?run=2&" + PAIR, "{'assignee':'ada'}");
+
+    cluster.put("a", "p0", "parcel", WORDS);
+    cluster.runUnder("[]");
+    TestCluster.await(
+        "it holds on its own tokens",
+        () -> finding("run=1").equals("duplicate") && finding("run=3").equals("duplicate"));
+  }
+
+  @Test
   void anAssignmentIsItsAssignersAndLeavesTheRevision() throws Exception {
     String bo = cluster.add(new Credential("bo", Role.AUDITOR, null));
     JsonNode revision = call("PUT verdicts?run=1&" + PAIR, DUPLICATE).path("revision");

@@ -72,7 +72,8 @@ final class VerdictModel {
   }
 
   /** A verdict, or with an empty finding a withdrawal. */
-  record Word(Map<String, Text> texts, String finding, String note) {
+  record Word(
+      Map<String, Text> texts, String finding, String note, boolean withRemark, List<Word> hidden) {
     boolean isAbout(Set<String> subject, Night night) {
       return texts.keySet().equals(subject)
           && subject.stream()
@@ -88,13 +89,23 @@ final class VerdictModel {
   void say(Set<String> subject, Night night, String finding, String note) {
     Map<String, Text> texts =
         subject.stream().collect(Collectors.toMap(it -> it, night.texts()::get));
-    // It replaces the word on show. One on another text may count again under other fields.
+    // It replaces the word on show and those that this hid. But a verdict under fewer fields only
+    // hides one under more. A word on another text may count again under other fields.
+    Set<Word> shown = new HashSet<>();
     words.reversed().stream()
         .filter(it -> it.isAbout(subject, night))
         .findFirst()
-        .ifPresent(words::remove);
-    words.removeIf(it -> it.texts().equals(texts));
-    words.add(new Word(texts, finding, note));
+        .ifPresent(
+            it -> {
+              shown.add(it);
+              it.hidden().stream().filter(old -> old.isAbout(subject, night)).forEach(shown::add);
+            });
+    List<Word> hidden =
+        shown.stream()
+            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.withRemark())
+            .toList();
+    words.removeIf(it -> it.texts().equals(texts) || (shown.contains(it) && !hidden.contains(it)));
+    words.add(new Word(texts, finding, note, night.withRemark(), hidden));
   }
 
   /** The finding and the note, or nothing. */

@@ -113,6 +113,6 @@ class WaitingErasureTest {
   }
 
   private Retry.Request<ErasureReceipt> begin() throws InterruptedException {
-    return cluster.control("a").eraser().begin("b", "id", "ada", false);
+    return cluster.control("a").eraser().begin("b", "id", "ada");
   }
 }
