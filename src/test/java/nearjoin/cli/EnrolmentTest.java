@@ -3,6 +3,7 @@ package nearjoin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -24,6 +25,7 @@ import nearjoin.client.Patience;
 import nearjoin.client.Target;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Member;
+import nearjoin.common.json.Json;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
@@ -66,7 +68,7 @@ class EnrolmentTest {
 
   @BeforeAll
   static void startNorth() throws Exception {
-    LocalCluster spare = LocalCluster.create(folder.resolve("spare"), LocalPlan.of(9));
+    LocalCluster spare = LocalCluster.create(folder.resolve("spare"), LocalPlan.of(10));
     NodeConfig any = NodeConfig.read(spare.configFile(spare.offices().getFirst()));
     places = BootstrapConfig.read(any.founding()).members();
     authority = Authority.create(folder.resolve("authority"));
@@ -394,6 +396,20 @@ class EnrolmentTest {
 
     assertRefused(tokens.getLast(), "has been used");
     admin("office", "retire", "uri").succeeded();
+  }
+
+  @Test
+  void statusNamesAnAuthorityOnAnOfficeThatIsNoVoter() throws Exception {
+    enrol(invite("jura", 9), "jura").succeeded();
+    Path file = folder.resolve("jura/node.json");
+    ObjectNode json = (ObjectNode) Json.MAPPER.readTree(file.toFile());
+    Files.write(file, Json.bytes(json.put("authority_folder", authority.folder().toString())));
+
+    start(NodeConfig.read(file));
+
+    TestCluster.await(
+        "status names it",
+        () -> admin("status").out().contains("jura has the authority but is no voter"));
   }
 
   @Test

@@ -57,7 +57,7 @@ public final class Node implements AutoCloseable {
   private final MachineProbe vitals;
   private final Peering peering;
   private final AuditTrail trail;
-  private volatile Supplier<Optional<String>> credentialFileProblem = Optional::empty;
+  private volatile Supplier<Optional<String>> accessProblem = Optional::empty;
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext context) {
@@ -152,7 +152,8 @@ public final class Node implements AutoCloseable {
                   InstantSource.system(),
                   JoinFactory.of(config)));
       node.own(transport);
-      node.credentialFileProblem = new CredentialFile(config.credentials())::problem;
+      CredentialFile file = new CredentialFile(config.credentials());
+      node.accessProblem = () -> file.problem().or(() -> node.whyNotSigning(config));
       for (KeyFiles shown :
           Stream.of(config.identity(), config.https()).filter(Objects::nonNull).toList()) {
         // Read as the transport reads it, which keeps its certificate if the new one will not do.
@@ -292,6 +293,15 @@ public final class Node implements AutoCloseable {
     return part;
   }
 
+  /** Offices ask only the voters to sign. */
+  private Optional<String> whyNotSigning(NodeConfig config) {
+    return config.authorityFolder() == null || peering.roster().get().hasVoter(office())
+        ? Optional.empty()
+        : Optional.of(
+            "%s has the authority but is no voter, so it signs nothing. Move %s and the line 'authority_folder' to a voter, and restart both."
+                .formatted(office(), config.authorityFolder()));
+  }
+
   private Health health() {
     long run = meter.markedRun();
     MachineHealth machine = vitals.read();
@@ -304,7 +314,7 @@ public final class Node implements AutoCloseable {
             .or(duplicates::problem)
             .or(store::diskProblem)
             .or(sources()::problem)
-            .or(credentialFileProblem)
+            .or(accessProblem)
             .orElse(null),
         run,
         meter.sentIn(run),

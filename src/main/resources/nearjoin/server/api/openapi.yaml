@@ -764,7 +764,7 @@ paths:
   /v1/members/{office}/invitation:
     post:
       summary: Make a token with which an office enrols
-      description: It replaces the office's last token. With `address` and `api`, the office becomes a member when it enrols. A voter must have an `authority_folder`.
+      description: It replaces the office's last token, unless it repeats that request under the same Idempotency-Key. With `address` and `api`, the office becomes a member when it enrols. A voter must have an `authority_folder`.
       x-access: ADMIN
       parameters: [{$ref: "#/components/parameters/office"}]
       requestBody:
@@ -1059,7 +1059,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/comparison:
     get:
-      summary: Any two records as they were in the run, fetched from their homes
+      summary: Two records as they were in the run, fetched from their homes. Only an admin gets the text of one that is in no pair
       x-access: READ_FINDINGS
       parameters:
         - $ref: "#/components/parameters/pinnedRun"

@@ -59,6 +59,7 @@ class EraserTest {
   private static final String PAIRED = "quillfeather";
   private static final String IN_BLOCK = "marshwhistle";
   private static final String ALONE = "thornbucket";
+  private static final int CHECK_IN_ROUTE = 40;
 
   /** Slack for a busy machine, since a node that seems away makes a receipt incomplete. */
   private static final Timing TIMING = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(3));
@@ -170,6 +171,12 @@ class EraserTest {
     cluster = new TestCluster(folder, OFFICES.size(), 3).withTiming(TIMING);
     List.of("a", "b", "c").forEach(cluster::start);
     TestCluster.await("c is ready", () -> cluster.node("c").isReady());
+    // A check-in would name its true release again.
+    cluster.network.intercept(
+        (caller, _, route) ->
+            caller.equals("c") && route.id() == CHECK_IN_ROUTE
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
     RunLog log = cluster.node("c").runLog().orElseThrow();
     log.submit(new Entry.NoteRelease("c", new Release("0.4.0", Release.FIRST_VERSION)));
     cluster.up();
@@ -183,8 +190,7 @@ class EraserTest {
     assertThat(erase("a", "d", "pair").notReached().get("c")).contains("Upgrade it");
     assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("c");
 
-    cluster.stop("c");
-    cluster.up();
+    log.submit(new Entry.NoteRelease("c", Release.THIS));
     eraseAll("a", "d", "pair");
   }
 

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Retry;
+import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,11 +26,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An erasure is held up, and its office writes to the id again. */
 @SideBySide
 class WaitingErasureTest {
+  /** Slack for a busy machine, since a node that seems away makes a receipt incomplete. */
+  private static final Timing TIMING = Timing.of(Duration.ofSeconds(2), Duration.ofSeconds(4));
+
   private TestCluster cluster;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
-    cluster = new TestCluster(folder, 3, 1);
+    cluster = new TestCluster(folder, 3, 1).withTiming(TIMING);
     GivenUpCallTest.startUpgraded(cluster);
     cluster.write("b", "id", 1);
   }
