@@ -16,3 +16,4 @@
 | A last row `Gesamtsumme` or `Gesamtergebnis` is saved | Part of [89](bugs/89.md), and mended. A label in a language that the list lacks still makes a record |
 | `--exclude id` leaves a feature's property `id` | Left. Beside the feature's own id it is the field `id (2)`, and is left out under that name |
 | `export worklist --fields` takes no `\,` | Left. That escape is for the lists of `load` and `sync` |
+| Samples that were saved again in 188 ways: CSV, also under `--row-numbers`, and JSON Lines | None was misread. Refused were a Markdown fence, a row of units, JSON that is not valid, and under `--row-numbers` rows of metadata and a header of two rows |

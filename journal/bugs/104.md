@@ -5,7 +5,7 @@
 - **Cause:** Answers were silently cut at 64 MiB, and the tree parser refused long numbers.
 - **Fix:** The answer is compared as it streams. Any other answer past that size is an error of its own.
 - **Cost:** None.
-- **Test:** `LoadGuardsTest`. Not run on the old code.
+- **Test:** `LoadGuardsTest`. It fails if the answer is read whole.
 - **Script:** `clients_load_calls_large_records_damaged` exits 0.
 
 Status: fixed

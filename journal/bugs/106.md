@@ -5,7 +5,7 @@
 - **Cause:** Only the product's own errors were given a place.
 - **Fix:** Any failure of the gzip stream is a fault of that file and line.
 - **Cost:** None.
-- **Test:** `DamagedFilesTest`. Not run on the old code.
+- **Test:** `DamagedFilesTest`. It fails if the stream's failure is passed on as it is.
 - **Script:** `reports_cut_gzip_message` exits 0.
 
 Status: fixed

@@ -5,7 +5,7 @@
 - **Cause:** Those paths never looked at the option.
 - **Fix:** Mistakes in arguments are reported as JSON. `sync --config` prints one value for a round, and ends with the first failure as an error.
 - **Cost:** The JSON of `sync --config` has another shape.
-- **Test:** `MainTest`, `SyncSqliteTest`. Not run on the old code.
+- **Test:** `MainTest`, `SyncSqliteTest`. The first fails if mistakes in arguments are reported as text.
 - **Script:** `clients_json_errors_are_not_json` exits 0.
 
 Status: fixed

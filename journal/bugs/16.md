@@ -20,6 +20,7 @@ Refusing A once does not help: a proxy may repeat it as a client would, and ever
 Only something in the request can tell the histories apart, which is what a token is. Requiring one would stop every program written for 0.4.0.
 
 **Cost.** One more round trip for each write or batch of the commands, up to 6 MB of heap, and fewer large writes at once in a small heap. Without a token, a client that half-closes gets `SUPERSEDED`, writers of one record at one time may have to try again, and so may a write on a connection that was opened ahead of need.
+Eight writers with a new connection for each request were told to try again in 191 of 1,200 writes to one record, and in 7 of 1,200 to fifty records; each was measured once. A paused node that woke with two open connections kept the later write in 30 of 30 trials.
 
 **Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. The last has both histories, the first as expected to fail. `known_L7_late_write_undoes_a_later_one` exits 0.
 

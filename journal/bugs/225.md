@@ -13,6 +13,6 @@ The list of deletions now says when an erasure or a compaction has left it short
 
 **Cost.** Jobs that load new files into such an office need `--new-files`, until the office has forgotten those loads. Without it, there is one more reading of the file. A node that is still at 0.4.0 can show nothing, so there any change needs the option.
 
-**Test.** `LoadGuardsTest.aFileThatRelease040MayHaveLoaded...` and `anOldFileUnderOtherOptions...`. `clients3_file_loaded_by_old_release_undoes_corrections` exits 0.
+**Test.** `LoadGuardsTest.aFileThatRelease040MayHaveLoaded...` and `anOldFileUnderOtherOptions...`. Seen to fail without the fix. `clients3_file_loaded_by_old_release_undoes_corrections` exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** One read of each such record, once.
 
-**Test.** `SyncSqliteTest.aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion`.
+**Test.** `SyncSqliteTest.aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion`. Seen to fail without the fix.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** Two more calls in a pass. An overtaken pass may still write an old row before it starts again; if it is killed then, that stays until the next pass.
 
-**Test.** `SyncSqliteTest.aPassThatANewerOneOvertookLeavesNoOldRow`.
+**Test.** `SyncSqliteTest.aPassThatANewerOneOvertookLeavesNoOldRow`. Seen to fail without the fix.
 
 Status: fixed

@@ -8,6 +8,6 @@
 
 **Fix.** A file with such a name and only a part of that number is cut short.
 
-**Test.** `LoadGuardsTest.aPackedFileThatEnds...`. There was no script.
+**Test.** `LoadGuardsTest.aPackedFileThatEnds...`. Seen to fail without the fix. There was no script.
 
 Status: fixed

@@ -8,6 +8,6 @@
 
 **Fix.** The type's name counts too.
 
-**Test.** `SyncMariaDbTest.valuesAreTheDatabasesOwnText`. There was no script.
+**Test.** `SyncMariaDbTest.valuesAreTheDatabasesOwnText`. Seen to fail without the fix. There was no script.
 
 Status: fixed

@@ -17,6 +17,6 @@ A SQLite file's own inode would refuse every nightly export. The server's identi
 
 **Cost.** Names change once. A move, a `pg_upgrade` or a MariaDB failover needs one pass with `--replaces`, which sends every row.
 
-**Test.** `SyncPostgresTest.tablesOfOneNameInOtherSchemasAreOtherSources` and `anotherServerAtTheSameAddressChangesNothing`; `SyncSqliteTest.aFileMayNotHoldOneSourceTwice` and `anotherDatabaseAtTheSamePath...`. `leads_two_users_tables_taken_for_one` exits 0.
+**Test.** `SyncPostgresTest.tablesOfOneNameInOtherSchemasAreOtherSources` and `anotherServerAtTheSameAddressChangesNothing`; `SyncSqliteTest.aFileMayNotHoldOneSourceTwice` and `anotherDatabaseAtTheSamePath...`. Seen to fail without the fix. `leads_two_users_tables_taken_for_one` exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** A byte of log for each synced version. Release 0.4.0 cannot open the log afterwards.
 
-**Test.** `SyncModelTest`. It was not run against the old code, which lacks the calls that it makes. `operator_sync_after_restore_deletes_others_records` exits 0.
+**Test.** `SyncModelTest`. It fails if a record without a tag may count as the source's. `operator_sync_after_restore_deletes_others_records` exits 0.
 
 Status: fixed

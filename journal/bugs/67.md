@@ -10,6 +10,6 @@
 
 **Cost.** As for 66.
 
-**Test.** `SyncModelTest`. It was not run against the old code, which lacks the calls that it makes. `clients_broken_pass_leaves_records_for_ever` exits 0.
+**Test.** `SyncModelTest`. It fails if versions are not tagged. `clients_broken_pass_leaves_records_for_ever` exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Such a pass exits 7.
 
-**Test.** `SyncModelTest` and `LateWriteTest`. They were not run against the old code, which lacks the calls that they make. `leads_sync_deletes_writes_after_a_rollback` exited 0 until [22](22.md) was fixed. The office now refuses the rollback, so the script cannot set its case up. A copy that accepts the loss and goes on exits 0, and 1 on 0.4.0. A second reader found it as strict.
+**Test.** `SyncModelTest` and `LateWriteTest`. Both fail without the check of the mark. `leads_sync_deletes_writes_after_a_rollback` exited 0 until [22](22.md) was fixed. The office now refuses the rollback, so the script cannot set its case up. A copy that accepts the loss and goes on exits 0, and 1 on 0.4.0. A second reader found it as strict.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `SyncPostgresTest.aTableStaysOneSourceWhenItsUrlGainsAnOption`; its check of the name was not run against the old code. `clients_url_edit_with_empty_table_stops_runs` exits 0.
+**Test.** `SyncPostgresTest.aTableStaysOneSourceWhenItsUrlGainsAnOption`, which fails if the whole URL is in the name. `clients_url_edit_with_empty_table_stops_runs` exits 0.
 
 Status: fixed

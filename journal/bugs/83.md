@@ -10,6 +10,6 @@
 
 **Cost.** A limit is lifted with `--forget`.
 
-**Test.** `SourceRegisterTest.aPassThatStatesNoLimitKeepsTheLimit`. It was not run against the old code, which lacks the calls that it makes. `leads_forced_pass_erases_the_age_limit` exits 0.
+**Test.** `SourceRegisterTest.aPassThatStatesNoLimitKeepsTheLimit`. It fails without the fix. `leads_forced_pass_erases_the_age_limit` exits 0.
 
 Status: fixed

@@ -6,7 +6,7 @@
 - **Fix:** Both are refused with exit 9. Times play no part. Under the same columns, a file is another table if most of the records that it shares ids with are unlike, and those are over ten or most of the office's.
 - **Rejected on paper:** Counting only the records that differ would refuse a full export in which a few parcels were sold.
 - **Cost:** A file of over ten thorough corrections needs `--force`. Up to ten records of another table with the same columns still pass, with a note.
-- **Test:** `LoadGuardsTest`, `LoadFormatsTest.oldFilesDoNotUndoLaterChanges`. Not run on the old code.
+- **Test:** `LoadGuardsTest`, `LoadFormatsTest.oldFilesDoNotUndoLaterChanges`. They fail with either refusal taken out.
 - **Script:** `known_L6_load_overwrites_with_exit_0` exits 0.
 
 Status: fixed

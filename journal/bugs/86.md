@@ -6,7 +6,7 @@
 - **Fix:** `PinnedFile` hashes each 64 KiB block once, and every later pass stops before a block that differs, or at growth.
 - **Rejected on paper:** An open file guards against renaming only. A spooled copy would put records in the temporary folder.
 - **Cost:** One more reading of the bytes.
-- **Test:** `DamagedFilesTest`. Not run on the old code.
+- **Test:** `DamagedFilesTest`. It fails without the check of blocks.
 - **Script:** `leads_file_rewritten_during_load` exits 0.
 
 Status: fixed

@@ -5,7 +5,7 @@
 - **Cause:** The JDK's `GZIPInputStream` takes a bad later header for the end of the file.
 - **Fix:** Commons Compress reads gzip, and refuses anything after a member but another.
 - **Cost:** A new dependency. Zeros after the last member are refused too.
-- **Test:** `DamagedFilesTest`. Not run on the old code.
+- **Test:** `DamagedFilesTest`. It fails with Java's own gzip stream.
 - **Script:** `leads_damaged_gzip_loads_in_part` exits 0.
 
 Status: fixed

@@ -6,7 +6,7 @@
 - **Fix:** A file that is UTF-8 in part is refused, with a line of each kind. The first message says that `--encoding` is for whole files.
 - **Rejected on paper:** Any valid sequence as evidence would refuse `Fuß“` in windows-1252, and much GBK.
 - **Cost:** In a multi-byte encoding, a minority of UTF-8 lines is not noticed.
-- **Test:** `DamagedFilesTest`. Not run on the old code.
+- **Test:** `DamagedFilesTest`. It fails without the refusal.
 - **Script:** `reports_one_bad_byte_garbles_file` exits 0.
 
 Status: fixed

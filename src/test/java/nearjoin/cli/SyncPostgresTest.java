@@ -182,7 +182,11 @@ class SyncPostgresTest extends SyncContract {
 
   @Test
   void aWriteBetweenTheTrialsOfZonesIsNoDependenceOnTheZone() throws Exception {
-    execute("CREATE USER beside PASSWORD '" + PASSWORD + "'", "GRANT SELECT ON deeds TO beside");
+    useNewDatabase("busy", "UTF8");
+    execute(
+        "CREATE TABLE deeds AS SELECT 1 AS id",
+        "CREATE USER beside PASSWORD '" + PASSWORD + "'",
+        "GRANT SELECT ON deeds TO beside");
     givenUser = "beside";
     try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
         Connection clerk = connect();
@@ -194,11 +198,11 @@ class SyncPostgresTest extends SyncContract {
           && !statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next()) {
         Thread.sleep(10);
       }
-      statement.execute("INSERT INTO deeds VALUES ('9', 'Cy')");
+      statement.execute("INSERT INTO deeds VALUES (2)");
       statement.execute("SELECT pg_advisory_unlock(1)");
       pass.get().succeeded();
     }
-    assertThat(office.records()).containsOnlyKeys("007", "7", "8");
+    assertThat(office.records()).containsOnlyKeys("1");
   }
 
   @Test
