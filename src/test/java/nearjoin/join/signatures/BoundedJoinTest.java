@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -125,6 +126,26 @@ class BoundedJoinTest {
 
       assertThat(pairsOfARun(rig)).isEqualTo(1);
       assertThat(PathUtils.sizeOfDirectory(rig.work("b"))).isLessThan(before + 10_000);
+    }
+  }
+
+  @Test
+  void anOfficesFilesDoNotGrowWithTheVersionsThatHaveDied() throws IOException {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      List<Long> sizes = new ArrayList<>();
+      for (int night = 0; night < 12; night++) {
+        int shift = 1000 * night;
+        // The first ten never change, and all others do on every night.
+        write(rig, "a", 0, 1000, at -> deed(at < 10 ? at : shift + at));
+        write(rig, "b", 0, 20, at -> deed(at < 10 ? at : shift + at));
+        rig.restart("a", _ -> {});
+        assertThat(pairsOfARun(rig)).isEqualTo(20);
+        sizes.add(PathUtils.sizeOfDirectory(rig.work("a").resolve("office")));
+      }
+      assertThat(sizes.getLast() - sizes.get(3)).isLessThan(4000);
+
+      write(rig, "b", 20, 1, _ -> deed(0));
+      assertThat(pairsOfARun(rig)).isEqualTo(21);
     }
   }
 

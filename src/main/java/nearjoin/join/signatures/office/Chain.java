@@ -1,9 +1,11 @@
 package nearjoin.join.signatures.office;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -26,8 +28,8 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
   /** An encoded {@link Batch}, and the chain's hash after it. */
   record Link(long run, long hash, Blob batch) {}
 
-  static Chain begin() {
-    return new Chain(Nonce.next(), true, List.of(), Places.NONE);
+  static Chain begin(ManifestFolder files) {
+    return new Chain(Nonce.next(), true, List.of(), Places.none(files));
   }
 
   long headAt(long run) {
@@ -58,9 +60,21 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
     return new Chain(start, whole, all, names.length == 0 ? places : places.with(names, files));
   }
 
-  Chain rebased(long publishedRun) {
+  Chain rebased(long publishedRun, long officesRecords, ManifestFolder files) {
+    LongStream died =
+        links.stream()
+            .filter(link -> link.run() <= publishedRun)
+            .flatMapToLong(link -> Arrays.stream(Batch.decode(files.get(link.batch())).died()));
     List<Link> later = links.stream().filter(link -> link.run() > publishedRun).toList();
-    return new Chain(headAt(publishedRun), whole && later.size() == links.size(), later, places);
+    return new Chain(
+        headAt(publishedRun),
+        whole && later.size() == links.size(),
+        later,
+        places.without(died, officesRecords, files));
+  }
+
+  Chain withDead(Blob deadPlaces) {
+    return new Chain(start, whole, links, new Places(places.chunks(), deadPlaces));
   }
 
   /** Empty if the owner needs batches that are no longer kept. */
@@ -80,7 +94,8 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
 
   Stream<Blob> blobs() {
     return Stream.concat(
-        links.stream().map(Link::batch), places.chunks().stream().map(Places.Chunk::names));
+        Stream.concat(links.stream().map(Link::batch), Stream.of(places.dead())),
+        places.chunks().stream().map(Places.Chunk::names));
   }
 
   void write(ByteWriter out) {
@@ -89,11 +104,11 @@ record Chain(long start, boolean whole, List<Chain.Link> links, Places places) {
         out.list(links, link -> link.batch().write(out.number(link.run()).number(link.hash()))));
   }
 
-  static Chain read(ByteReader in) {
+  static Chain read(ByteReader in, ManifestFolder files) {
     return new Chain(
         in.number(),
         in.flag(),
         in.list(() -> new Link(in.number(), in.number(), Blob.read(in))),
-        Places.read(in));
+        Places.read(in, files));
   }
 }

@@ -138,6 +138,6 @@ final class GuardedState {
   }
 
   private @Nullable OfficeState stored() {
-    return state != null ? state : files.read().map(OfficeState::read).orElse(null);
+    return state != null ? state : files.read().map(in -> OfficeState.read(in, files)).orElse(null);
   }
 }

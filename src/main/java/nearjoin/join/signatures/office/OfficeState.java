@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.join.signatures.messages.CutStatement;
 import nearjoin.join.signatures.messages.OfficeStatement;
+import nearjoin.join.signatures.runtime.Blob;
 import nearjoin.join.signatures.runtime.ManifestFolder;
 
 /**
@@ -21,7 +22,8 @@ record OfficeState(Lineage lineage, long planDigest, Map<Integer, Chain> chains)
       return this;
     }
     Map<Integer, Chain> shorter = new TreeMap<>(chains);
-    shorter.replaceAll((_, chain) -> chain.rebased(publishedRun));
+    long records = lineage.entries().getLast().cut().position().records();
+    shorter.replaceAll((_, chain) -> chain.rebased(publishedRun, records, files));
     return new OfficeState(lineage.rebased(publishedRun, files), planDigest, shorter);
   }
 
@@ -54,14 +56,19 @@ record OfficeState(Lineage lineage, long planDigest, Map<Integer, Chain> chains)
           lineage.write(out);
           out.number(planDigest)
               .list(chains.entrySet(), it -> it.getValue().write(out.number(it.getKey())));
+          chains.values().forEach(chain -> chain.places().dead().write(out));
         },
         Stream.concat(lineage.blobs(), chains.values().stream().flatMap(Chain::blobs)));
   }
 
-  static OfficeState read(ByteReader in) {
+  static OfficeState read(ByteReader in, ManifestFolder files) {
     OfficeState state = new OfficeState(Lineage.read(in), in.number(), new TreeMap<>());
     for (int left = in.count(); left > 0; left--) {
-      state.chains.put(in.smallNumber(), Chain.read(in));
+      state.chains.put(in.smallNumber(), Chain.read(in, files));
+    }
+    // A manifest of release 0.4.0 ends here.
+    if (in.remaining() > 0) {
+      state.chains.replaceAll((_, chain) -> chain.withDead(Blob.read(in)));
     }
     return state;
   }

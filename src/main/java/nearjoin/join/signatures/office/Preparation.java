@@ -61,7 +61,7 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
     Map<Integer, Chain> begun = new TreeMap<>();
     IntStream.range(0, plan.cells())
         .filter(cell -> !chains.containsKey(cell))
-        .forEach(cell -> begun.put(cell, Chain.begin()));
+        .forEach(cell -> begun.put(cell, Chain.begin(files)));
     extend(chains, lineage, known);
     extend(begun, lineage, 0);
     chains.putAll(begun);

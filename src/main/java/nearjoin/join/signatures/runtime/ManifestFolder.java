@@ -25,7 +25,7 @@ import nearjoin.common.identity.Stamp;
  * their content's hash. Each file is checked whenever it is read.
  */
 public final class ManifestFolder {
-  /** Version 2 adds an owner's deferred pairs, which an older release would lose. */
+  /** Version 2 adds deferred pairs and nameless places, which an older release would misread. */
   private static final FileFormat MANIFEST = new FileFormat("join manifest", 2, 1);
 
   private static final FileFormat BLOB = new FileFormat("join blob", 1);
