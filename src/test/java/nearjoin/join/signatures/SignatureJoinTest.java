@@ -293,6 +293,28 @@ class SignatureJoinTest {
     assertThat(rig.bytes("signatures") - before).isLessThan(ofTwoRuns / 20);
   }
 
+  /** With its old files, c passes over the failed run, and so never hears of the record. */
+  @Test
+  void anOfficeThatGoesBackToOldFilesLeavesNoDeadPairInAnAbsentOwnersCell() {
+    Path old = folder.resolve("old");
+    rig.runExactly();
+    rig.stop("d");
+    rig.awaitInterim(rig.begin(true), "d");
+    rig.restart("c", work -> Folders.replace(old, work));
+    List.of("c", "e").forEach(office -> records.put(office, "x", DEED));
+    long failing = rig.begin(false);
+    assertThat(Registry.pairsOf(rig.awaitInterim(failing, "d").result()))
+        .contains("c x, e x: 60/60");
+
+    rig.stopAttempt();
+    rig.runs.fail(failing);
+    List.of("a", "b").forEach(rig::stop);
+    rig.restart("c", work -> Folders.replace(work, old));
+    records.delete("c", "x");
+
+    rig.requireSound(rig.awaitInterim(rig.begin(true), "a", "b", "d"));
+  }
+
   @Test
   void aLargeClusterInOneOfficeIsNotVerifiedPairByPair() {
     for (int i = 0; i < 600; i++) {

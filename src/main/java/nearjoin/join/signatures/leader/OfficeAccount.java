@@ -33,9 +33,15 @@ final class OfficeAccount {
     this.office = office;
   }
 
-  /** Returns whether the office has begun another lineage than the one stated before. */
+  /**
+   * Returns whether names that it has given are void. They are in another lineage, and after a
+   * return to old files, with which it passes over the cuts of runs that have failed since.
+   */
   boolean accept(List<LoggedCutoff> asked, OfficeStatement statement) {
-    boolean another = lineage != 0 && lineage != statement.lineage();
+    boolean another =
+        !cuts.isEmpty()
+            && !statement.appends()
+            && statement.cuts().stream().noneMatch(cut -> cut.hash() == cuts.getLast().hash());
     if (!statement.appends()) {
       cuts.clear();
       deaths.clear();
