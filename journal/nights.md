@@ -137,7 +137,7 @@ We took that for the whole cause, and it was half. With [smaller files and earli
 | Work folders | 329.1 | 336.8 |
 
 What still grows in the run log is the reports, of which 1,000 are kept. The work folders jump by about 85 on single nights: five in the first half, and eight and a renewal in the second.
-That is the size of the largest office's index, so we take them for the nights on which it sheds, and shares nothing with its base. Dropping the base once a run is published should end that; we have not tried it. The check is as it was.
+That is the size of the largest office's index, so we take them for the nights on which it sheds, and shares nothing with its base. Dropping the base once a run is published should end that; we have not tried it. The check is as it was. [Bug 159](bugs/159.md) has later figures, under both protocols.
 
 ## Commits
 

@@ -1,0 +1,29 @@
+# 159. A hundred calm nights fail the check of level disk use
+
+**Found by** `scripts/nights -Dcalm=true -Dnights=100 -Drecords=20000 -Dday.kinds=CORRECTIONS`.
+
+**How it showed.** Disk for each record rose by just over the check's 2%, from nights 33 to 66 to the nights after. It does under both protocols.
+
+| Bytes a record | Postings | Signatures | Signatures, after the fix |
+|---|---|---|---|
+| Stores | 223.5, 225.7 | The same | The same |
+| Work folders | 329.3, 337.0 | 40.8, 42.1 | 40.6, 41.2 |
+| Results | 29.7, 31.9 | 29.1, 30.8 | 29.1, 30.8 |
+| Run log | 9.0, 9.1 | 8.5, 9.3 | 8.1, 9.5 |
+| Rise of all | 2.08% | 2.03% | 2.002% |
+
+**Cause.** One thing grew without bound: under signatures, each dead version kept its name in its office's chain, at 2 to 3 bytes. Of the rest:
+- The live records themselves compress worse as corrections add slips. Deflated, they take 210.4 bytes each on night 50 and 214.6 on night 83. That is more than the stores rise.
+- Results level off at 30 to 33 from night 60 on. Dead clusters may take half of a segment.
+- The run log swings with its snapshots, and keeps up to 1,000 reports.
+- Under postings, work folders are a sawtooth: 300 on night 35, 319 on night 84, and 289 after the renewal. Single nights hold two indexes, and the second half has more of those.
+
+**Fix.** A chain forgets the names of dead versions once they are one for every eight records (`Places.without`). A run of them takes two bytes or so.
+
+**Tried or considered.** Deleting an office's base index once the new one is built would end the peaks under postings, but a run that then failed would cost a run from nothing. The check is as it was.
+
+**Cost.** An office reads a published run's batches once more, for their deaths.
+
+**Test.** `BoundedJoinTest.anOfficesFilesDoNotGrowWithTheVersionsThatHaveDied`, which fails without the fix. The command above is too long for CI.
+
+Status: open. That command still fails, by 0.002 points under signatures and 0.08 under postings. No other part was seen to grow without bound, but no more than 100 nights were run.
