@@ -26,7 +26,7 @@ public final class MemoryLog implements RunLog {
     lostAnswer = kind::isInstance;
   }
 
-  synchronized MemoryLog copy() {
+  public synchronized MemoryLog copy() {
     return new MemoryLog(ControlCodec.decodeSnapshot(ControlCodec.encode(state)));
   }
 

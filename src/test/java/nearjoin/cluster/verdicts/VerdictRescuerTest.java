@@ -11,8 +11,10 @@ import nearjoin.cluster.log.JudgedResult;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.resultstore.LoneVoter;
+import nearjoin.cluster.resultstore.MemoryLog;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.results.Deltas;
 import nearjoin.server.node.Review;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,12 +57,34 @@ class VerdictRescuerTest {
     publishAgain(2, false);
     refuseOnTheFirstRerun(DISTINCT);
 
+    upgradeAll();
+
+    assertThat(savedWords()).isEmpty();
+  }
+
+  @ExpectedToFail(bug = 294)
+  @Test
+  void aCorrectionThatOtherVotersTookInTheSameSecondStands() throws Exception {
+    MemoryLog odd = voter.log.copy();
+    odd.append(onTheFirstRerun(Review.duplicate("a slip")));
+    Verdict correction = Review.duplicate("mended");
+    voter.log.append(onTheFirstRerun(correction));
+    voter.log.read(
+        state -> {
+          state.keepVerdictsOf(odd.read(own -> own), true);
+          return state;
+        });
+
+    upgradeAll();
+
+    assertThat(savedWords()).last().isEqualTo(correction);
+  }
+
+  private void upgradeAll() throws InterruptedException {
     for (String office : voter.log.read(LogState::roster).members().keySet()) {
       voter.log.append(new Entry.NoteRelease(office, Release.THIS));
     }
     new VerdictRescuer(voter.verdicts).rescue();
-
-    assertThat(savedWords()).isEmpty();
   }
 
   private void publishAgain(int times, boolean rerun) {
@@ -70,11 +94,15 @@ class VerdictRescuerTest {
   }
 
   private void refuseOnTheFirstRerun(Verdict word) {
+    assertThatThrownBy(() -> voter.log.append(onTheFirstRerun(word)))
+        .isInstanceOf(NearjoinException.class);
+  }
+
+  private Entry onTheFirstRerun(Verdict word) {
     VerdictEvent event =
         VerdictEvent.on(judged.sighting(pair), VerdictEvent.Kind.GIVEN, "ada", word.at(), word);
     JudgedResult result = new JudgedResult(2, judged.result().digest());
-    Entry entry = new Entry.AppendVerdicts(0, 2, List.of(event.encode()), List.of(), result);
-    assertThatThrownBy(() -> voter.log.append(entry)).isInstanceOf(NearjoinException.class);
+    return new Entry.AppendVerdicts(0, 2, List.of(event.encode()), List.of(), result);
   }
 
   private List<Verdict> savedWords() throws InterruptedException {
