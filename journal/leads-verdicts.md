@@ -1,8 +1,16 @@
 # Leads on verdicts
 
 - `Handover.event` compared tokens with the last run's: the class is gone, and tokens are compared with those that were judged.
-- An accepted loss counted as a fix, and some verdicts outlived one: a word now stores its offices' incarnations. `VerdictKeepingTest.anAcceptedLossEndsVerdictsAndFixesNothing` holds both. Neither was reproduced on the old code. A verdict that 0.4.0 let lapse has no incarnation, so it can still return with its tokens after a loss.
+- An accepted loss counted as a fix, and some verdicts outlived one: a word now stores its offices' incarnations. `VerdictKeepingTest.anAcceptedLossEndsVerdictsAndFixesNothing` holds both. Neither was reproduced on the old code.
 - `ComparedRecord.fetch` under a reused id is [a bug](bugs/217.md) on interim results.
 - `VerdictModelTest` differed from the cluster in 1 of 40 seeds (113). The test was wrong: after `fields` was narrowed, a newer withdrawal was about the same tokens, so the finding was withdrawn and not reopened. It also let a word replace an older one that was not on show, and whose text later came back.
 - A verdict that was withdrawn where it was only pending was later listed as fixed. Found by reading the new code; `VerdictKeepingTest.aVerdictThatWasWithdrawnWhilePendingIsNeverFixed` failed before the remedy.
 - Two records are listed as fixed under one rule while another still pairs them. Each rule has its own verdicts, so that is meant; the sentence in docs/review.md that said "under any rule" was wrong, and is corrected. The tester's script for it still exits 1.
+- A verdict that 0.4.0 let lapse has no incarnation, so it can return after an accepted loss. That is no wrong answer: it returns only if its stored digest equals that of the present tokens. A loss ends other verdicts because sequence numbers repeat, and this one rests on none. By reading only.
+- A verdict on an interim result that has an office as it was before an accepted loss lapses in the complete run. The office can no longer show the judged text, so nothing can prove it. History keeps it, and its findings are reopened. By reading only.
+- `GonePairs` and a filtered `/v1/pairs` can still send nothing for over a minute, but commands now wait ten minutes for a download that its node is working on: `SilenceWatchTest.aDownloadThatTheNodeIsWorkingOnGetsTenMinutes`.
+- `MetricsEndpoints.ofRuns` is [a bug](bugs/293.md).
+- An interim result that has a record in two versions lists a finding for each, with its own partner. The complete run has one.
+- By reading, not tried: an interim cluster may have one record of an office only in an outdated version, beside a newer record of that office. Its verdict is then taken to be about the first one's new text too, since a verdict has one cutoff for each office.
+- By reading, not tried: a record that a stricter setting parted, and that edits then bring back into another cluster and out again, is not listed as fixed. The leader sees such a return only if the subject returns, or the settings change.
+- `VerdictChecker` against that of 0.4.0: it is stricter on hidden verdicts and on which rules may hand over. It accepts two things that the old one did not, both because a rule's names now share their words: a newer note from the other name, also as the cause of a pending pair, and a successor's note in an older run. A third excuse, for runs before the judged one, is gone with its cause.

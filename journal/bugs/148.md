@@ -4,15 +4,16 @@ Found by: the stress tester.
 
 How it showed: at 128 kbit/s, judging 3,000 clusters ended in 503, and the leader stepped down.
 
-Cause: entries had up to 400 KB whatever the link, and the leader hears nothing from a follower while one crosses.
+Cause: entries had up to 400 KB whatever the link, and the leader hears nothing from a follower while one crosses. Once that was mended, the call still took over 150 s: the leader filed the first verdicts and recorded their digests over the same links, while the rest were waiting.
 
-Fix: `EntrySize` starts at 16 KiB, and sizes each entry by how long the last took, aiming at two thirds of an election's timeout. The leader's own entries aim lower.
+Fix: `EntrySize` starts at 16 KiB, and sizes each entry by how long the last took, aiming at two thirds of an election's timeout. While `BulkWatch` sees a bulk verdict arriving, the leader records no digests, and files only when the log has half of what it may hold.
 
 Tried and failed: an aim of one third left most of each commit to round trips. Lowering the aim of the leader's own entries did not bring the script under its limit.
 
-Cost: a few more entries for each bulk verdict. Reads of results took up to 20 s meanwhile.
+Cost: a few more entries for each bulk verdict. Its digests are recorded from two election timeouts after its end. A voter that catches up still gets batches of 1 MB, which was not tried on such a link.
 
-Test: `EntrySizeTest`, of the new class. In five tries on real processes no leader stepped down. But the script gives the call 150 s, and exited 1 on that in all three of its tries.
-A copy that waits longer saw all 3,000 saved, once after 154 s and once after 79 s. The guess is that the quick one asked the leader itself.
+Test: `EntrySizeTest` and `BulkWatchTest`, of the new classes. The time only by the script.
 
-Status: open. The leader stays, but the call is too slow for the script, since each entry waits for the one before. A voter that catches up still gets batches of 1 MB, which was not tried on such a link.
+Script: exit 0 twice, after 96 and 99 s, with reads of at most 6 s meanwhile. Just before the second fix it gave up after 150 s.
+
+Status: fixed

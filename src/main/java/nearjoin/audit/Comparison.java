@@ -37,8 +37,14 @@ final class Comparison {
                     "count: " + office + " did not scan as many records as the run had");
               }
             });
+    List<Map<String, Partners>> published =
+        run.pairs()
+            .partnersOf(
+                probes.stream()
+                    .map(it -> new PublishedRun.Name(it.office(), it.record().id()))
+                    .toList());
     for (int probe = 0; probe < probes.size(); probe++) {
-      compare(probes.get(probe), partnersOf(probe, scans));
+      compare(probes.get(probe), partnersOf(probe, scans), published.get(probe));
     }
     sampled += probes.size();
   }
@@ -74,17 +80,11 @@ final class Comparison {
     return byOffice;
   }
 
-  private void compare(Drawn drawn, Map<String, Partners> found) {
+  private void compare(Drawn drawn, Map<String, Partners> found, Map<String, Partners> published) {
     if (!found.isEmpty()) {
       withPartners.add(List.of(drawn.office(), drawn.record().id()));
     }
     pairsFound += found.values().stream().mapToLong(Partners::count).sum();
-    Map<String, Partners> published = new TreeMap<>();
-    for (AuditedPair pair : run.pairs().of(drawn.office(), drawn.record().id())) {
-      published
-          .computeIfAbsent(pair.otherOffice(), _ -> new Partners())
-          .add(new Partner(pair.otherId(), pair.overlap(), pair.union()));
-    }
     Set<String> offices = new TreeSet<>(found.keySet());
     offices.addAll(published.keySet());
     var none = new Partners();

@@ -3,6 +3,8 @@ package nearjoin.audit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.TokenSet;
 
@@ -11,12 +13,13 @@ public final class PartnerScan {
   private final ScanRequest request;
   private final OverlapCounter counter;
   private final int[] sizes;
-  private final Map<Integer, Partners> found = new TreeMap<>();
+  private final Partners[] found;
 
   public PartnerScan(ScanRequest request) {
     this.request = request;
     counter = new OverlapCounter(request.probes());
     sizes = request.probes().records().stream().mapToInt(probe -> probe.length).toArray();
+    found = Stream.generate(Partners::new).limit(sizes.length).toArray(Partners[]::new);
   }
 
   public void add(String id, TokenSet tokens) {
@@ -25,17 +28,22 @@ public final class PartnerScan {
     }
     Threshold threshold = request.scope().settings().threshold();
     int[] overlaps = counter.overlapsWith(request.scope().hashes(tokens));
+    PartnerDigests digests = null;
     for (int probe = 0; probe < sizes.length; probe++) {
       int union = sizes[probe] + tokens.size() - overlaps[probe];
       if (threshold.isMetBy(overlaps[probe], union)) {
-        var partner = new Partners.Partner(id, overlaps[probe], union);
-        found.computeIfAbsent(probe, _ -> new Partners()).add(partner);
+        digests = digests == null ? new PartnerDigests(id) : digests;
+        digests.addTo(found[probe], overlaps[probe], union);
       }
     }
   }
 
   public ScanAnswer finish(long recordsScanned) {
-    Arrays.stream(request.ownProbes()).forEach(probe -> found.remove((int) probe));
-    return new ScanAnswer(recordsScanned, found);
+    Map<Integer, Partners> byProbe = new TreeMap<>();
+    IntStream.range(0, found.length)
+        .filter(it -> found[it].count() > 0)
+        .forEach(it -> byProbe.put(it, found[it]));
+    Arrays.stream(request.ownProbes()).forEach(probe -> byProbe.remove((int) probe));
+    return new ScanAnswer(recordsScanned, byProbe);
   }
 }

@@ -17,16 +17,21 @@ public final class Partners {
     void write(ByteWriter out) {
       out.text(id).number(overlap).number(union);
     }
+
+    long digest() {
+      var bytes = new ByteWriter();
+      write(bytes);
+      return Hashes.digest(bytes.toBytes());
+    }
   }
 
   private final List<Partner> named = new ArrayList<>();
   private long count;
   private long checksum;
 
-  void add(Partner partner) {
-    var bytes = new ByteWriter();
-    partner.write(bytes);
-    checksum += Hashes.digest(bytes.toBytes());
+  /** Takes its {@link Partner#digest} too. */
+  void add(Partner partner, long digest) {
+    checksum += digest;
     if (++count <= MOST_NAMED) {
       named.add(partner);
     }

@@ -1,6 +1,7 @@
 package nearjoin.audit;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.random.RandomGenerator;
 import nearjoin.records.store.Position;
@@ -17,12 +18,15 @@ public record PublishedRun(
         .toList();
   }
 
+  /** A record. */
+  public record Name(String office, String id) {}
+
   /** The run's result. */
   public interface Pairs {
     Pairs ofRule(String rule);
 
-    /** All pairs of a record, with that record first. */
-    List<AuditedPair> of(String office, String id);
+    /** For each of some different records, its partners by office. */
+    List<Map<String, Partners>> partnersOf(List<Name> records);
 
     /** One pair each of up to so many random records that are in a pair. */
     List<AuditedPair> draw(int count, RandomGenerator random);

@@ -1,9 +1,17 @@
 package nearjoin.audit;
 
+import com.carrotsearch.hppc.IntHashSet;
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.IntObjectHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import nearjoin.results.PairSink;
+import nearjoin.results.RecordTable;
+import nearjoin.results.Score;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.Result.Partner;
 
@@ -15,11 +23,35 @@ public record ResultPairs(Result result) implements PublishedRun.Pairs {
   }
 
   @Override
-  public List<AuditedPair> of(String office, String id) {
-    return result.records().withId(office, id).stream()
-        .boxed()
-        .flatMap(record -> result.partners(record).stream().map(other -> pair(record, other)))
-        .toList();
+  public List<Map<String, Partners>> partnersOf(List<PublishedRun.Name> names) {
+    IntObjectHashMap<Map<String, Partners>> byRecord = new IntObjectHashMap<>();
+    List<Map<String, Partners>> all = new ArrayList<>();
+    for (PublishedRun.Name name : names) {
+      all.add(new TreeMap<>());
+      result
+          .records()
+          .withId(name.office(), name.id())
+          .ifPresent(it -> byRecord.put(it, all.getLast()));
+    }
+    result.forEachPartner(
+        new IntHashSet(byRecord.keys()),
+        new PairSink() {
+          private int last = RecordTable.ABSENT;
+          private String office = "";
+          private PartnerDigests digests = new PartnerDigests("");
+
+          @Override
+          public void accept(int record, int other, int overlap, int union) {
+            if (other != last) {
+              last = other;
+              office = result.records().office(other);
+              digests = new PartnerDigests(result.records().id(other));
+            }
+            digests.addTo(
+                byRecord.get(record).computeIfAbsent(office, _ -> new Partners()), overlap, union);
+          }
+        });
+    return all;
   }
 
   /** Drawn by record, so that the pairs of one huge cluster do not fill the sample. */
@@ -35,17 +67,23 @@ public record ResultPairs(Result result) implements PublishedRun.Pairs {
         reservoir[slot] = record;
       }
     }
-    return Arrays.stream(reservoir, 0, Math.min(seen, count))
-        .boxed()
-        .flatMap(record -> anyPairOf(record, random))
-        .toList();
+    return anyPairOfEach(Arrays.copyOf(reservoir, Math.min(seen, count)), random);
   }
 
-  private Stream<AuditedPair> anyPairOf(int record, RandomGenerator random) {
-    List<Partner> partners = result.partners(record);
-    return partners.isEmpty()
-        ? Stream.empty()
-        : Stream.of(pair(record, partners.get(random.nextInt(partners.size()))));
+  private List<AuditedPair> anyPairOfEach(int[] records, RandomGenerator random) {
+    IntIntHashMap seen = new IntIntHashMap();
+    IntObjectHashMap<Partner> chosen = new IntObjectHashMap<>();
+    result.forEachPartner(
+        IntHashSet.from(records),
+        (record, other, overlap, union) -> {
+          if (random.nextInt(seen.addTo(record, 1)) == 0) {
+            chosen.put(record, new Partner(other, new Score(overlap, union)));
+          }
+        });
+    return Arrays.stream(records)
+        .filter(chosen::containsKey)
+        .mapToObj(it -> pair(it, chosen.get(it)))
+        .toList();
   }
 
   private AuditedPair pair(int record, Partner partner) {

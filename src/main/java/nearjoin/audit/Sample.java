@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import nearjoin.audit.DrawAnswer.HashedRecord;
+import nearjoin.audit.PublishedRun.Name;
 
 /** The tokens of the records of a {@link Choice}. */
 final class Sample {
@@ -18,8 +19,6 @@ final class Sample {
   private static final long TOKENS_IN_A_SCAN = 500_000;
 
   record Drawn(String office, HashedRecord record) {}
-
-  private record Name(String office, String id) {}
 
   private final List<Drawn> records = new ArrayList<>();
   private final List<AuditedPair> pairs;

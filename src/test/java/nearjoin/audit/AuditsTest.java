@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -50,11 +51,28 @@ class AuditsTest {
     }
 
     @Override
-    public List<AuditedPair> of(String office, String id) {
+    public List<Map<String, Partners>> partnersOf(List<PublishedRun.Name> records) {
+      return records.stream().map(it -> partnersOf(it.office(), it.id())).toList();
+    }
+
+    List<AuditedPair> of(String office, String id) {
       return pairs.stream()
           .flatMap(pair -> Stream.of(pair, turned(pair)))
           .filter(pair -> pair.office().equals(office) && pair.id().equals(id))
           .toList();
+    }
+
+    private Map<String, Partners> partnersOf(String office, String id) {
+      Map<String, Partners> byOffice = new TreeMap<>();
+      of(office, id)
+          .forEach(
+              pair -> {
+                var partner = new Partners.Partner(pair.otherId(), pair.overlap(), pair.union());
+                byOffice
+                    .computeIfAbsent(pair.otherOffice(), _ -> new Partners())
+                    .add(partner, partner.digest());
+              });
+      return byOffice;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -36,8 +37,8 @@ class LongRecordsAuditTest {
     }
 
     @Override
-    public List<AuditedPair> of(String office, String id) {
-      return List.of();
+    public List<Map<String, Partners>> partnersOf(List<PublishedRun.Name> records) {
+      return Collections.nCopies(records.size(), Map.of());
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class VoterBackup {
               it ->
                   entries.put(new BackupEntry(BackupEntry.Kind.BLOB, digest), ByteBuffer.wrap(it)));
     }
-    for (RunReport run : state.runs().kept()) {
+    for (RunReport run : state.runs().held()) {
       String digest = run.facts().digest();
       // A result of version 1 has a digest of another kind, and needs no file but its own.
       results

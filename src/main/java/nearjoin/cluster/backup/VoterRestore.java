@@ -145,7 +145,7 @@ public final class VoterRestore {
   private void gatherResults(SavedState saved, Collection<Long> lacking)
       throws InterruptedException {
     String backup = saved.digest();
-    for (RunReport run : saved.state().runs().kept()) {
+    for (RunReport run : saved.state().runs().held()) {
       String result = run.facts().digest();
       boolean outdated =
           context

@@ -184,7 +184,7 @@ final class ErasureAttempt {
   }
 
   private boolean isKnownToVoters() throws InterruptedException {
-    List<RunSubjects> kept = keptRuns();
+    List<RunSubjects> kept = heldRuns();
     return openErasure().isPresent()
         || kept.stream()
             .anyMatch(
@@ -206,7 +206,7 @@ final class ErasureAttempt {
 
   private void eraseElsewhere(long lastRun, String by) throws InterruptedException {
     var _ = ask(context.log().read(ErasureAttempt::joinNodes), ErasureCalls.FORGET, name.office());
-    List<RunSubjects> withTheRecord = keptRuns();
+    List<RunSubjects> withTheRecord = heldRuns();
     noteUnreadable(withTheRecord, lastRun);
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
@@ -267,7 +267,10 @@ final class ErasureAttempt {
     for (List<ResultReplacement> part : ResultReplacement.inParts(replacements)) {
       submitFailingRuns(new Entry.ReplaceResults(part, clock.millis()));
     }
+    List<Long> kept =
+        context.log().read(state -> state.runs().kept()).stream().map(RunReport::run).toList();
     replacements.stream()
+        .filter(it -> kept.contains(it.run()))
         .filter(it -> !it.from().equals(it.facts().digest()))
         .forEach(it -> rewrittenRuns.add(it.run()));
   }
@@ -280,7 +283,7 @@ final class ErasureAttempt {
 
   /** What is left of a damaged result cannot be rewritten, nor shown to lack the record. */
   private void noteUnreadable(List<RunSubjects> readable, long lastRun) {
-    for (RunReport run : context.log().read(state -> state.runs().kept())) {
+    for (RunReport run : context.log().read(state -> state.runs().held())) {
       if (run.run() <= lastRun
           && readable.stream().noneMatch(it -> it.report().run() == run.run())) {
         note(
@@ -322,8 +325,8 @@ final class ErasureAttempt {
     }
   }
 
-  private List<RunSubjects> keptRuns() throws InterruptedException {
-    return RunSubjects.ofKept(context.log(), results);
+  private List<RunSubjects> heldRuns() throws InterruptedException {
+    return RunSubjects.of(context.log().read(state -> state.runs().held()), results);
   }
 
   private <Q, A> Optional<A> askOffice(Call<Q, A> call, Q question) throws InterruptedException {

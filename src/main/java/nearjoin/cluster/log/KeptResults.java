@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -18,6 +19,13 @@ final class KeptResults {
   /** Oldest first. The last is the published one. */
   @JsonProperty("kept")
   private final List<Long> kept = new ArrayList<>();
+
+  /**
+   * The nights before the kept runs, where those are no longer kept. Nobody reads their results,
+   * but an erasure needs them to count new and gone pairs again.
+   */
+  @JsonProperty("bases")
+  private final SortedSet<Long> bases = new TreeSet<>();
 
   @JsonProperty("retention")
   private final Retention retention = new Retention();
@@ -28,6 +36,17 @@ final class KeptResults {
   /** Oldest first. */
   List<Long> runs() {
     return List.copyOf(kept);
+  }
+
+  /** Oldest first: all whose results the voters hold. */
+  List<Long> held() {
+    return Stream.concat(bases.stream(), kept.stream()).sorted().toList();
+  }
+
+  /** Takes the runs that have just made way. */
+  void holdBases(List<Long> dropped, RunTable table) {
+    bases.addAll(dropped);
+    bases.retainAll(kept.stream().map(it -> table.report(it).base()).toList());
   }
 
   Optional<Long> latest() {
@@ -70,7 +89,7 @@ final class KeptResults {
   List<ResultReplacement> due(List<ResultReplacement> replacements, RunTable table) {
     List<ResultReplacement> due =
         replacements.stream()
-            .filter(it -> kept.contains(it.run()))
+            .filter(it -> held().contains(it.run()))
             .filter(it -> !table.report(it.run()).facts().equals(it.facts()))
             .toList();
     if (due.stream().anyMatch(it -> !table.report(it.run()).facts().digest().equals(it.from()))) {

@@ -292,7 +292,8 @@ public final class LogState {
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);
       case Entry.SaveFile file -> runs.saveFile(file);
-      case Entry.Publish publish -> runs.publish(publish, settings.keepRuns());
+      case Entry.Publish publish ->
+          runs.publish(publish, settings.keepRuns(), roster.clusterVersion());
       case Entry.SkipNumbers(long upTo, Entry.Fail failure) -> {
         apply(failure);
         runs.failRunning(failure.reason(), failure.atMillis());

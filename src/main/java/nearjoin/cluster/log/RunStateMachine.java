@@ -133,6 +133,11 @@ public final class RunStateMachine {
     return results.runs().stream().map(this::report).toList();
   }
 
+  /** Oldest first: the kept runs, and those against which they count new and gone pairs. */
+  public List<RunReport> held() {
+    return results.held().stream().map(this::report).toList();
+  }
+
   /** The digests that a complete run's result had before erasures. */
   public Set<String> formerDigests(long run) {
     return results.formerDigests(run);
@@ -188,10 +193,10 @@ public final class RunStateMachine {
     return Optional.ofNullable(planOf(attempt).files().get(name)).or(() -> joinState.file(name));
   }
 
-  /** The digests of the kept results, and of the saved files that a run may still ask for. */
+  /** The digests of the held results, and of the saved files that a run may still ask for. */
   public Set<String> files() {
     Set<String> digests = new TreeSet<>(joinState.fileDigests());
-    kept().forEach(run -> digests.add(run.facts().digest()));
+    held().forEach(run -> digests.add(run.facts().digest()));
     if (plan != null) {
       digests.addAll(plan.files().values());
     }
@@ -220,7 +225,7 @@ public final class RunStateMachine {
     }
     long run = table.number(request.key());
     table.put(RunReport.queued(run, settings, request.atMillis(), request.deadlineAtMillis()));
-    table.forgetOldExcept(results.runs());
+    table.forgetOldExcept(results.held());
     results.forgetFormerDigestsExcept(table.numbers());
   }
 
@@ -277,7 +282,7 @@ public final class RunStateMachine {
     planOf(entry.attempt()).files().put(entry.name(), entry.digest());
   }
 
-  void publish(Entry.Publish entry, int keepRuns) {
+  void publish(Entry.Publish entry, int keepRuns, int clusterVersion) {
     Set<String> skipped = offices(entry.attempt());
     long run = entry.run() == 0 ? entry.attempt().run() : entry.run();
     if (report(run).state() != State.RUNNING) {
@@ -305,7 +310,9 @@ public final class RunStateMachine {
     }
     plan = running().isEmpty() ? null : plan;
     interim = interim == null || interim.facts().run() <= run ? null : interim;
-    results.add(run, entry.rerun(), keepRuns).forEach(old -> table.put(report(old).brief()));
+    List<Long> dropped = results.add(run, entry.rerun(), keepRuns);
+    dropped.forEach(old -> table.put(report(old).brief()));
+    results.holdBases(clusterVersion < Release.SECOND_VERSION ? List.of() : dropped, table);
   }
 
   /** Does nothing to a finished run. */

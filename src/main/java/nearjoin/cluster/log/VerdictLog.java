@@ -16,7 +16,7 @@ import nearjoin.common.error.NearjoinException;
  */
 public final class VerdictLog {
   /** Past this, writers wait for the leader to move the events into a file. */
-  private static final int MOST_RECENT_BYTES = 2 << 20;
+  public static final int MOST_RECENT_BYTES = 2 << 20;
 
   @JsonProperty("files")
   private List<String> files = List.of();

@@ -49,7 +49,7 @@ public record ResultEraser(ResultStore store) {
     List<ResultReplacement> replacements = new ArrayList<>();
     Map<Long, Result> byRun = new HashMap<>(Map.of(0L, Result.EMPTY));
     Set<Long> changed = new HashSet<>();
-    for (RunReport run : store.context().log().read(state -> state.runs().kept())) {
+    for (RunReport run : store.context().log().read(state -> state.runs().held())) {
       String from = run.facts().digest();
       Result result = store.result(from).orElse(null);
       if (result == null) {
@@ -79,7 +79,7 @@ public record ResultEraser(ResultStore store) {
     return !store.context().log().read(state -> state.runs().formerDigests(run)).isEmpty();
   }
 
-  /** New and gone pairs stay as they were counted if the night before is no longer kept. */
+  /** New and gone pairs stay as they were counted if the night before is no longer held. */
   private static RunReport.Published recounted(
       RunReport.Published facts, String digest, Result result, @Nullable Result nightBefore) {
     long pairs = result.summary().pairs();

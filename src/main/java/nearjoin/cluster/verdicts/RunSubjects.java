@@ -69,8 +69,14 @@ public final class RunSubjects {
   /** Oldest first, less those that no voter has any more. */
   public static List<RunSubjects> ofKept(RunLog log, ResultStore results)
       throws InterruptedException {
+    return of(log.read(state -> state.runs().kept()), results);
+  }
+
+  /** Less those that no voter has any more. */
+  public static List<RunSubjects> of(List<RunReport> reports, ResultStore results)
+      throws InterruptedException {
     List<RunSubjects> runs = new ArrayList<>();
-    for (RunReport run : log.read(state -> state.runs().kept())) {
+    for (RunReport run : reports) {
       results
           .result(run.facts().digest())
           .ifPresent(result -> runs.add(new RunSubjects(run, result)));

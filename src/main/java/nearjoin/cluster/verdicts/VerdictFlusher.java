@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.VerdictLog;
 import nearjoin.cluster.resultstore.StoreContext;
 
 /**
@@ -24,13 +25,22 @@ record VerdictFlusher(StoreContext context, VerdictFiles files) {
 
   /** Says whether it was due. An erased note leaves the files at once. */
   boolean flushIfDue(VerdictView view) throws InterruptedException {
+    return flushFrom(BYTES_WORTH_A_FILE, view);
+  }
+
+  /** The same, but only when the log has half of the events that it may hold. */
+  boolean flushIfUrgent(VerdictView view) throws InterruptedException {
+    return flushFrom(VerdictLog.MOST_RECENT_BYTES / 2, view);
+  }
+
+  private boolean flushFrom(int recentBytes, VerdictView view) throws InterruptedException {
     Set<Subject.Key> erased =
         view.recentRows()
             .map(row -> row.decode().event())
             .filter(event -> event.kind() == VerdictEvent.Kind.NOTES_ERASED)
             .map(VerdictEvent::key)
             .collect(Collectors.toSet());
-    if (view.head().recentBytes() < BYTES_WORTH_A_FILE && erased.isEmpty()) {
+    if (view.head().recentBytes() < recentBytes && erased.isEmpty()) {
       return false;
     }
     Map<Long, VerdictFile.Row> blanked = new HashMap<>();

@@ -27,6 +27,7 @@ public final class VerdictKeeper implements AutoCloseable {
   private final BackgroundTask carrying;
   private final BackgroundTask recording;
   private final VerdictIndexer indexer;
+  private final BulkWatch bulk;
   private volatile long securedVersion = -1;
   private long filedSerial = -1;
 
@@ -39,6 +40,7 @@ public final class VerdictKeeper implements AutoCloseable {
     this.results = results;
     StoreContext context = store.context();
     log = context.log();
+    bulk = new BulkWatch(context.timing().election().multipliedBy(2), System::nanoTime);
     filing = new BackgroundTask(context.self() + " keeps verdicts", context.timing(), this::file);
     carrying =
         new BackgroundTask(context.self() + " carries verdicts", context.timing(), this::carry);
@@ -85,12 +87,17 @@ public final class VerdictKeeper implements AutoCloseable {
         store.files().sweep();
         securedVersion = head.filesVersion();
       }
+      boolean inBulk = bulk.isArriving(head);
       if (!log.leads() || head.serial() == filedSerial) {
         break;
       }
       VerdictView view = store.view();
-      Parallel.onPlatformThread(
-          () -> new VerdictFlusher(store.context(), store.files()).flushIfDue(view));
+      VerdictFlusher flusher = new VerdictFlusher(store.context(), store.files());
+      if (!Parallel.onPlatformThread(
+              () -> inBulk ? flusher.flushIfUrgent(view) : flusher.flushIfDue(view))
+          && inBulk) {
+        break;
+      }
       filedSerial = view.serial();
     } while (true);
     new VerdictRescuer(store).rescue();
@@ -108,7 +115,7 @@ public final class VerdictKeeper implements AutoCloseable {
 
   private boolean record() throws InterruptedException {
     Optional<DigestRecorder> own = recorder.get();
-    if (own.isPresent()) {
+    if (own.isPresent() && !bulk.isArriving(head())) {
       requireNone(own.get().record(), "The digests of some verdicts wait for ");
     }
     return false;

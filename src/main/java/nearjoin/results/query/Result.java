@@ -1,5 +1,7 @@
 package nearjoin.results.query;
 
+import com.carrotsearch.hppc.IntHashSet;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +13,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import nearjoin.common.codec.Hashes;
@@ -193,6 +196,35 @@ public final class Result {
     }
     partners.sort(Comparator.comparing(Partner::score).reversed());
     return partners;
+  }
+
+  /**
+   * Reports each pair of some records, with that record first. It goes through a cluster once,
+   * however many of them are in it, and through a block partner by partner.
+   */
+  public void forEachPartner(IntHashSet wanted, PairSink sink) {
+    LongHashSet clustersDone = new LongHashSet();
+    Map<Integer, List<Integer>> byBlock = new TreeMap<>();
+    for (int record : Arrays.stream(wanted.toArray()).sorted().toArray()) {
+      LiveSegment home = segments.ofRecord(record);
+      if (clustersDone.add(
+          (long) home.firstCluster() + home.clusters().of(record - home.firstRecord()))) {
+        forEachListedAround(
+            record,
+            (a, b, overlap, union) -> {
+              if (wanted.contains(a)) {
+                sink.accept(a, b, overlap, union);
+              }
+              if (wanted.contains(b)) {
+                sink.accept(b, a, overlap, union);
+              }
+            });
+      }
+      if (blockOf(record) != Blocks.NONE) {
+        byBlock.computeIfAbsent(blockOf(record), _ -> new ArrayList<>()).add(record);
+      }
+    }
+    byBlock.forEach((number, members) -> block(number).forEachPartner(members, sink));
   }
 
   /** Those outside its block, in no order. */

@@ -1,5 +1,6 @@
 package nearjoin.results.query;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -48,6 +49,22 @@ record ResultBlock(LiveSegment home, Block block, Threshold threshold) {
             member,
             member + 1,
             (partner, overlap, union) -> sink.accept(a, record(partner), overlap, union));
+      }
+    }
+  }
+
+  /** Reports each member's pairs with these records one after another, with that member second. */
+  void forEachPartner(List<Integer> records, PairSink sink) {
+    int[] members = records.stream().mapToInt(this::memberOf).toArray();
+    int[] offices = Arrays.stream(block.records()).map(home.records()::officeNumber).toArray();
+    for (int other = 0; other < size(); other++) {
+      for (int member : members) {
+        if (offices[member] != offices[other]) {
+          Score score = sets().score(member, other);
+          if (threshold.isMetBy(score.overlap(), score.union())) {
+            sink.accept(record(member), record(other), score.overlap(), score.union());
+          }
+        }
       }
     }
   }

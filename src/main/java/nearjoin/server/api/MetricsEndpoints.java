@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.Progress.Awaited;
 import nearjoin.cluster.log.Release;
@@ -16,7 +17,7 @@ import nearjoin.server.node.Node;
 
 /** Prometheus metrics. Those of runs are apart, since they cost a call to the leader. */
 final class MetricsEndpoints {
-  private static final int RECENT_RUNS = 10;
+  private static final int MOST_FAILURES = 10;
 
   private final Node node;
 
@@ -93,16 +94,22 @@ final class MetricsEndpoints {
   }
 
   private Response ofRuns() throws InterruptedException {
-    List<RunReport> recent = node.control().runs(RECENT_RUNS);
+    Optional<RunReport> latest = node.control().latestComplete();
+    // Any run since the latest complete one may be unfinished, however many have failed after it.
+    long newest = node.control().runs(1).stream().mapToLong(RunReport::run).sum();
+    List<RunReport> recent =
+        node.control()
+            .runs(Math.clamp(newest - latest.map(RunReport::run).orElse(0L), 1, Integer.MAX_VALUE));
     long failures =
         recent.stream()
             .filter(RunReport::finished)
             .takeWhile(run -> run.published() == null)
+            .limit(MOST_FAILURES)
             .count();
     MetricsText metrics =
         new MetricsText()
             .gauge("failed_runs", "Failures since the last complete run, up to 10.", failures);
-    node.control().latestComplete().ifPresent(run -> addLatest(metrics, run));
+    latest.ifPresent(run -> addLatest(metrics, run));
     addUnderWay(metrics, recent.stream().filter(run -> !run.finished()).toList());
     return metrics.toResponse();
   }

@@ -1406,7 +1406,7 @@ components:
     pairRule: {name: rule, in: query, description: "The rule that pairs them. A verdict needs it if several do.", schema: {type: string}}
     idB: {name: id_b, in: query, description: "Its id.", schema: {type: string}}
     format: {name: format, in: query, description: "In guarded and spreadsheet CSV, no cell can be a formula.", schema: {enum: [csv, jsonl, guarded, spreadsheet], default: csv}}
-    only: {name: only, in: query, description: "Since the base run.", schema: {enum: [new, gone]}}
+    only: {name: only, in: query, description: "Against the night before, which is the run's `base`.", schema: {enum: [new, gone]}}
     cluster: {name: cluster, in: query, description: "A cluster's number in the run.", schema: {type: integer, minimum: 0}}
     key:
       name: Idempotency-Key

@@ -62,6 +62,7 @@ public final class AuditedCluster implements AutoCloseable {
     new CredentialEndpoints(voter.credentials()).addTo(router);
     new SettingsEndpoints(voter.control()).addTo(router);
     new TrialEndpoint(voter).addTo(router);
+    new MetricsEndpoints(voter).addTo(router);
     Api.addReview(router, voter, new CredentialFile(credentials));
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server = new ApiServer(anyPort, null, new CredentialFile(credentials), router);

@@ -10,7 +10,6 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
@@ -285,7 +284,6 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 129)
   void anErasureCorrectsTheGonePairsOfTheOldestKeptRun() throws Exception {
     cluster
         .nodes
@@ -297,6 +295,11 @@ class FindingsTest {
     var _ = cluster.nodes.control("a").eraser().erase("a", "d1", "root");
 
     assertThat(cluster.get("summary?run=2").path("gone_pairs").asInt()).isOne();
+    cluster.assertRefused(cluster.secret, "GET summary?run=1", "", 404, "no longer kept");
+
+    // Only the night before had this record.
+    cluster.erase("b", "d2");
+    assertThat(cluster.get("summary?run=2").path("gone_pairs").asInt()).isZero();
   }
 
   @Test
