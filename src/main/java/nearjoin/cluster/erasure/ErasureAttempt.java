@@ -57,6 +57,8 @@ final class ErasureAttempt {
   private @Nullable Deletion deletion;
   private final boolean withUnlistedNotes;
   private int unlistedErased;
+  private long latestBefore;
+  private int incarnation;
   private long versions;
   private final Set<Subject.Key> notesErased = new HashSet<>();
 
@@ -78,9 +80,12 @@ final class ErasureAttempt {
   /** The step that needs the client, since only it can take a record that is still wanted. */
   void delete() throws InterruptedException {
     retired = context.log().readConfirmed(this::isRetired);
+    latestBefore = latestRun();
     DeletionStep step = DeletionStep.claim(context, name.office(), name.id());
     try {
       deletion = retired ? null : step.run();
+      incarnation =
+          context.log().read(it -> it.position(name.office())).map(Position::incarnation).orElse(0);
     } catch (NearjoinException e) {
       note(name.office(), String.valueOf(e.getMessage()));
     }
@@ -263,7 +268,7 @@ final class ErasureAttempt {
 
   private void replaceResults(long lastRun) throws InterruptedException {
     List<ResultReplacement> replacements =
-        new ResultEraser(results).prepare(name.office(), name.id(), lastRun);
+        new ResultEraser(results).prepare(name.office(), name.id(), lastRunBeforeDeletion(lastRun));
     for (List<ResultReplacement> part : ResultReplacement.inParts(replacements)) {
       submitFailingRuns(new Entry.ReplaceResults(part, clock.millis()));
     }
@@ -273,6 +278,24 @@ final class ErasureAttempt {
         .filter(it -> kept.contains(it.run()))
         .filter(it -> !it.from().equals(it.facts().digest()))
         .forEach(it -> rewrittenRuns.add(it.run()));
+  }
+
+  /** Runs may have completed while this waited for its turn, with a new record under the id. */
+  private long lastRunBeforeDeletion(long lastRun) {
+    return context.log().read(state -> state.runs().kept()).stream()
+        .filter(run -> run.run() <= lastRun && !followsDeletion(run))
+        .mapToLong(RunReport::run)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean followsDeletion(RunReport run) {
+    Position cutoff = run.cutoffs().get(name.office());
+    return deletion != null
+        && run.run() > latestBefore
+        && cutoff != null
+        && cutoff.incarnation() == incarnation
+        && cutoff.sequence() >= deletion.sequence();
   }
 
   private long latestRun() {

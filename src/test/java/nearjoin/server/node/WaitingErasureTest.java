@@ -88,6 +88,21 @@ class WaitingErasureTest {
   }
 
   @Test
+  void aRunThatCompletesWhileTheRestWaitsKeepsTheLaterRecordsPairs() throws Exception {
+    cluster.write("c", "old", 1);
+    cluster.write("c", "new", 2);
+    cluster.completeRun("a");
+    Retry.Request<ErasureReceipt> rest = begin("key", () -> false);
+    cluster.write("b", "id", 2);
+    cluster.completeRun("a");
+
+    assertThat(rest.make().rewrittenRuns()).containsExactly(1L);
+
+    assertThat(Review.at(cluster, "a").pinned().result().summary().pairs()).isOne();
+    assertThat(cluster.completeRun("a").facts().pairs()).isOne();
+  }
+
+  @Test
   void aRepeatSparesARecordThatHasTheNumberOfALostOne() throws Exception {
     cluster.node("b").awaitReported();
     assertThat(begin("key", () -> false).make().complete()).isTrue();
