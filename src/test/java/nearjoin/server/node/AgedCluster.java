@@ -172,7 +172,7 @@ final class AgedCluster implements AutoCloseable {
     String office =
         offices().stream().filter(it -> records.get(it).containsKey(id)).findAny().get();
 
-    operator.erase(any(voters), office, id, offices());
+    operator.erase(any(voters), office, id);
 
     records.get(office).remove(id);
     pairsByRun.merge(run, -1L, Long::sum);

@@ -2,19 +2,24 @@ package nearjoin.server.node;
 
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.VoterRestore;
-import nearjoin.cluster.erasure.ErasureCalls.SetAside;
+import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.Stamp;
 import nearjoin.records.store.Backup;
@@ -22,6 +27,8 @@ import nearjoin.records.store.Restore;
 
 /** Carries out the runbook's procedures on a {@link TestCluster}, repeating what breaks off. */
 record Operator(TestCluster cluster, Path backupFile) {
+  private static final Pattern NAMED_FOLDER = Pattern.compile("(?:Delete| and) (/\\S*[^\\s.])");
+
   List<Member> members(String via) throws Exception {
     return persistently(() -> cluster.control(via).members());
   }
@@ -91,17 +98,22 @@ record Operator(TestCluster cluster, Path backupFile) {
   }
 
   /** Deletes the old files that a receipt names, and repeats the erasure until it is complete. */
-  void erase(String via, String office, String id, List<String> offices) throws Exception {
-    await(
-        "the erasure is complete",
+  void erase(String via, String office, String id) throws Exception {
+    persistently(
         () -> {
-          for (String each : offices) {
-            for (String old : SetAside.in(cluster.parts(each).foldersWithOldFiles()).folders()) {
-              Folders.delete(Path.of(old));
+          ErasureReceipt receipt = cluster.control(via).eraser().erase(office, id, "boss");
+          for (String reason : receipt.notReached().values()) {
+            Matcher named = NAMED_FOLDER.matcher(reason);
+            while (named.find()) {
+              Path old = Path.of(named.group(1));
+              assertThat(old).startsWithRaw(backupFile.getParent());
+              Folders.delete(old);
             }
           }
-          return persistently(() -> cluster.control(via).eraser().erase(office, id, "boss"))
-              .complete();
+          if (!receipt.complete()) {
+            throw new NearjoinException(ErrorCode.NOT_READY, "Incomplete: " + receipt.notReached());
+          }
+          return receipt;
         });
   }
 
