@@ -1,5 +1,6 @@
 package nearjoin.records.store;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -23,4 +24,9 @@ public interface Snapshot {
 
   /** The version that the record had at this position, unless it had none or was deleted. */
   Optional<Version> get(String id);
+
+  /** Streams what {@link #get} has for these ids. It is quickest in the order of their writes. */
+  default void getAll(List<String> ids, Consumer<Version> consumer) {
+    ids.forEach(id -> get(id).ifPresent(consumer));
+  }
 }

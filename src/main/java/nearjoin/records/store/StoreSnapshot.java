@@ -1,6 +1,7 @@
 package nearjoin.records.store;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -52,6 +53,13 @@ record StoreSnapshot(Supplier<LogReader> readers, long cutoff) implements Snapsh
   public Optional<Version> get(String id) {
     try (LogReader reader = open()) {
       return reader.versionAt(id, cutoff);
+    }
+  }
+
+  @Override
+  public void getAll(List<String> ids, Consumer<Version> consumer) {
+    try (LogReader reader = open()) {
+      ids.forEach(id -> reader.versionAt(id, cutoff).ifPresent(consumer));
     }
   }
 

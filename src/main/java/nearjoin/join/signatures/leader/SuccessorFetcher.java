@@ -1,6 +1,7 @@
 package nearjoin.join.signatures.leader;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import nearjoin.common.error.ErrorCode;
@@ -68,7 +69,14 @@ final class SuccessorFetcher implements AutoCloseable {
   private Successors fetch(String office, long cutHash) throws InterruptedException {
     OpenRuns.BaseCutoff cutoff = Objects.requireNonNull(base.cutoffs().get(office));
     ResultRecords records = base.result().records();
-    int[] all = records.ofOffice(office).toArray();
+    // In the order of the office's log, so that it unpacks each block once.
+    int[] all =
+        records
+            .ofOffice(office)
+            .boxed()
+            .sorted(Comparator.comparingLong(records::sequence))
+            .mapToInt(Integer::intValue)
+            .toArray();
     Successors successors = new Successors(cutoff.survived());
     for (int from = 0; from < all.length; from += IDS_PER_REQUEST) {
       int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + IDS_PER_REQUEST));

@@ -4,7 +4,11 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -99,20 +103,27 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
     Snapshot before =
         since == null ? now : store.at(Positions.inIncarnation(since, firstCut.incarnation()));
     Tokeniser tokeniser = new Tokeniser(settings);
-    return request.ids().stream()
-        .map(
-            id ->
-                now.get(id)
-                    .filter(
-                        it -> before.get(id).filter(old -> isSame(old, it, tokeniser)).isPresent())
-                    .map(Version::sequence)
-                    .orElse(0L))
-        .toList();
-  }
-
-  private static boolean isSame(Version one, Version other, Tokeniser tokeniser) {
-    return one.sequence() == other.sequence()
-        || contentOf(one, tokeniser).hash() == contentOf(other, tokeniser).hash();
+    long cutoff = since == null ? Long.MAX_VALUE : since.sequence();
+    Map<String, Long> names = new HashMap<>();
+    Map<String, Content> writtenSince = new LinkedHashMap<>();
+    now.getAll(
+        request.ids(),
+        version -> {
+          if (version.sequence() <= cutoff) {
+            names.put(version.id(), version.sequence());
+          } else {
+            writtenSince.put(version.id(), contentOf(version, tokeniser));
+          }
+        });
+    before.getAll(
+        List.copyOf(writtenSince.keySet()),
+        old -> {
+          Content later = Objects.requireNonNull(writtenSince.get(old.id()));
+          if (later.hash() == contentOf(old, tokeniser).hash()) {
+            names.put(old.id(), later.sequence());
+          }
+        });
+    return request.ids().stream().map(id -> names.getOrDefault(id, 0L)).toList();
   }
 
   /** Covers all that a result knows of a version: its id, its kind and its tokens. */
