@@ -4,7 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,13 +57,15 @@ public final class History {
   /** By run, the records that may have been erased from it before its outcome was read. */
   final Map<Long, Set<String>> erasedFromOutcome = new HashMap<>();
 
+  /** Each with the records that may have been erased from it before it was first read. */
+  final Map<InterimReading, Set<String>> interims = new LinkedHashMap<>();
+
   /** By erased record, the files that still had its text. */
   final Map<String, List<String>> remains = new TreeMap<>();
 
   private final Map<String, Long> acknowledged = new HashMap<>();
   private final Set<String> members = new TreeSet<>();
   private final Map<List<Pair>, List<Pair>> sortedResults = new HashMap<>();
-  private final Set<InterimReading> interims = new LinkedHashSet<>();
   private BigDecimal threshold = new BigDecimal("0.8");
   private List<ModelRule> rules = List.of();
   private long newestSeen = NO_RUN;
@@ -98,7 +100,7 @@ public final class History {
 
   /** Each different one that was read. */
   public synchronized List<InterimReading> interims() {
-    return List.copyOf(interims);
+    return List.copyOf(interims.keySet());
   }
 
   public synchronized List<String> members() {
@@ -195,7 +197,7 @@ public final class History {
             .filter(record -> interim.pairs().stream().anyMatch(it -> it.hasAnyOf(Set.of(record))))
             .toList();
     interimReads.add(new InterimRead(voter, newestSeenBefore, interim.run(), notErased));
-    interims.add(interim);
+    interims.putIfAbsent(interim, erased.perhaps());
   }
 
   Map<String, Edit> live(String office, long sequence) {

@@ -95,7 +95,7 @@ final class InterimChecker {
 
   /** An erased record leaves every result, whichever cutoff it has its office as of. */
   private boolean carriesOver(String name) {
-    return !history.erased().perhaps().contains(name)
+    return !history.interims.get(interim).contains(name)
         && versionsSinceBase(name).equals(atBase(name).toList());
   }
 
