@@ -4,7 +4,7 @@
 - Not tried: `CredentialCalls.Share` past the same limit; silence in `GonePairs` and a filtered `/v1/pairs`.
 - By the code: an invitation that waits in a paused signer's socket replaces a later token. The office must then be invited again.
 - The token census, the log's dictionaries and half-open uploads were real: see bugs [263](bugs/263.md), [261](bugs/261.md) and [262](bugs/262.md).
-- An owner's whole token sets are bounded in bytes since [bug 150](bugs/150.md). The answers that are on their way are not counted: by the code, up to 400,000 tokens or 16 MB of text from each office that is asked.
+- An owner's whole token sets are bounded in bytes since [bug 150](bugs/150.md). Those on their way are bounded in tokens since [bug 299](bugs/299.md), but in text only by 16 MB for each office.
 - A leader now counts a page's versions before it reads them. That has no test of its own: at 8 bytes each, it would take a cluster of 16 million to fill the smallest heap.
 - Millions of pairs with long ids are slow, and no stall was seen. With four offices and random hexadecimal ids of 240 bytes, 240,000 lone pairs took 512 s on a machine with a load of over 100 on 32 cores: 119 s for the ids, 65 s to read them, and 300 s to publish. All three code ids bit by bit. With 2.5 million pairs and a leader of 4 GB, the ids took 30 minutes, and the run was stopped after 44 while the leader read them. No node had exited. Offices that kept answering were named as silent meanwhile; each answer now counts as news (`PeerCallsTest`).
 - A posting owner's heap follows its postings and is not counted beforehand, as docs/limits.md says. With too little it exits and its shard moves, and the fourth such stop fails the run. Nothing was changed or tried: a count would need each office's postings for the shard before the task begins.

@@ -125,7 +125,9 @@ final class CellSession implements AutoCloseable {
         || (all.newCount() >= Math.max(MANY_NEW, all.count() / 2) && isTransferLong())) {
       join();
     }
-    state.verifier.setRoom(node.heap().heapBytes() / HEAP_PER_VERIFIER / node.rules().count());
+    state.verifier.setRoom(
+        node.heap().heapBytes() / HEAP_PER_VERIFIER / node.rules().count(),
+        state.sources.all().size());
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(this::isAway);
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
     // Calls may have fallen silent only since, and then the other offices have not been asked.

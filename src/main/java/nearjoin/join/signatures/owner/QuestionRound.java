@@ -47,7 +47,7 @@ final class QuestionRound {
     this.source = source;
     state.steps.forEach(this::takeCrowded);
     pairs = state.verifier.questions(source.number, isAway, isLate, MOST_TOKENS - crowdedTokens);
-    leftSome |= crowdedTokens + pairs.tokensRead() >= MOST_TOKENS;
+    leftSome |= pairs.leftSome() || crowdedTokens + pairs.tokensRead() >= MOST_TOKENS;
     List<long[]> places =
         crowded.stream().map(ids -> Arrays.stream(ids).map(SignatureId::place).toArray()).toList();
     questions =

@@ -14,6 +14,18 @@ public final class PairQuestions {
   private final List<SharedCheck> forChecks = new ArrayList<>();
   private final List<Subject> forTokens = new ArrayList<>();
   private long tokensRead;
+  private long wholeTokensLeft;
+  private boolean leftSome;
+
+  /** It asks for one whole set, however large. */
+  PairQuestions(long mostWholeTokens) {
+    wholeTokensLeft = mostWholeTokens;
+  }
+
+  /** Whether whole sets are wanted that this round has no room for. */
+  public boolean leftSome() {
+    return leftSome;
+  }
 
   public List<Check> checks() {
     return checks;
@@ -41,8 +53,13 @@ public final class PairQuestions {
       long mostTokens,
       boolean takesTurns) {
     if (subject.candidates.stream().anyMatch(it -> it.wantsTokensOf(subject, isAway))) {
-      forTokens.add(subject);
-      tokensRead += subject.size;
+      if (forTokens.isEmpty() || subject.size <= wholeTokensLeft) {
+        forTokens.add(subject);
+        tokensRead += subject.size;
+        wholeTokensLeft -= subject.size;
+      } else {
+        leftSome = true;
+      }
       return;
     }
     boolean lacksName = subject.name == Subject.NO_NAME;

@@ -27,6 +27,9 @@ public final class PairVerifier {
   /** The heap that an undecided pair takes, apart from whole token sets. */
   private static final int PAIR_BYTES = 400;
 
+  /** A word of usual length, as it is decoded and as it is kept. */
+  private static final int ARRIVING_TOKEN_BYTES = 100;
+
   /** A part that is set aside takes at most about this share of the room when it comes back. */
   private static final int PARTS_OF_THE_ROOM = 4;
 
@@ -48,6 +51,7 @@ public final class PairVerifier {
   private int pairs;
   private long tokenBytes;
   private long roomBytes = Long.MAX_VALUE;
+  private long wholeTokensPerRound = Long.MAX_VALUE;
 
   public PairVerifier(Threshold threshold, Consumer<Match> matches) {
     this.threshold = threshold;
@@ -55,9 +59,13 @@ public final class PairVerifier {
     filter = new PairFilter(threshold);
   }
 
-  /** So much heap is for the pairs, and as much again for whole token sets. */
-  public void setRoom(long bytes) {
+  /**
+   * So much heap is for the pairs, as much again for whole token sets, and as much for the sets
+   * that are on their way from all of these offices at once.
+   */
+  public void setRoom(long bytes, int offices) {
     roomBytes = bytes;
+    wholeTokensPerRound = bytes / ARRIVING_TOKEN_BYTES / Math.max(1, offices);
   }
 
   public boolean hasRoom() {
@@ -107,7 +115,7 @@ public final class PairVerifier {
   /** Stops once the office would have to read about so many tokens. */
   public PairQuestions questions(
       int office, IntPredicate isAway, IntPredicate isLate, long mostTokens) {
-    PairQuestions questions = new PairQuestions();
+    PairQuestions questions = new PairQuestions(wholeTokensPerRound);
     // A record must not wait for the turn of one that is passed over.
     boolean takesTurns =
         !isFullOfTokens() && ofOffice(office).stream().skip(MANY_SUBJECTS).findAny().isPresent();

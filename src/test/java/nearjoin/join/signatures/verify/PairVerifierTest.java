@@ -66,7 +66,7 @@ class PairVerifierTest {
   void wholeTokenSetsAreFetchedOnlyWhileThereIsRoom() throws InterruptedException {
     Plan plan = plan("0.8");
     PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
-    verifier.setRoom(1);
+    verifier.setRoom(1, OFFICES);
     Homes homes = new Homes(plan, records::get);
     Random random = new Random(1);
     addCopies(plan, verifier, random, 1, 0);
@@ -81,6 +81,26 @@ class PairVerifierTest {
     assertThat(homes.tokenSets()).isEqualTo(2);
   }
 
+  @Test
+  void theSetsThatAllOfficesAreAskedForAtOnceFitTheRoom() throws InterruptedException {
+    Plan plan = plan("0.8");
+    PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
+    verifier.setRoom(300_000, OFFICES);
+    Random random = new Random(1);
+    IntStream.range(0, 300).forEach(_ -> addCopies(plan, verifier, random, 1, 0));
+
+    long tokens = 0;
+    for (int office = 1; office < OFFICES; office++) {
+      PairQuestions round = verifier.questions(office, it -> it == 0, it -> it == 0, 400_000);
+      assertThat(round.leftSome()).isTrue();
+      for (long place : round.tokens()) {
+        tokens += records.get(SignatureId.of(office, place)).size();
+      }
+    }
+
+    assertThat(tokens).isBetween(1L, 3000L);
+  }
+
   private void verifyAmidFaults(Plan plan, Random random, int atOnce) {
     Deque<PairVerifier.Part> aside = new ArrayDeque<>();
     PairVerifier verifier = new PairVerifier(plan.settings().threshold(), found::add);
@@ -90,7 +110,7 @@ class PairVerifierTest {
     Homes homes = new Homes(plan, records::get);
     Runnable[] inFlight = new Runnable[OFFICES];
     for (int turn = 0; turn < 400 || verifier.undecided() > 0 || !aside.isEmpty(); turn++) {
-      verifier.setRoom(roomBytes);
+      verifier.setRoom(roomBytes, OFFICES);
       if (turn < 400) {
         addCopies(plan, verifier, random, 1 + random.nextInt(12), random.nextInt(plan.steps()));
       }
