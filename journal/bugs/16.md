@@ -12,11 +12,11 @@ It is also refused, with a code that means "try again", if a write that arrived 
 
 **Tried or considered.** A sequence number as the only precondition misses a later write that changed nothing, such as the deletion of an absent record, which is acknowledged too.
 Dating a request on a used connection from the answer before it would refuse a plain program that writes one record twice through a pool. Acknowledging an overtaken write without saving it would lose one that really came later.
-Dating a whole upload from its start would let one busy record refuse it for ever.
+Refusing a long upload for the writes beside it [starved it](295.md).
 
 **Why the rest has no fix.** Take two histories. In the first, a client sends A, a proxy or a cut link holds all of it, the client gives up, sends B, and gets its answer; then A is delivered on a connection that stays open.
 In the second, the client sends B, gets its answer, and then sends A. The node receives the same bytes on the same connections at the same times. The second must save A, or no record could be written twice; so the first saves it too.
-Refusing A once does not help: a proxy may repeat it as a client would, and every write would fail once. A node that wakes with A and B on two used connections is in the same place, since a socket does not say when its bytes came.
+Refusing A once does not help: a proxy may repeat it as a client would, and every write would fail once. A node that wakes with A and B waiting, either on a connection that was open before, is in the same place, since a socket does not say when its bytes came.
 Only something in the request can tell the histories apart, which is what a token is. Requiring one would stop every program written for 0.4.0.
 
 **Cost.** One more round trip for each write or batch of the commands, up to 6 MB of heap, and fewer large writes at once in a small heap. Without a token, a client that half-closes gets `SUPERSEDED`, writers of one record at one time may have to try again, and so may a write on a connection that was opened ahead of need.
@@ -24,4 +24,4 @@ Eight writers with a new connection for each request were told to try again in 1
 
 **Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. The last has both histories, the first as expected to fail. `known_L7_late_write_undoes_a_later_one` exits 0.
 
-Status: open. It remains for a write without a token whose first sign reaches the node after the later write's, on a connection that stays open. No fix exists for that. A long upload is also let through once 32,000 other ids have been written within 5 MiB of it, since two such uploads would otherwise refuse each other for ever.
+Status: open. It remains for a write without a token whose first sign reaches the node after the later write's, on a connection that stays open. No fix exists for that. A long chunked upload on an open connection is let through too, since its lines may be new, and so is any long one once 32,000 other ids have been written since.

@@ -13,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -52,6 +51,9 @@ public final class OfficeClient {
    * @param mark this position, for a {@link Guard}. A node of release 0.4.0 gives none
    */
   public record Size(long sequence, long records, @Nullable String mark) {}
+
+  /** The sequence numbers after the first and the last load by release 0.4.0. */
+  public record OlderLoads(long first, long last) {}
 
   /** A live record, with a digest of its fields, and its source's tag or else 0. */
   public record Listed(String id, long digest, long sequence, long sourceTag) {}
@@ -172,14 +174,17 @@ public final class OfficeClient {
   }
 
   /**
-   * Asks which versions after a sequence number the writes would replace, and makes none. A null
-   * record stands for a deletion.
+   * Asks what the writes would change, and makes none. A null record stands for a deletion.
+   *
+   * @param scope more fields of the question, which a node of release 0.4.0 refuses
    */
   public <T> T differences(
-      Map<String, @Nullable ValidRecord> writes, long after, Connection.Reader<T> answer)
+      Map<String, @Nullable ValidRecord> writes,
+      Map<String, Long> scope,
+      Connection.Reader<T> answer)
       throws InterruptedException {
-    // A node of release 0.4.0 would refuse the field.
-    var question = after == 0 ? Json.object() : Json.object().put("after", after);
+    var question = Json.object();
+    scope.forEach(question::put);
     var digests = question.putObject("digests");
     writes.forEach(
         (id, record) ->
@@ -203,11 +208,15 @@ public final class OfficeClient {
     }
   }
 
-  /** The sequence number after the first load by release 0.4.0 that the office remembers. */
-  public OptionalLong firstLoadOfOlderRelease() throws InterruptedException {
-    JsonNode since =
-        connection.get(Target.of("offices", office, "loads")).path("older_release_since");
-    return since.isNumber() ? OptionalLong.of(since.asLong()) : OptionalLong.empty();
+  /** Empty if the office remembers none. */
+  public Optional<OlderLoads> loadsOfOlderRelease() throws InterruptedException {
+    JsonNode loads = connection.get(Target.of("offices", office, "loads"));
+    return loads.has("older_release_since")
+        ? Optional.of(
+            new OlderLoads(
+                loads.path("older_release_since").asLong(),
+                loads.path("older_release_until").asLong()))
+        : Optional.empty();
   }
 
   public void noteLoaded(LoadedFiles load) throws InterruptedException {

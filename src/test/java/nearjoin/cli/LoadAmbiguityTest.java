@@ -108,6 +108,7 @@ class LoadAmbiguityTest {
           csv   » id,a,b¶1,10-12-0045,31/02/2019       » --dates dmy    » 1={'a':'10-12-0045','b':'31/02/2019'} » §§
           csv   » id,a,b¶1,10-12-2001,3/4/2019         » --dates dmy --date-columns b » 1={'a':'10-12-2001','b':'2019-04-03'} » §§
           csv   » a,b,c¶007,01,x                       » --key a,b --strip-zeros a » 7/01={'c':'x'} » §§
+          csv   » id,a¶10-12-2001,x                    » --dates dmy --date-columns id » 10-12-2001={'a':'x'} » 'id' is part of the id
           csv   » id,a¶10-12-2001,x                    » --dates dmy    » 10-12-2001={'a':'x'} » 'id' is part of the id
           tsv   » id\ta\tb\tc¶1\t\\\\N\t\\N\tx\\vy     » --escapes      » 1={'a':'\\\\N','c':'x\\u000By'} » count as words
           jsonl » {'id':1,'a':{'b':['NULL','3/4/2019',1.50]}} » --null NULL --dates dmy » 1={'a':{'b':[null,'2019-04-03',1.50]}} » §§

@@ -67,10 +67,9 @@ public record CellRules(
         Columns.isAmong(column, zerosStripped) ? zerosStripped : List.of());
   }
 
-  /** Of one column's rules, those that name it. Only they may change an id. */
-  CellRules byName() {
-    return new CellRules(
-        List.of(), dateColumns.isEmpty() ? null : dates, dateColumns, false, zerosStripped);
+  /** Of one column's rules, those that may change an id. */
+  CellRules ofId() {
+    return new CellRules(List.of(), null, List.of(), false, zerosStripped);
   }
 
   CellRules withoutDecimalComma() {

@@ -92,7 +92,7 @@ public final class Columns {
         .map(
             """
             '%s' is part of the id, so --null, --dates and --decimal-comma left it as written. \
-            Only --strip-zeros and --date-columns change an id."""
+            Only --strip-zeros changes an id."""
                 ::formatted)
         .toList();
   }
@@ -138,7 +138,7 @@ public final class Columns {
   private String keyPart(int column, @Nullable Object value) {
     String cell = keyText(column, value).strip();
     CellRules rules = options.cells().in(names.get(column));
-    String part = rules.byName().apply(cell);
+    String part = rules.ofId().apply(cell);
     if (!part.equals(rules.apply(cell))) {
       keptAsWritten.add(names.get(column));
     }

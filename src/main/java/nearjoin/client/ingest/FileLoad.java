@@ -3,10 +3,14 @@ package nearjoin.client.ingest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.OfficeClient.OlderLoads;
 import nearjoin.client.OfficeClient.Size;
 import nearjoin.client.ingest.Uploader.Totals;
 import nearjoin.common.error.ErrorCode;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class FileLoad {
   /** A forced load overwrites any version, but its guard still notices an office that goes back. */
   private static final long BEYOND_ANY_SEQUENCE = 1L << 48;
+
+  private static final Map<String, Long> NO_VERSIONS = Map.of("after", BEYOND_ANY_SEQUENCE);
 
   private static final String SENT_BEFORE =
       """
@@ -67,12 +73,10 @@ final class FileLoad {
     // If only this file has been written since it was sent, it replaces only its own versions. But
     // a file of deletions beside it may have withdrawn some of its records, with no write.
     boolean onlyItself =
-        loadedBefore
-            && now.mark() != null
-            && history.asOf().equals(OptionalLong.of(now.sequence()));
+        loadedBefore && !isOldNode(now) && history.asOf().equals(OptionalLong.of(now.sequence()));
     ReplacementCheck check =
         onlyItself
-            ? new ReplacementCheck(office, BEYOND_ANY_SEQUENCE, _ -> true)
+            ? new ReplacementCheck(office, NO_VERSIONS, _ -> true)
             : new ReplacementCheck(office, loadedBefore);
     file.read(check);
     check.finish();
@@ -87,30 +91,71 @@ final class FileLoad {
 
   /** For the changes that the office's guard cannot judge, for lack of a history. */
   private void refuseWhatMayUndo(Size now) throws IOException, InterruptedException {
-    // A node of release 0.4.0 gives no mark, and has no guard and no lists.
-    boolean oldNode = now.mark() == null;
     OptionalLong sent = history.asOf();
-    OptionalLong since = sent;
-    if (sent.isEmpty() && mode != Loader.Mode.NEW_FILES) {
-      since = oldNode ? OptionalLong.of(0) : office.firstLoadOfOlderRelease();
+    if (sent.isPresent()) {
+      refuseToRevive(sent.getAsLong(), now);
+    } else if (mode != Loader.Mode.NEW_FILES) {
+      refuseIfPossiblyOld(now);
     }
-    if (since.isEmpty() || since.getAsLong() == now.sequence()) {
+  }
+
+  private void refuseToRevive(long sent, Size now) throws IOException, InterruptedException {
+    if (sent == now.sequence()) {
+      return;
+    } else if (isOldNode(now)) {
+      requireNoChange(compare(Map.of(), _ -> true), SENT_BEFORE);
+    } else if (!LaterDeletions.since(sent, office).complete()) {
+      requireNoChange(compare(NO_VERSIONS, _ -> true), SENT_BEFORE);
+    }
+  }
+
+  /**
+   * Every row of a file that release 0.4.0 loaded was saved. So a file is new if it has an id that
+   * the office had not held by then, or more absent ids than can have been deleted, or if it really
+   * changes a version that has stood since the first of those loads.
+   */
+  private void refuseIfPossiblyOld(Size now) throws IOException, InterruptedException {
+    Optional<OlderLoads> loads =
+        isOldNode(now) ? Optional.of(new OlderLoads(0, 0)) : office.loadsOfOlderRelease();
+    if (loads.isEmpty() || loads.get().first() == now.sequence()) {
       return;
     }
-    LaterDeletions deletions =
-        oldNode ? LaterDeletions.UNKNOWN : LaterDeletions.since(since.getAsLong(), office);
-    if (sent.isPresent() && deletions.complete()) {
+    long first = loads.get().first();
+    ReplacementCheck harm =
+        isOldNode(now)
+            ? compare(Map.of(), _ -> true)
+            : compare(Map.of("after", first), LaterDeletions.since(0, office)::mayInclude);
+    long mostDeletions = (now.sequence() - now.records()) / 2;
+    if (harm.changed() == 0 || harm.absentRecords() > mostDeletions) {
       return;
     }
-    long after = sent.isPresent() ? BEYOND_ANY_SEQUENCE : since.getAsLong();
-    ReplacementCheck check =
-        new ReplacementCheck(office, oldNode ? 0 : after, deletions::mayInclude);
+    // An old file of deletions may well name an id that was never held.
+    Map<String, Long> untouched =
+        file.input().records() == null
+            ? Map.of("up_to", first)
+            : Map.of("up_to", first, "held_by", loads.get().last());
+    if (isOldNode(now) || !compare(untouched, _ -> true).hasNews()) {
+      requireNoChange(harm, MAY_BE_OLD);
+    }
+  }
+
+  /** A node of release 0.4.0 gives no mark, and has no guard and no lists. */
+  private static boolean isOldNode(Size size) {
+    return size.mark() == null;
+  }
+
+  private ReplacementCheck compare(Map<String, Long> scope, Predicate<String> wasDeleted)
+      throws IOException, InterruptedException {
+    ReplacementCheck check = new ReplacementCheck(office, scope, wasDeleted);
     file.read(check);
     check.finish();
+    return check;
+  }
+
+  private void requireNoChange(ReplacementCheck check, String otherwise) {
     if (check.changed() > 0) {
       throw refusal(
-          (sent.isPresent() ? SENT_BEFORE : MAY_BE_OLD)
-              .formatted(file.pinned().path(), check.changed(), check.firstChanged()));
+          otherwise.formatted(file.pinned().path(), check.changed(), check.firstChanged()));
     }
   }
 

@@ -11,7 +11,6 @@ import nearjoin.client.OfficeClient;
  * @param complete whether the office has named them all
  */
 record LaterDeletions(Set<String> ids, boolean complete) {
-  static final LaterDeletions UNKNOWN = new LaterDeletions(Set.of(), false);
 
   static LaterDeletions since(long sequence, OfficeClient office)
       throws IOException, InterruptedException {

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -20,6 +23,7 @@ import nearjoin.common.error.NearjoinException;
 /** Loads a folder, several offices at a time. One office's failure does not stop the others. */
 public final class Loader {
   private static final int OFFICES_AT_ONCE = 16;
+  private static final int LOOKS_AT_ONCE = 64;
 
   /** What a load may do. */
   public enum Mode {
@@ -70,11 +74,19 @@ public final class Loader {
     if (!folder.others().isEmpty()) {
       folder.requireNoneLeftOut(cluster.knownOffices());
     }
-    for (var entry : folder.offices().entrySet()) {
-      OfficeClient client = clientOf(entry.getKey());
-      tasks.add(() -> loadOffice(entry.getKey(), entry.getValue(), client, idColumn));
+    Map<String, OfficeClient> clients = new LinkedHashMap<>();
+    for (String office : folder.offices().keySet()) {
+      clients.put(office, clientOf(office));
     }
-    try (ExecutorService threads = Executors.newFixedThreadPool(OFFICES_AT_ONCE)) {
+    try (ExecutorService looks = Executors.newFixedThreadPool(LOOKS_AT_ONCE);
+        ExecutorService threads = Executors.newFixedThreadPool(OFFICES_AT_ONCE)) {
+      // Whatever is written from now on is newer than the files, however long they wait.
+      clients.forEach(
+          (office, client) -> {
+            Future<Size> look = looks.submit(client::size);
+            OfficeFiles files = Objects.requireNonNull(folder.offices().get(office));
+            tasks.add(() -> loadOffice(office, files, client, look, idColumn));
+          });
       List<OfficeLoad> loads = new ArrayList<>();
       for (Future<OfficeLoad> load : threads.invokeAll(tasks)) {
         loads.add(load.get());
@@ -97,9 +109,14 @@ public final class Loader {
   }
 
   private OfficeLoad loadOffice(
-      String office, OfficeFiles files, OfficeClient client, NamedIdColumn idColumn)
+      String office,
+      OfficeFiles files,
+      OfficeClient client,
+      Future<Size> look,
+      NamedIdColumn idColumn)
       throws InterruptedException {
     try {
+      Size seen = await(look);
       OfficeInput input = files.pin(options);
       FileCheck.Result found = FileCheck.of(input, checked);
       if (found.keptOwnIds() && found.faults().count() == 0) {
@@ -114,7 +131,6 @@ public final class Loader {
       }
       List<FileLoad> loads =
           found.files().stream().map(file -> new FileLoad(client, file, mode)).toList();
-      Size seen = client.size();
       if (mode != Mode.FORCED && seen.sequence() > 0) {
         boolean loadedBefore = LoadHistory.wasLoadedByOlderRelease(client, input);
         for (FileLoad load : loads) {
@@ -126,6 +142,14 @@ public final class Loader {
       return OfficeLoad.notBegun(office, e);
     } catch (IOException e) {
       return OfficeLoad.notBegun(office, unreadable(e));
+    }
+  }
+
+  private static Size await(Future<Size> look) throws InterruptedException {
+    try {
+      return look.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof NearjoinException known ? known : new IllegalStateException(e);
     }
   }
 

@@ -34,8 +34,8 @@ final class ReplacementCheck implements ChangeSink {
 
   private final OfficeClient office;
   private final boolean findsAllChanges;
-  private final long after;
-  private final Predicate<String> countsIfAbsent;
+  private final Map<String, Long> scope;
+  private final Predicate<String> wasDeleted;
   private final TableComparison tables = new TableComparison();
 
   /** Null stands for a deletion. */
@@ -43,21 +43,26 @@ final class ReplacementCheck implements ChangeSink {
 
   private int batchBytes;
   private long changed;
+  private long absentRecords;
+  private boolean hasNews;
   private String firstChanged = "";
 
   ReplacementCheck(OfficeClient office, boolean findsAllChanges) {
-    this(office, findsAllChanges, 0, _ -> true);
+    this(office, findsAllChanges, Map.of(), _ -> true);
   }
 
-  /** Counts only changes to versions after a sequence number, and additions of such ids. */
-  ReplacementCheck(OfficeClient office, long after, Predicate<String> wasDeleted) {
-    this(office, true, after, wasDeleted);
+  /** Counts only changes to the versions in scope, and additions or deletions of such ids. */
+  ReplacementCheck(OfficeClient office, Map<String, Long> scope, Predicate<String> wasDeleted) {
+    this(office, true, scope, wasDeleted);
   }
 
   private ReplacementCheck(
-      OfficeClient office, boolean findsAllChanges, long after, Predicate<String> countsIfAbsent) {
-    this.after = after;
-    this.countsIfAbsent = countsIfAbsent;
+      OfficeClient office,
+      boolean findsAllChanges,
+      Map<String, Long> scope,
+      Predicate<String> wasDeleted) {
+    this.scope = scope;
+    this.wasDeleted = wasDeleted;
     this.office = office;
     this.findsAllChanges = findsAllChanges;
   }
@@ -82,6 +87,15 @@ final class ReplacementCheck implements ChangeSink {
     return changed;
   }
 
+  long absentRecords() {
+    return absentRecords;
+  }
+
+  /** Whether the file really changes a version in scope, or has an id that was never held. */
+  boolean hasNews() {
+    return hasNews;
+  }
+
   String firstChanged() {
     return firstChanged;
   }
@@ -94,10 +108,11 @@ final class ReplacementCheck implements ChangeSink {
     if (batch.isEmpty()) {
       return;
     }
-    Answer answer = office.differences(batch, after, this::read);
+    Answer answer = office.differences(batch, scope, this::read);
     if (changed == 0 && !answer.changed.isEmpty()) {
       firstChanged = answer.changed.getFirst();
     }
+    absentRecords += answer.absent;
     changed += answer.changed.size();
     long records = batch.values().stream().filter(record -> record != null).count();
     tables.add(records - answer.absent, answer.replacements);
@@ -112,7 +127,10 @@ final class ReplacementCheck implements ChangeSink {
     }
   }
 
-  /** The answer has {@code records}, which differ, and {@code absent}, which are ids. */
+  /**
+   * The answer has {@code records}, which differ, {@code absent}, which are ids, and perhaps the
+   * count {@code never_held}.
+   */
   private Answer read(InputStream body) throws IOException {
     List<String> ids = new ArrayList<>();
     List<TableComparison.Replacement> replacements = new ArrayList<>();
@@ -121,16 +139,21 @@ final class ReplacementCheck implements ChangeSink {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token == JsonToken.START_OBJECT && parser.getParsingContext().getNestingDepth() > 1) {
           ValidRecord held = ValidRecord.parse(JsonText.ofValue(parser).getBytes(UTF_8));
-          ids.add(held.id());
           ValidRecord next = batch.get(held.id());
+          if (next != null || wasDeleted.test(held.id())) {
+            ids.add(held.id());
+          }
+          hasNews |= next == null || (!hasNews && Novelty.differsBeyondOptions(held, next));
           if (next != null) {
             replacements.add(tables.compare(held, next));
           }
         } else if (token == JsonToken.VALUE_STRING && batch.get(parser.getText()) != null) {
-          if (countsIfAbsent.test(parser.getText())) {
+          if (wasDeleted.test(parser.getText())) {
             ids.add(parser.getText());
           }
           absent++;
+        } else if (token == JsonToken.VALUE_NUMBER_INT) {
+          hasNews |= parser.getLongValue() > 0;
         }
       }
     }

@@ -129,9 +129,9 @@ final class Ownership {
         throw new NearjoinException(
             ErrorCode.OVER_LIMIT,
             """
-            %d of this source's records came from another machine or database at the same URL, so nothing \
+            %d of this source's records came from another machine or database, or SQLite folder, at the same URL, so nothing \
             was changed. Keep two databases apart with --id-prefix. If this one takes its place, as after \
-            a move, add --replaces %s. If its machine changes at each pass, also give it a name with --origin."""
+            a move, add --replaces %s. If that would recur, as in containers or with a folder for each export, also give it a name with --origin."""
                 .formatted(differences.shareOf(origin).records(), origin));
       }
       differences.reassign(origin);

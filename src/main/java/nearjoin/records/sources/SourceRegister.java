@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -193,11 +193,12 @@ public final class SourceRegister {
     return saved.loads.stream().filter(load -> load.digest().equals(digest)).findAny();
   }
 
-  /** Such a load's digest does not show its files in any other form. */
-  public Optional<LoadedFiles> firstLoadOfRelease040() {
+  /** The sequence numbers after them. Their digests do not show their files in any other form. */
+  public LongSummaryStatistics loadsOfRelease040() {
     return saved.loads.stream()
         .filter(LoadedFiles::isOfRelease040)
-        .min(Comparator.comparingLong(LoadedFiles::sequence));
+        .mapToLong(LoadedFiles::sequence)
+        .summaryStatistics();
   }
 
   public void add(LoadedFiles load) {

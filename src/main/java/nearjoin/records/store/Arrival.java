@@ -1,9 +1,19 @@
 package nearjoin.records.store;
 
 /**
- * When a write without a fencing token began to reach the node.
+ * When a write without a fencing token reached the node, by {@link System#nanoTime}.
  *
- * @param nanos by {@link System#nanoTime}
- * @param whole whether these changes are all of its request, which is then quick to send again
+ * @param nanos its first sign, which may be a connection that was opened ahead of need
+ * @param headNanos by when its client had surely begun to send it
  */
-public record Arrival(long nanos, boolean whole) {}
+public record Arrival(long nanos, long headNanos, Part part) {
+  /** What the changes are of their request. */
+  public enum Part {
+    /** All of it, so it is quick to send again. */
+    WHOLE,
+    /** Part of a body whose length was announced, and which is therefore as old as its head. */
+    OF_FIXED_BODY,
+    /** Part of a body whose lines may be made as it goes. */
+    OF_STREAM
+  }
+}

@@ -26,14 +26,28 @@ final class ArrivalOrder {
   private LongLongHashMap older = new LongLongHashMap();
   private long latestForgotten = Long.MIN_VALUE;
 
+  /**
+   * Whether the write must be refused. A long one is not refused for what came after its head, or
+   * it would never get through beside busy clerks.
+   */
   boolean isOvertaken(Arrival arrival, List<Change> changes) {
     long time = arrival.nanos() - startNanos;
-    boolean suspect =
-        arrival.whole() && System.nanoTime() - arrival.nanos() > SUSPECT_AGE.toNanos();
+    boolean whole = arrival.part() == Arrival.Part.WHOLE;
+    long until = whole ? Long.MAX_VALUE : arrival.headNanos() - startNanos;
+    boolean suspect = whole && System.nanoTime() - arrival.nanos() > SUSPECT_AGE.toNanos();
     return (suspect && latestForgotten > time)
-        || changes.stream().anyMatch(change -> latestOf(Fence.hash(change)) > time);
+        || changes.stream()
+            .mapToLong(change -> latestOf(Fence.hash(change)))
+            .anyMatch(latest -> latest > time && latest <= until);
   }
 
+  /** Whether a line is older than its record's last write, and so counts as replaced by that. */
+  boolean isOutdated(Arrival arrival, Change change) {
+    return arrival.part() == Arrival.Part.OF_FIXED_BODY
+        && latestOf(Fence.hash(change)) > arrival.headNanos() - startNanos;
+  }
+
+  /** Only for changes that are saved, since others are left out for their sake. */
   void note(long arrivalNanos, List<Change> changes) {
     for (Change change : changes) {
       long id = Fence.hash(change);

@@ -33,7 +33,7 @@ final class Commit {
     if (old.isEmpty() && change.isDelete()) {
       return new Receipt(position.sequence(), false);
     } else if (old.isEmpty() && wasDeletedAfter(id, guard.after())) {
-      return new Receipt(position.sequence(), false, true);
+      return leaveOut();
     }
     if (old.isPresent()) {
       long version = old.get().sequence();
@@ -55,6 +55,10 @@ final class Commit {
     }
     append(change, old, guard.source());
     return new Receipt(position.sequence(), true);
+  }
+
+  Receipt leaveOut() {
+    return new Receipt(position.sequence(), false, true);
   }
 
   void beginIncarnation(int incarnation) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -54,6 +55,7 @@ final class CommitQueue {
       List<List<Receipt>> receipts = new ArrayList<>();
       writer.commit(commit -> group.forEach(batch -> receipts.add(apply(batch, commit))));
       for (int i = 0; i < group.size(); i++) {
+        noteArrival(group.get(i), receipts.get(i));
         group.get(i).receipts().complete(receipts.get(i));
       }
     } catch (RuntimeException | Error failure) {
@@ -78,8 +80,6 @@ final class CommitQueue {
     } else if (!fence.admit(guard.fencingToken(), batch.changes())) {
       reason = "A later write came first, or the fencing token has lapsed. Take a new one.";
     } else {
-      arrivals.note(
-          guard.arrival().map(Arrival::nanos).orElseGet(System::nanoTime), batch.changes());
       return false;
     }
     batch.receipts().completeExceptionally(new NearjoinException(code, reason));
@@ -91,16 +91,29 @@ final class CommitQueue {
     for (int changes = 0; changes < GROUP_CHANGES && waiting.drainTo(group, 1) > 0; ) {
       changes += group.getLast().changes().size();
     }
-    // They all wait at once, so any order is right, and this one refuses the fewest.
+    // In this order, none of them overtakes another.
     long now = System.nanoTime();
     group.sort(
         comparingLong(batch -> batch.guard().arrival().map(it -> it.nanos() - now).orElse(0L)));
     return group;
   }
 
-  private static List<Receipt> apply(Batch batch, Commit commit) {
+  private List<Receipt> apply(Batch batch, Commit commit) {
     List<Receipt> receipts = new ArrayList<>(batch.changes().size());
-    batch.changes().forEach(change -> receipts.add(commit.apply(change, batch.guard())));
+    for (Change change : batch.changes()) {
+      boolean outdated =
+          batch.guard().arrival().filter(it -> arrivals.isOutdated(it, change)).isPresent();
+      receipts.add(outdated ? commit.leaveOut() : commit.apply(change, batch.guard()));
+    }
     return receipts;
+  }
+
+  private void noteArrival(Batch batch, List<Receipt> receipts) {
+    arrivals.note(
+        batch.guard().arrival().map(Arrival::nanos).orElseGet(System::nanoTime),
+        IntStream.range(0, receipts.size())
+            .filter(at -> !receipts.get(at).left())
+            .mapToObj(batch.changes()::get)
+            .toList());
   }
 }

@@ -94,6 +94,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return writer.log().index().sourceOf(version);
   }
 
+  /** False only if the log shows that no version up to that number had this id. */
+  public boolean mayHaveHeld(String id, long bySequence) {
+    return writer.log().index().mayHaveHeld(id, bySequence);
+  }
+
   public Optional<Version> get(String id) {
     try (LogReader reader = writer.openReader()) {
       return reader.liveVersion(id);

@@ -23,6 +23,7 @@ final class Exchange implements AutoCloseable {
   private final RequestSlots slots;
   private final InputStream body;
   private final List<Runnable> releases = new ArrayList<>();
+  private final long headNanos = System.nanoTime();
   private boolean admitted;
   private boolean silent;
   private volatile boolean awaitsBody;
@@ -94,6 +95,10 @@ final class Exchange implements AutoCloseable {
   /** Returns whether it was waiting for a body that has stood still. Any thread may call it. */
   boolean closeIfStalled() {
     return awaitsBody && slots.closeIfStalled(client);
+  }
+
+  long headNanos() {
+    return headNanos;
   }
 
   boolean clientHasLeft() {

@@ -33,7 +33,6 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final long after;
   private final long source;
   private final RetryFence.Attempt attempt;
-  private final SignOfLife signOfLife;
   private volatile boolean bodyIsRead;
   private volatile boolean begun;
 
@@ -45,7 +44,6 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
       throws InterruptedException {
     this.request = request;
     this.gate = gate;
-    signOfLife = new SignOfLife(request);
     store = gate.get();
     this.sources = sources;
     token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
@@ -77,9 +75,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     request.permit().require();
     boolean watched = (last || bodyIsRead) && token.isEmpty();
     Optional<Arrival> arrival =
-        token.isPresent()
-            ? Optional.empty()
-            : Optional.of(new Arrival(signOfLife.nanos(), last && !begun));
+        token.isPresent() ? Optional.empty() : Optional.of(request.arrivalOf(last && !begun));
     begun = true;
     WriteGuard guard =
         new WriteGuard(

@@ -26,8 +26,14 @@ final class HeldVersions {
    *
    * @param digests by id
    * @param after if given, only versions with higher sequence numbers are of interest
+   * @param upTo the same for numbers up to this one
+   * @param heldBy asks how many of the ids no version up to this number can have had
    */
-  private record Question(Map<String, String> digests, @Nullable Long after) {}
+  private record Question(
+      Map<String, String> digests,
+      @Nullable Long after,
+      @Nullable Long upTo,
+      @Nullable Long heldBy) {}
 
   private HeldVersions() {}
 
@@ -42,12 +48,14 @@ final class HeldVersions {
     List<String> absent = new ArrayList<>();
     List<String> differing = new ArrayList<>();
     long after = Objects.requireNonNullElse(question.after, 0L);
+    long upTo = Objects.requireNonNullElse(question.upTo, Long.MAX_VALUE);
     question.digests.forEach(
         (id, digest) -> {
           Version held = store.get(id).orElse(null);
           if (held == null) {
             absent.add(id);
           } else if (held.sequence() > after
+              && held.sequence() <= upTo
               && !HexFormat.of().toHexDigits(Fields.digest(held.fields())).equals(digest)) {
             differing.add(id);
           }
@@ -68,6 +76,12 @@ final class HeldVersions {
     }
     json.writeEndArray();
     json.writeObjectField("absent", absent);
+    Long heldBy = question.heldBy;
+    if (heldBy != null) {
+      json.writeNumberField(
+          "never_held",
+          question.digests.keySet().stream().filter(id -> !store.mayHaveHeld(id, heldBy)).count());
+    }
     json.writeEndObject();
     json.flush();
   }

@@ -16,6 +16,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
+import nearjoin.records.store.Arrival;
 import org.jspecify.annotations.Nullable;
 
 /** One call, after its route was found and its credential checked. */
@@ -167,13 +168,12 @@ public final class Request {
     return exchange.clientHasLeft();
   }
 
-  long arrivalNanos() {
-    return exchange.arrivalNanos();
-  }
-
-  /** How much of the body has been read. Any thread may ask. */
-  long bytesReceived() {
-    return exchange.bytesReceived();
+  /** For some changes of this request, which may be all of them. */
+  Arrival arrivalOf(boolean all) {
+    Arrival.Part some =
+        header("Content-Length").isPresent() ? Arrival.Part.OF_FIXED_BODY : Arrival.Part.OF_STREAM;
+    return new Arrival(
+        exchange.arrivalNanos(), exchange.headNanos(), all ? Arrival.Part.WHOLE : some);
   }
 
   public byte[] body(int maxBytes) throws IOException {

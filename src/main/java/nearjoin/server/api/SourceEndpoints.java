@@ -1,10 +1,10 @@
 package nearjoin.server.api;
 
 import java.io.IOException;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.common.json.Json;
 import nearjoin.records.sources.GoodPass;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.records.sources.PassUnderWay;
@@ -76,8 +76,11 @@ final class SourceEndpoints {
 
   private Response loads(Request request) {
     request.requireOffice(office);
-    Long first = register.firstLoadOfRelease040().map(LoadedFiles::sequence).orElse(null);
-    return Response.json(Json.object().put("older_release_since", first));
+    LongSummaryStatistics old = register.loadsOfRelease040();
+    return Response.json(
+        old.getCount() == 0
+            ? Map.of()
+            : Map.of("older_release_since", old.getMin(), "older_release_until", old.getMax()));
   }
 
   private Response load(Request request) {

@@ -108,12 +108,14 @@ paths:
               properties:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
                 after: {type: integer, description: "Only records with a higher sequence number."}
+                up_to: {type: integer, description: "Only records with at most this sequence number."}
+                held_by: {type: integer, description: "Adds `never_held`: how many of the ids are known to have had no record up to this sequence number."}
       responses:
         "200":
           description: What differs.
           content:
             application/json:
-              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}}}
+              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}, never_held: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:
@@ -199,10 +201,10 @@ paths:
         - $ref: "#/components/parameters/office"
       responses:
         "200":
-          description: The sequence number after the first such load that it remembers, or null.
+          description: The sequence numbers after the first and the last such load, if it remembers any.
           content:
             application/json:
-              schema: {type: object, properties: {older_release_since: {type: [integer, "null"]}}}
+              schema: {type: object, properties: {older_release_since: {type: integer}, older_release_until: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Note that a file is being loaded, or has been

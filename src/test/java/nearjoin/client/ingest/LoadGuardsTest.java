@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a load must not overwrite. */
@@ -169,8 +171,9 @@ class LoadGuardsTest {
   @Test
   void aFileThatRelease040LoadedIsKnownPackedAndBesideAnother() throws Exception {
     Path plain = write(1, _ -> "Ann,x");
+    north.put("0", "{\"owner\":\"Ann\",\"note\":\"x\"}".getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 1));
     correct("0");
-    north.noteLoaded(new LoadedFiles("109c1edf0b25a862", 1, 0));
     try (var packed = new GZIPOutputStream(Files.newOutputStream(Path.of(plain + ".gz")))) {
       Files.copy(plain, packed);
     }
@@ -200,6 +203,54 @@ class LoadGuardsTest {
     Loader told = new Loader(cluster, DEFAULT, Loader.Mode.NEW_FILES);
     assertThat(told.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
     assertThat(office.records()).containsEntry("0", "{\"owner\":\"Ann\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, '3,Di,x', true",
+    "false, '2,Cyril,x', true",
+    "true, '1,Bob,x', true",
+    "true, '3,Di,x¶4,Ed,x', true",
+    "true, '3,Di,x', false",
+    "false, '1,Bo,', false",
+    "false, '1,Bo,x', false"
+  })
+  void aNightlyFileNeedsNoOptionIfARowShowsThatItIsNew(boolean compacted, String row, boolean isNew)
+      throws Exception {
+    north.put("0", "{\"owner\":\"Ann\",\"note\":\"x\"}".getBytes(UTF_8));
+    north.put("1", "{\"owner\":\"Bo\",\"note\":\"x\"}".getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
+    north.put("0", "{\"owner\":\"Anna\",\"note\":\"x\"}".getBytes(UTF_8));
+    north.put("2", "{\"owner\":\"Cy\",\"note\":\"x\"}".getBytes(UTF_8));
+    correct("other");
+    change("other", compacted ? "deleted long ago" : "deleted");
+
+    Files.writeString(
+        folder.resolve("north.csv"), "id,owner,note\n0,Ann,x\n" + row.replace('¶', '\n'));
+    assertThat(load(DEFAULT).error()).isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
+  }
+
+  @Test
+  void aFileOfDeletionsIsSuspectOnlyIfOneOfItsRecordsWasDeletedBefore() throws Exception {
+    correct("again");
+    north.delete(List.of("again"));
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
+    correct("again", "recent");
+
+    Files.writeString(folder.resolve("north.deletes"), "again\n");
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    Files.writeString(folder.resolve("north.deletes"), "recent\n");
+    assertThat(load(DEFAULT).error()).isNull();
+  }
+
+  @Test
+  void theOfficeIsLookedAtBeforeItsFileIsRead() throws Exception {
+    write(1, _ -> "Ann,x");
+    Loader loader = new Loader(cluster, DEFAULT);
+    AtomicLong checkedAtFirstLook = new AtomicLong(-1);
+    office.beforeEachCall(_ -> checkedAtFirstLook.compareAndSet(-1, loader.checked()));
+    assertThat(loader.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
+    assertThat(checkedAtFirstLook).hasValue(0);
   }
 
   @Test

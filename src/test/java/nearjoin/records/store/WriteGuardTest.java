@@ -61,12 +61,14 @@ class WriteGuardTest {
     long longAgo = System.nanoTime() - 2 * ArrivalOrder.SUSPECT_AGE.toNanos();
     List<Change> late = List.of(put("a", "late"));
     order.note(longAgo + 1, List.of(put("b", "other")));
-    assertThat(order.isOvertaken(new Arrival(longAgo, true), late)).isFalse();
+    assertThat(order.isOvertaken(new Arrival(longAgo, longAgo, Arrival.Part.WHOLE), late))
+        .isFalse();
 
     order.note(longAgo + 1, List.of(put("a", "later")));
     order.note(longAgo + 2, puts(0, 2 * ArrivalOrder.REMEMBERED_IDS, "many"));
-    assertThat(order.isOvertaken(new Arrival(longAgo, true), late)).isTrue();
-    assertThat(order.isOvertaken(new Arrival(longAgo + 3, true), late)).isFalse();
+    assertThat(order.isOvertaken(new Arrival(longAgo, longAgo, Arrival.Part.WHOLE), late)).isTrue();
+    assertThat(order.isOvertaken(new Arrival(longAgo + 3, longAgo + 3, Arrival.Part.WHOLE), late))
+        .isFalse();
   }
 
   @Test

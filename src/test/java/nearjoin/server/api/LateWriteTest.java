@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that comes late, or rests on an old look at the office, undoes no other. */
@@ -133,16 +134,37 @@ class LateWriteTest {
     assertThat(north.records()).isEmpty();
   }
 
-  @Test
-  void aLongUploadIsNotRefusedForAWriteBesideItsStart() throws Exception {
+  /** A body with a length is as old as its head. A stream's line may be newer than the clerk's. */
+  @ParameterizedTest
+  @CsvSource({"true, clerk", "false, export"})
+  void aLongUploadGetsThroughBesideAClerk(boolean hasLength, String kept) throws Exception {
+    byte[] body = lines(5_000, "export");
     try (Socket upload = connect()) {
-      upload.getOutputStream().write(bytes(chunked("records")));
-      office.put("7", bytes("{}"));
-      String lines = "{\"id\":1}" + " ".repeat(1 << 16) + "\n";
-      String rest = chunk(lines.repeat(200) + "{\"id\":7,\"text\":\"last\"}") + chunk("");
-      assertThat(answerTo(upload, bytes(rest))).contains("200 OK");
+      CountDownLatch headIsRead = new CountDownLatch(1);
+      north.beforeEachCall(_ -> headIsRead.countDown());
+      String fixed =
+          head(
+              "POST /v1/offices/north/records",
+              "Connection: close\r\nContent-Length: " + body.length);
+      upload.getOutputStream().write(bytes(hasLength ? fixed : chunked("records")));
+      headIsRead.await();
+      office.put("7", bytes("{\"text\":\"clerk\"}"));
+      byte[] rest = hasLength ? body : bytes(chunk(new String(body, UTF_8)) + chunk(""));
+      assertThat(answerTo(upload, rest)).contains("200 OK");
     }
-    assertThat(north.records()).containsEntry("7", "{\"text\":\"last\"}");
+    assertThat(north.records()).hasSize(5_000).containsEntry("7", "{\"text\":\"" + kept + "\"}");
+  }
+
+  @Test
+  void aLongUploadOnAConnectionFromBeforeAWriteLosesNoLineInSilence() throws Exception {
+    byte[] body = lines(5_000, "export");
+    try (Socket early = connect();
+        Socket later = connect()) {
+      assertThat(answerTo(later, put("{}", "close"))).contains("200 OK");
+      String headers = "Connection: close\r\nContent-Length: " + body.length;
+      early.getOutputStream().write(bytes(head("POST /v1/offices/north/records", headers)));
+      assertThat(answerTo(early, body)).contains("NOT_READY");
+    }
   }
 
   @Test

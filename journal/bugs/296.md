@@ -1,0 +1,15 @@
+# 296. `load` undoes changes that are made while it checks its file
+
+**Found by** the tester of the last fixes to writes.
+
+**How it showed.** A deletion and a correction 2 s into a load of 16 s were undone, with exit 0.
+
+**Cause.** The office's position was taken after the check, and after the wait for a thread.
+
+**Fix.** Every office is asked as the load begins.
+
+**Cost.** The files of an office that is down are not checked.
+
+**Test.** `LoadGuardsTest.theOfficeIsLookedAtBeforeItsFileIsRead`, not run without the fix. `writes6_load_undoes_changes_made_while_it_checks` exits 0.
+
+Status: fixed
