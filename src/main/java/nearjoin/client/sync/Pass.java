@@ -48,11 +48,13 @@ public final class Pass {
   private final SourceTable source;
   private final OfficeClient office;
   private final SourceClient register;
-  private final long startNanos = System.nanoTime();
   private final LongAdder listed = new LongAdder();
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder saved = new LongAdder();
   private final List<String> messages = new ArrayList<>();
+
+  /** Of the latest reading, on which the office's records then rest. */
+  private long startNanos;
 
   public Pass(SourceTable source, OfficeClient office, SourceClient register) {
     this.source = source;
@@ -87,6 +89,7 @@ public final class Pass {
   private Outcome readAndSend(Mode mode) throws InterruptedException {
     boolean spoilt = false;
     for (int reading = 0; reading < MAX_READINGS; reading++) {
+      startNanos = System.nanoTime();
       rowsRead.reset();
       messages.clear();
       try (Differences differences = new Differences()) {
