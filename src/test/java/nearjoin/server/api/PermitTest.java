@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Credentials;
@@ -44,17 +45,9 @@ class PermitTest {
   void aBulkWriteSavesNothingAfterTheRevocation() throws Exception {
     try (LoneOffice office = new LoneOffice(folder, "north")) {
       // Without a token, no line would be saved until megabytes had come.
-      String target = "/v1/offices/north/records?fencing_token=" + office.store().fencingToken();
-      HttpURLConnection call =
-          (HttpURLConnection) uri(office.port(), target).toURL().openConnection();
-      call.setRequestProperty("Authorization", "Bearer " + office.secret());
-      call.setDoOutput(true);
-      call.setChunkedStreamingMode(0);
+      HttpURLConnection call = bulkWrite(office, "?fencing_token=" + office.store().fencingToken());
       try (OutputStream lines = call.getOutputStream()) {
-        for (int id = 0; id < 3000; id++) {
-          lines.write("{\"id\":%d,\"t\":\"x\"}\n".formatted(id).getBytes(UTF_8));
-        }
-        lines.flush();
+        sendMoreThanABatch(lines);
         TestCluster.await("a batch is saved", () -> office.sequence() > 0);
         office.revokeWriter();
         lines.write("{\"id\":\"late\",\"t\":\"x\"}\n".getBytes(UTF_8));
@@ -63,6 +56,40 @@ class PermitTest {
       assertThat(call.getResponseCode()).isEqualTo(403);
       assertThat(office.records()).doesNotContainKeys("late", "2999");
     }
+  }
+
+  @Test
+  void aBulkWriteThatWasHeldBackSavesNothingAfterTheRevocation() throws Exception {
+    try (LoneOffice office = new LoneOffice(folder, "north")) {
+      CountDownLatch admitted = new CountDownLatch(1);
+      office.beforeEachCall(_ -> admitted.countDown());
+      HttpURLConnection call = bulkWrite(office, "");
+      try (OutputStream lines = call.getOutputStream()) {
+        sendMoreThanABatch(lines);
+        admitted.await();
+        office.revokeWriter();
+      }
+
+      assertThat(call.getResponseCode()).isEqualTo(403);
+      assertThat(office.records()).isEmpty();
+    }
+  }
+
+  private HttpURLConnection bulkWrite(LoneOffice office, String query) throws IOException {
+    HttpURLConnection call =
+        (HttpURLConnection)
+            uri(office.port(), "/v1/offices/north/records" + query).toURL().openConnection();
+    call.setRequestProperty("Authorization", "Bearer " + office.secret());
+    call.setDoOutput(true);
+    call.setChunkedStreamingMode(0);
+    return call;
+  }
+
+  private static void sendMoreThanABatch(OutputStream lines) throws IOException {
+    for (int id = 0; id < 3000; id++) {
+      lines.write("{\"id\":%d,\"t\":\"x\"}\n".formatted(id).getBytes(UTF_8));
+    }
+    lines.flush();
   }
 
   @Test
