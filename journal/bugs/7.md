@@ -9,7 +9,8 @@
 No live leader is unseated, and none need be. If its log names the newcomer, the floor waits for that. If not, a majority has elected it without the newcomer's entry, and can no longer get that entry; a newcomer gets votes only from logs that name it.
 
 **Tried or considered.** Waiting for every voter of the roster stuck within 35 seeds, since a newcomer that was never told of its seat does not answer. Skipping whenever a voter of the roster is unheard rests on a roster that the lost disks may have forgotten too.
-A new epoch would set an intact voter's uncommitted tail aside.
+At first a founding skipped terms too, each voter above the last, which cost elections; a floor that begins an epoch needs no skip.
+A new epoch in place of the skip would set an intact voter's uncommitted tail aside.
 
 **Cost.** At most one more election when two of five voters restart and one of them led. Until all nodes are upgraded, only an empty disk counts, and not one that is rolled back.
 

@@ -290,18 +290,29 @@ public sealed interface Entry {
    *
    * @param follows by office, the {@link #tag} of the logged position that it has found in its
    *     history. From the second cluster version on, a report that follows another is left out
+   * @param rosterVersion that of the voter which took the reports. All are left out if it is old,
+   *     since that voter may be the former machine of an office that has moved
    */
   @JsonTypeName("LodgePositions")
   record ReportPositions(
       @JsonProperty("positions") Map<String, Position> positions,
-      @JsonProperty("follows") @Nullable Map<String, Integer> follows)
+      @JsonProperty("follows") @Nullable Map<String, Integer> follows,
+      @JsonProperty("rosterVersion") @Nullable Long rosterVersion)
       implements Entry {
+    public ReportPositions(
+        Map<String, Position> positions, @Nullable Map<String, Integer> follows) {
+      this(positions, follows, null);
+    }
+
     public static int tag(@Nullable Position logged) {
       return logged == null ? 0 : (int) logged.runningHash();
     }
 
     /** Without those that would overwrite the evidence of a loss. */
     public Map<String, Position> following(LogState state) {
+      if (rosterVersion != null && rosterVersion < state.roster().version()) {
+        return Map.of();
+      }
       Map<String, Position> kept = new TreeMap<>(positions);
       if (follows != null) {
         follows.forEach(

@@ -186,26 +186,26 @@ final class KnownRoster implements Supplier<Roster> {
     }
   }
 
-  /** Returns whether any has answered. */
+  /** Takes each answer as it comes, and returns whether there was any. */
   boolean refreshFrom(Collection<String> members) throws InterruptedException {
-    Collection<RosterNews> answers = askForNewer(members, context.timing().leaderWait()).values();
-    answers.forEach(this::adopt);
-    return !answers.isEmpty();
+    Parallel.Asker<RosterNews> adopting =
+        member -> {
+          RosterNews news = askForNewer(member);
+          adopt(news);
+          return news;
+        };
+    return !Parallel.askEach(members, adopting).answers().isEmpty();
   }
 
   /** Adopts none of the answers. */
   Map<String, RosterNews> askForNewer(Collection<String> members, Duration quiet)
       throws InterruptedException {
-    return Parallel.askEachUntilQuiet(
-            members,
-            quiet,
-            member ->
-                NodeCalls.NEWER_ROSTER.ask(
-                    context.transport(),
-                    member,
-                    roster.version(),
-                    context.timing().briefPatience()))
-        .answers();
+    return Parallel.askEachUntilQuiet(members, quiet, this::askForNewer).answers();
+  }
+
+  private RosterNews askForNewer(String member) throws InterruptedException {
+    return NodeCalls.NEWER_ROSTER.ask(
+        context.transport(), member, roster.version(), context.timing().briefPatience());
   }
 
   void requireVoter(String caller) throws InterruptedException {

@@ -100,7 +100,9 @@ public final class Node implements AutoCloseable {
     voterRole = own(new VoterLifecycle(context, guarded, roster, meter, joins, strays, knownDisk));
     credentialCopy = new CredentialCopy(context, roster, voters, voterRole);
     gate =
-        own(new WriteGate(context, store, roster, voters, duplicates, credentialCopy, knownDisk));
+        own(
+            new WriteGate(
+                context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
     CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
     positions = own(new PositionReporter(context, store, gate, voters, copies));
     credentials =

@@ -91,7 +91,9 @@ final class PositionRegister {
           positions.put(office, report.position());
           follows.put(office, report.follows());
         });
-    Entry.ReportPositions entry = new Entry.ReportPositions(positions, follows);
+    Entry.ReportPositions entry =
+        new Entry.ReportPositions(
+            positions, follows, voter.log().read(state -> state.roster().version()));
     if (voter.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
       // Release 0.4.0 applies the entry unchecked, so a confirmed read must do instead.
       entry = new Entry.ReportPositions(voter.log().readConfirmed(entry::following), null);

@@ -113,7 +113,9 @@ final class PositionReporter implements AutoCloseable {
       if (!gate.isStillOpen(longestWait.dividedBy(3)) || report()) {
         return true;
       }
-      gate.checkIn();
+      if (gate.obstacle().isEmpty()) {
+        gate.checkIn();
+      }
       return !isUnreported(store.position().sequence()) || report();
     } catch (NearjoinException _) {
       // The voters may refuse because the office is no member, which only a check-in shows.
@@ -139,6 +141,8 @@ final class PositionReporter implements AutoCloseable {
     if (logged) {
       gate.noteLogged(report.position());
       copies.compare(voterGathers ? null : Standing.read(in));
+    } else if (!voterGathers) {
+      copies.noteRefusal(Standing.read(in));
     }
     return logged;
   }

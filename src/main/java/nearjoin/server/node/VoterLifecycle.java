@@ -98,6 +98,11 @@ final class VoterLifecycle implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Present while this only voter's machine may have gone back, and so its records too. */
+  Optional<NearjoinException> oldDisks() {
+    return founding.whyReplaced().map(why -> new NearjoinException(ErrorCode.NOT_READY, why));
+  }
+
   /** The operator lets this voter go on without the nodes that it cannot reach. */
   void trust() {
     if (isVoter()

@@ -32,6 +32,7 @@ final class WriteGate implements AutoCloseable {
   private final AnyVoter voters;
   private final DuplicateGuard duplicates;
   private final CredentialCopy credentials;
+  private final VoterLifecycle voterRole;
   private final KnownLosses losses;
   private final PendingCheck pending;
   private final BackgroundTask checkingIn;
@@ -52,7 +53,9 @@ final class WriteGate implements AutoCloseable {
       AnyVoter voters,
       DuplicateGuard duplicates,
       CredentialCopy credentials,
+      VoterLifecycle voterRole,
       boolean knownDisk) {
+    this.voterRole = voterRole;
     this.credentials = credentials;
     lastContact = context.clock().instant();
     this.duplicates = duplicates;
@@ -101,7 +104,7 @@ final class WriteGate implements AutoCloseable {
     }
     return roster.excludesThisOffice()
         ? Optional.of(roster.outsider())
-        : Optional.ofNullable(refusal).or(duplicates::doubt);
+        : Optional.ofNullable(refusal).or(duplicates::doubt).or(voterRole::oldDisks);
   }
 
   /** Whether this process may still speak for its office. It waits only so long to find out. */

@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Folders;
+import nearjoin.common.error.ErrorCode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +92,7 @@ class FormerVotersTest {
 
     await("a waits", () -> cluster.node("a").problem().orElse("").contains("its role on to b"));
     assertThat(votersKnownTo("a")).containsExactly("a");
+    assertFails(ErrorCode.NOT_READY, "its role on to b", () -> cluster.write("a", "1", 1));
 
     cluster.stop("a");
     Folders.delete(cluster.parts("a").runLogFolder());

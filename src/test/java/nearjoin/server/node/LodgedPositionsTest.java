@@ -145,6 +145,41 @@ class LodgedPositionsTest {
   }
 
   @Test
+  void norDoesAVoters() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).withTiming(PATIENT).up()) {
+      cluster.network.intercept(
+          (caller, callee, route) ->
+              !caller.equals(callee)
+                      && (callee.equals("b")
+                          || (caller.equals("b") && route.phase().equals("run-log")))
+                  ? MemoryNetwork.Verdict.LOSE_REQUEST
+                  : MemoryNetwork.Verdict.DELIVER);
+      TestCluster.persistently(
+          () -> {
+            cluster.control("a").putMember(new Member("b", "localhost:2", "", true, true));
+            return null;
+          });
+
+      assertWriteIsNeitherLodgedNorAcknowledged(cluster);
+    }
+  }
+
+  @Test
+  void reportsThatAVoterTookUnderAnOldRosterAreLeftOut() {
+    LogState state = new LogState();
+    state.apply(new Entry.PutMember(new Member("b", "127.0.0.1:1", "", true, true)));
+    state.apply(new Entry.NoteRelease("b", new Release("any", Release.SECOND_VERSION)));
+    Map<String, Position> report = Map.of("b", new Position(0, 2, 22, 2, 20));
+    long version = state.roster().version();
+
+    state.apply(new Entry.ReportPositions(report, Map.of("b", 0), version - 1));
+    assertThat(state.position("b")).isEmpty();
+
+    state.apply(new Entry.ReportPositions(report, Map.of("b", 0), version));
+    assertThat(state.position("b")).isPresent();
+  }
+
+  @Test
   void norDoesOneWhoseAddressAnotherHasTakenOver() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).withTiming(PATIENT).up()) {
       DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("b"), (_, _) -> false);

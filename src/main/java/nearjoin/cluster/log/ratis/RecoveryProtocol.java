@@ -77,8 +77,8 @@ final class RecoveryProtocol {
       List<PeerLogStatus> round = List.copyOf(statuses.values());
       if (lastRound != null) {
         settleOn(
-            inNewEpochIfNeeded(
-                aboveUnseenElections(floorOf(lastRound, round), statuses), statuses));
+            aboveUnseenElections(
+                inNewEpochIfNeeded(floorOf(lastRound, round), statuses), statuses));
       }
       lastRound = round;
     }
@@ -125,7 +125,8 @@ final class RecoveryProtocol {
         statuses.values().stream().filter(it -> it.starting() || it.holdsNothing()).count();
     boolean led =
         statuses.values().stream().anyMatch(it -> it.leads() && it.term() == floor.term());
-    return forgetful >= 2 && votersAmong(statuses).size() >= 5 && !led
+    boolean newEpoch = Epochs.of(floor.term()) > floor.last().epoch();
+    return forgetful >= 2 && !newEpoch && votersAmong(statuses).size() >= 5 && !led
         ? new Floor(floor.term() + UNSEEN_TERMS, floor.last())
         : floor;
   }

@@ -148,6 +148,18 @@ class RecoveryProtocolTest {
     assertThat(recovery.term()).as("under a deposed leader").isGreaterThan(100);
   }
 
+  @Test
+  void fiveFoundersSkipNoTermsBeyondTheirEpoch() {
+    List<String> five = List.of("a", "b", "c", "d", "e");
+    long first = Epochs.firstTerm(9);
+    PeerLogStatus empty =
+        new PeerLogStatus(first, LogPosition.NONE, five, false, false, false, List.of(), 9);
+
+    hearTwice(Map.of("a", empty, "b", empty, "c", empty, "d", empty, "e", empty));
+
+    assertThat(recovery.term()).isEqualTo(first);
+  }
+
   private Optional<String> hearTwice(Map<String, PeerLogStatus> statuses) {
     recovery.heard(statuses);
     return recovery.heard(statuses);
