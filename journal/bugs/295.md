@@ -10,6 +10,6 @@
 
 **Cost.** A long chunked write that was given up is stopped only if its connection is closed.
 
-**Test.** `LateWriteTest.aLongUploadGetsThroughBesideAClerk` and `aLongUploadOnAConnectionFromBefore...`, not run without the fix. `writes6_bulk_write_starves_beside_clerks` exits 0.
+**Test.** `LateWriteTest.aLongUploadGetsThroughBesideAClerk` and `aLongUploadOnAConnectionFromBefore...`. The first fails without the fix. `writes6_bulk_write_starves_beside_clerks` exits 0.
 
 Status: fixed
