@@ -8,3 +8,4 @@
 - An invitation that waited in a paused signer did replace a later token. It is part of [243](bugs/243.md). A rolled-back data disk did revive a member's token, which is part of [123](bugs/123.md).
 - A repeated `enrol`, an erasure among two releases, and an office that missed its retirement were bugs: [251](bugs/251.md), [272](bugs/272.md) and [273](bugs/273.md).
 - An authority from an old backup does lack later hosts in its HTTPS root. Earlier copies of the root stay good, and a renewal adds its office's host again, which the manual now says. This is from reading the code.
+- `CredentialCopy` keeps its mark of being cut off for no set time, but asks in the background until a voter answers, which ends it. This is from reading the code.

@@ -7,12 +7,11 @@
 **Cause.** The rest of [179](179.md). The key's bound is logged only once the office answers, and after its first 202 the job takes its client to be there for ever.
 
 **Fix.** The deletion is done on the request's own thread, before any 202, and only the rest goes on without a client. The log first notes the key with its try (`ErasureKeys`), and only that try can set the bound, while its client is connected.
-A later try finds a bound or is refused. The bound is now a whole position, since after an accepted loss a newer record can have a lower number. `detach` and `finishWithoutClient` are gone.
-The rest may now wait behind other erasures after the deletion, and at first took a newer record out of a run that completed meanwhile. It now spares the runs whose cutoffs follow the deletion.
+A later try finds a bound or is refused. The bound is now a whole position, since after an accepted loss a newer record can have a lower number. `detach` and `finishWithoutClient` are gone. What this left is [302](302.md) and [303](303.md).
 
 **Considered.** Logging a failed try when it ends leaves a gap while it waits, in which a repeat at another voter sets a late bound.
 
-**Cost.** One more entry for each erasure. If a voter dies between the two entries, the command exits 5 and must be repeated. The log keeps 1,000 keys. A note that is written on the newer record before the erasure ends is erased too.
+**Cost.** One more entry for each erasure. If a voter dies between the two entries, the command exits 5 and must be repeated. The log keeps 1,000 keys.
 Until the cluster version is 2 it keeps none, so only a repeat at the same voter is known. An office of 0.4.0 is asked whether it answers, and then deletes whatever the id holds.
 
 **Test.** `WaitingErasureTest`. Its first case was the expected failure. `access4_waiting_erasure_takes_a_later_record` exits 0.

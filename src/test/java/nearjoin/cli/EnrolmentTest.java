@@ -322,6 +322,16 @@ class EnrolmentTest {
   }
 
   @Test
+  void oneIntactCopyOfAnInvitationIsEnough() throws Exception {
+    Path token = invite("glarus", 6);
+    Files.writeString(folder.resolve("north/mirror/invitations/glarus.json"), "");
+
+    enrol(token, "glarus").succeeded();
+
+    admin("office", "retire", "glarus").succeeded();
+  }
+
+  @Test
   void aRepeatedEnrolmentUndoesNoLaterMove() throws Exception {
     Object[] moveBack = {"office", "join", "biel", "--address=localhost:3", "--api=" + api(6)};
     admin(moveBack).succeeded();

@@ -88,7 +88,10 @@ public final class Eraser {
     ErasureAttempt attempt =
         new ErasureAttempt(context, results, notes, clock, name, withUnlistedNotes);
     attempt.delete();
-    return () -> turns.take(() -> attempt.finish(by));
+    return () -> {
+      attempt.erasePresentNotes(by);
+      return turns.take(() -> attempt.finish(by));
+    };
   }
 
   private ErasureCalls.SetAside sweep(Coordinator coordinator, Path[] folders)

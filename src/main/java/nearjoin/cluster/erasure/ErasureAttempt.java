@@ -72,7 +72,7 @@ final class ErasureAttempt {
     this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
     this.results = results;
-    this.notes = notes;
+    this.notes = new NoteEraser(notes.store(), this::isNewerRun);
     this.clock = clock;
     this.name = name;
   }
@@ -88,6 +88,20 @@ final class ErasureAttempt {
           context.log().read(it -> it.position(name.office())).map(Position::incarnation).orElse(0);
     } catch (NearjoinException e) {
       note(name.office(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * A history is blanked whole. So the notes that are there go at once, before an auditor can add
+   * one on a newer record under the id.
+   */
+  void erasePresentNotes(String by) throws InterruptedException {
+    try {
+      if (deletion != null && deletion.versions() > 0) {
+        notesErased.addAll(notes.eraseAfter(0, name, heldRuns(), by));
+      }
+    } catch (NearjoinException _) {
+      // The later pass erases them, or puts its failure in the receipt.
     }
   }
 
@@ -287,6 +301,11 @@ final class ErasureAttempt {
         .mapToLong(RunReport::run)
         .max()
         .orElse(0);
+  }
+
+  private boolean isNewerRun(long number) {
+    return context.log().read(state -> state.runs().kept()).stream()
+        .anyMatch(run -> run.run() == number && followsDeletion(run));
   }
 
   private boolean followsDeletion(RunReport run) {

@@ -3,6 +3,7 @@ package nearjoin.cluster.verdicts;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
@@ -15,8 +16,13 @@ import nearjoin.common.error.NearjoinException;
 /**
  * Blanks the notes on an erased record's pairs and clusters, since a note may quote it, and the
  * digests of their tokens.
+ *
+ * @param newerRuns those in which the record's id is a newer record's
  */
-public record NoteEraser(VerdictStore store) {
+public record NoteEraser(VerdictStore store, LongPredicate newerRuns) {
+  public NoteEraser(VerdictStore store) {
+    this(store, _ -> false);
+  }
 
   /** Whether a word about the record is yet to be erased. It reads every verdict. */
   public boolean knows(Subject.Name name, List<RunSubjects> kept) throws InterruptedException {
@@ -112,7 +118,7 @@ public record NoteEraser(VerdictStore store) {
             view.changedAfter(serial)
                 .filter(it -> mayHave(it, name, kept))
                 .flatMap(it -> it.histories().stream())
-                .filter(VerdictHistory::hasAWordToErase)
+                .filter(it -> it.hasAWordToErase(newerRuns))
                 .toList());
   }
 

@@ -3,6 +3,7 @@ package nearjoin.cluster.verdicts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** The events that were logged under one key, less what has been erased. */
@@ -74,10 +75,15 @@ public final class VerdictHistory {
 
   /** Whether a word has come since the last erasure of one of its records. */
   boolean hasAWordToErase() {
+    return hasAWordToErase(_ -> false);
+  }
+
+  /** The same, but for the words that were given on these runs. */
+  boolean hasAWordToErase(LongPredicate spared) {
     return events.reversed().stream()
         .map(Numbered::event)
         .takeWhile(it -> !it.erasesARecord())
-        .anyMatch(VerdictEvent::isAWord);
+        .anyMatch(it -> it.isAWord() && !(spared.test(it.run()) && spared.test(it.runOnShow())));
   }
 
   private VerdictEvent firstWord() {

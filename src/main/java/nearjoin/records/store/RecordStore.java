@@ -195,8 +195,13 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** How many replaced or deleted versions of a record the log still holds. */
   public long deadVersionsOf(String id) {
+    return deadVersionsOf(id, Long.MAX_VALUE);
+  }
+
+  /** Only those up to a write. */
+  public long deadVersionsOf(String id, long upTo) {
     try (LogReader reader = writer.openReader()) {
-      return new Erasure(id, Long.MAX_VALUE).countIn(reader);
+      return new Erasure(id, upTo).countIn(reader);
     }
   }
 

@@ -1,11 +1,13 @@
 package nearjoin.server.enrolment;
 
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.config.ConfigFile;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.OfficeName;
@@ -15,6 +17,8 @@ import nearjoin.config.OfficeName;
  * the node's disks, and not in the authority's folder, which is restored from backups.
  */
 record InvitationFiles(NodeConfig config) {
+  private static final System.Logger LOG = System.getLogger(InvitationFiles.class.getName());
+
   private record Saved(long revision, Invitation invitation) {}
 
   Optional<Invitation> read(String office) {
@@ -31,8 +35,17 @@ record InvitationFiles(NodeConfig config) {
   private Optional<Saved> newest(String office) {
     return filesOf(office).stream()
         .filter(Files::exists)
-        .map(file -> ConfigFile.read(file, Saved.class))
+        .flatMap(InvitationFiles::readIfIntact)
         .max(Comparator.comparingLong(Saved::revision));
+  }
+
+  private static Stream<Saved> readIfIntact(Path file) {
+    try {
+      return Stream.of(ConfigFile.read(file, Saved.class));
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} This copy of the invitation is passed over.", e.getMessage());
+      return Stream.empty();
+    }
   }
 
   private List<Path> filesOf(String office) {

@@ -73,14 +73,15 @@ record ErasureRpcHandlers(
     WriteGuard guard =
         new WriteGuard(OptionalLong.empty(), () -> false, upTo, WriteGuard.NO_SOURCE, Set.of());
     Receipt receipt = store.write(List.of(Change.delete(id)), guard).getFirst();
-    if (receipt.left()) {
+    long versions = store.deadVersionsOf(id, upTo);
+    if (receipt.left() || store.deadVersionsOf(id) > versions) {
       throw new NearjoinException(
           ErrorCode.SUPERSEDED,
           "The id was written after this erasure was first asked for, and that record is kept."
               + " A new erasure, under a new key, erases it too.");
     }
     positions.awaitReported();
-    return new Deletion(id, receipt.sequence(), store.deadVersionsOf(id));
+    return new Deletion(id, receipt.sequence(), versions);
   }
 
   private SetAside erase(Deletion deletion) throws InterruptedException {

@@ -8,14 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.config.Timing;
-import nearjoin.net.transport.MemoryNetwork.Verdict;
+import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Change;
+import nearjoin.server.review.Verdicts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +70,7 @@ class WaitingErasureTest {
     cluster.network.intercept(
         (_, _, route) -> {
           left.compareAndSet(false, route.equals(ErasureCalls.LAST_WRITE.route()));
-          return Verdict.DELIVER;
+          return MemoryNetwork.Verdict.DELIVER;
         });
     ClientCall call = new ClientCall(keyed ? "key" : null, 1, null, left::get);
 
@@ -100,6 +106,50 @@ class WaitingErasureTest {
 
     assertThat(Review.at(cluster, "a").pinned().result().summary().pairs()).isOne();
     assertThat(cluster.completeRun("a").facts().pairs()).isOne();
+  }
+
+  @Test
+  void aNoteOnALaterRecordOutlastsTheErasureThatTakesTheEarlierNote() throws Exception {
+    cluster.write("c", "id", 1);
+    cluster.completeRun("a");
+    Review.at(cluster, "a").judge("id", "earlier");
+    Retry.Request<ErasureReceipt> rest = begin("key", () -> false);
+    FutureTask<Long> meanwhile =
+        new FutureTask<>(
+            () -> {
+              cluster.write("b", "id", 2);
+              cluster.write("c", "id", 2);
+              long run = cluster.completeRun("a").run();
+              Review review = Review.at(cluster, "a");
+              Verdict later =
+                  new Verdict(Verdict.Finding.DUPLICATE, "later", "ada", Instant.EPOCH, run, null);
+              return review.verdicts().put(review.withId("id"), later, Verdicts.ANY, "ada");
+            });
+    cluster.network.intercept(
+        (_, _, route) -> {
+          if (route.equals(ErasureCalls.ERASE.route())) {
+            meanwhile.run();
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+
+    assertThat(rest.make().notesErased()).isOne();
+
+    assertThat(meanwhile).isDone();
+    Review review = Review.at(cluster, "a");
+    assertThat(review.noteOn("id")).contains("later");
+    assertThat(review.verdicts().history(review.withId("id")).toString()).doesNotContain("earlier");
+  }
+
+  @Test
+  void aRepeatSparesALaterRecordThatWasDeleted() throws Exception {
+    assertThat(begin("key", () -> false).make().complete()).isTrue();
+    cluster.write("b", "id", 2);
+    cluster.node("b").store().write(List.of(Change.delete("id")));
+
+    assertThat(begin("key", () -> false).make().notReached().get("b")).contains("new key");
+
+    assertThat(cluster.node("b").store().deadVersionsOf("id")).isOne();
   }
 
   @Test
