@@ -8,7 +8,9 @@
 
 **Fix.** `status` names such a run, so `--check` fails. Under a schedule, which every spoilt cluster has, the leader asks once for a run in its place.
 
-**What no fix can give.** Run 18's files are gone, so reads fail until that run is complete. Serving run 15 as the latest would be the wrong answer that 0.4.0 gave.
+Where 0.4.0's snapshot has the wrong eviction already, run 15 is still served as the latest. `status` and the leader treat the evicted run alike, since a later tester found that they did not.
+
+**What no fix can give.** Run 18's files are gone, so reads fail until that run is complete. Going back to run 15 would repeat the wrong answer that 0.4.0 gave.
 
 **Tried or considered.** Choosing the rerun to evict by the files on the disk would make a sound voter that lags differ from the rest.
 

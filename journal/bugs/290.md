@@ -6,7 +6,9 @@
 
 **Cause.** Its last request answered only once a majority had every file, and the client takes a minute without an answer for silence. [163](163.md) had mended only the uploads.
 
-**Fix.** The request takes `wait`, after which it answers 202, and the command repeats it.
+**Fix.** Under `Prefer: respond-async` the request answers 202 after 20 s, and the command repeats it. It waits for a majority only.
+
+**Tried and failed.** A first version also gave the last voter its usual 20 s, and so polled for ever while one was cut off. Its query parameter was refused by voters of 0.4.0. The tester of that fix found both.
 
 **Cost.** The state is sent again every 20 s.
 

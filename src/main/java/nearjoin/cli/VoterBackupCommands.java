@@ -18,8 +18,6 @@ import picocli.CommandLine.Parameters;
 
 /** Saves and restores what only the voters hold. */
 final class VoterBackupCommands {
-  private static final int WAIT_SECONDS = 20;
-
   private VoterBackupCommands() {}
 
   /** What a backup holds. */
@@ -94,8 +92,6 @@ final class VoterBackupCommands {
                 "lacking",
                 backup.lacking().stream().map(String::valueOf).collect(Collectors.joining(",")));
       }
-      // One long wait would be taken for silence.
-      restore = restore.with("wait", WAIT_SECONDS);
       while (!client.voters().send("POST", restore, saved.encode()).path("restored").asBoolean()) {
         terminal.progress("The other voters are copying the files.");
       }

@@ -122,6 +122,7 @@ public final class Connection {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(nodes.get(node).resolve(target.toString()))
               .header("Idempotency-Key", key)
+              .header("Prefer", "respond-async")
               .header("Nearjoin-Attempt", Integer.toString(attempt));
       try {
         T answer = read.apply(http.open(watch.watch(request, method, body), watch));

@@ -29,7 +29,9 @@ class SpoiltClusterTest extends StoredCluster {
       get(voter, "/v1/runs/latest");
     }
     for (String voter : VOTERS) {
-      assertThat(latestRun(voter)).isEqualTo(16);
+      // Such a leader may also have asked for a run in its place.
+      assertThat(latestRun(voter)).isBetween(16, 17);
+      assertThat(get(voter, "/v1/pairs?run=16").lines()).hasSize(1 + pairsWith(12));
     }
     everyVoterShowsTheVerdicts();
     theNextRunHas(pairsWith(12));

@@ -121,7 +121,7 @@ public final class VoterRestore {
     FutureTask<Nothing> copies =
         new FutureTask<>(
             () -> {
-              replication.spread(SECURE, context.log().applied());
+              replication.spread(SECURE, context.log().applied(), Duration.ZERO);
               return NOTHING;
             });
     Thread.startVirtualThread(copies);

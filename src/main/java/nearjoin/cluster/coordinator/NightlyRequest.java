@@ -36,13 +36,17 @@ final class NightlyRequest {
     return Optional.of(new Entry.RequestNight(startMillis, request(key, now, settings)));
   }
 
-  /** Auditors have nothing to read until another run is complete, so it is asked for, once. */
+  /**
+   * Auditors have nothing to read until another run is complete, so it is asked for, once. Like a
+   * night, it gives way to a run under other settings.
+   */
   static Optional<Entry> replacing(long lostRun, Instant now, LogState state) {
     String key = "in place of run " + lostRun;
     return state.settings().nightly() != null
             && state.runs().unfinished().isEmpty()
             && state.runs().requestedAs(key).isEmpty()
-        ? Optional.of(request(key, now, state.settings()))
+        ? Optional.of(
+            new Entry.RequestNight(state.coveredUntilMillis(), request(key, now, state.settings())))
         : Optional.empty();
   }
 

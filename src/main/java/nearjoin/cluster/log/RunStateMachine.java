@@ -147,6 +147,14 @@ public final class RunStateMachine {
     return results.latest().map(this::report);
   }
 
+  /** A complete run after the last kept one. Only release 0.4.0 has evicted such runs. */
+  public Optional<RunReport> evictedLatest() {
+    return results.latest().stream()
+        .flatMap(kept -> after(kept).reversed().stream())
+        .filter(run -> run.state() == State.COMPLETE)
+        .findFirst();
+  }
+
   boolean isRerun(RunReport run, @Nullable Schedule nightly, Instant covered) {
     // A run that is complete before a waiting night takes that night's place.
     boolean forSchedule = !scheduled.headSet(run.run() + 1).isEmpty();

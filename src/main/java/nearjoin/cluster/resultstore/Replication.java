@@ -1,5 +1,6 @@
 package nearjoin.cluster.resultstore;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
@@ -24,6 +25,12 @@ public record Replication(StoreContext context, Waits waits) {
    * inside the run's byte count, and spares them a repair.
    */
   public <Q> void spread(Call<Q, Nothing> hold, Q holding) throws InterruptedException {
+    spread(hold, holding, context.timing().briefPatience());
+  }
+
+  /** The same, with the time that the other voters get once a majority has the file. */
+  public <Q> void spread(Call<Q, Nothing> hold, Q holding, Duration grace)
+      throws InterruptedException {
     List<String> voters = context.voters();
     CountDownLatch firstTries = new CountDownLatch(voters.size());
     Set<String> tried = ConcurrentHashMap.newKeySet();
@@ -38,8 +45,7 @@ public record Replication(StoreContext context, Waits waits) {
                           voter, () -> ask(voter, hold, holding, tried, firstTries)));
         }
         awaitMajority(copies, voters.size());
-        var _ =
-            firstTries.await(context.timing().briefPatience().toMillis(), TimeUnit.MILLISECONDS);
+        var _ = firstTries.await(grace.toMillis(), TimeUnit.MILLISECONDS);
       } finally {
         threads.shutdownNow();
       }

@@ -116,8 +116,17 @@ public final class ResultStore {
   public Optional<Long> lostLatestRun() {
     return context
         .log()
-        .read(state -> state.runs().latestComplete())
-        .filter(run -> lost.contains(run.facts().digest()))
+        .read(
+            state ->
+                state
+                    .runs()
+                    .evictedLatest()
+                    .or(
+                        () ->
+                            state
+                                .runs()
+                                .latestComplete()
+                                .filter(it -> lost.contains(it.facts().digest()))))
         .map(RunReport::run);
   }
 

@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,13 +18,15 @@ record VoterBackupEndpoints(Control control) {
   private static final int MAX_FILE_BYTES =
       (int) Math.min(2_000_000_000, Runtime.getRuntime().maxMemory() / 3);
 
+  private static final Duration WAIT = Duration.ofSeconds(20);
+
   void addTo(Router router) {
     router.get("/v1/voters/backup", Access.ADMIN, this::backup).withFile();
     router.put("/v1/voters/backup", Access.ADMIN, this::take).withFile().takes("name");
     router
         .post("/v1/voters/restore", Access.ADMIN, this::restore)
         .withFile()
-        .takes("check", "adopt", "lacking", "wait");
+        .takes("check", "adopt", "lacking");
   }
 
   private Response backup(Request request) throws InterruptedException {
@@ -40,7 +43,11 @@ record VoterBackupEndpoints(Control control) {
     SavedState saved = SavedState.decode(BackupEntry.STATE.check(request.body(MAX_FILE_BYTES)));
     boolean onlyCheck = request.query("check").isPresent();
     boolean adopt = request.query("adopt").filter("true"::equals).isPresent();
-    Duration wait = Duration.ofSeconds(request.number("wait").orElse(Long.MAX_VALUE));
+    // A client would take one long wait for silence, but only one that says so expects a 202.
+    Duration wait =
+        request.header("Prefer").filter(it -> it.contains("respond-async")).isPresent()
+            ? WAIT
+            : ChronoUnit.FOREVER.getDuration();
     if (onlyCheck) {
       control.restoreVoters().check(saved, adopt);
     } else {

@@ -56,7 +56,7 @@ public final class Node implements AutoCloseable {
   private final Strays strays;
   private final MachineProbe vitals;
   private final Peering peering;
-  private final AuditTrail trail;
+  private final TrailKeeper trail;
   private volatile Supplier<Optional<String>> accessProblem = Optional::empty;
 
   /** The transport stays the caller's to close. */
@@ -126,7 +126,7 @@ public final class Node implements AutoCloseable {
     peering =
         new Peering(
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
-    trail = own(new TrailKeeper(context)).trail();
+    trail = own(new TrailKeeper(context));
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 
@@ -194,7 +194,7 @@ public final class Node implements AutoCloseable {
   }
 
   public AuditTrail trail() {
-    return trail;
+    return trail.trail();
   }
 
   public Peering peering() {
@@ -315,6 +315,7 @@ public final class Node implements AutoCloseable {
             .or(this::problem)
             .or(duplicates::problem)
             .or(store::diskProblem)
+            .or(trail::problem)
             .or(sources()::problem)
             .or(accessProblem)
             .orElse(null),

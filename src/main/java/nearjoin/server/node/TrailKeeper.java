@@ -1,5 +1,6 @@
 package nearjoin.server.node;
 
+import java.util.Optional;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.server.trail.AuditTrail;
 
@@ -21,6 +22,10 @@ final class TrailKeeper implements AutoCloseable {
 
   AuditTrail trail() {
     return trail;
+  }
+
+  Optional<String> problem() {
+    return Optional.ofNullable(task.lastError());
   }
 
   @Override

@@ -36,8 +36,10 @@ public final class AuditTrail {
   private final TrailCopy second;
   private final Runnable onGap;
 
-  /** The days that the copies may hold differently. Null until the disks have been listed. */
-  private @Nullable SortedSet<String> unequal;
+  /** The days that the copies may hold differently. At the start, that is all. */
+  private final SortedSet<String> unequal = new TreeSet<>();
+
+  private boolean listed;
 
   /** Takes entries one by one. */
   public interface Reader {
@@ -64,7 +66,7 @@ public final class AuditTrail {
         failures.add(e);
       }
     }
-    if (!failures.isEmpty() && unequal != null && unequal.add(dayOf(entry.at()))) {
+    if (!failures.isEmpty() && unequal.add(dayOf(entry.at()))) {
       LOG.log(Level.WARNING, "A copy of the audit trail cannot be written: " + failures);
       onGap.run();
     }
@@ -110,31 +112,45 @@ public final class AuditTrail {
 
   /** Gives each copy what only the other has. If it throws {@code DISK_FAILED}, call it again. */
   public void catchUp() {
-    try {
-      while (equaliseADay()) {
-        // Entries are added between the days.
+    Exception failure = null;
+    for (String day : unequalDays()) {
+      try {
+        equalise(day);
+      } catch (IOException | NearjoinException e) {
+        // One day that cannot be read must not keep the others on one disk.
+        failure = e;
       }
-    } catch (IOException e) {
-      throw new NearjoinException(
-          ErrorCode.DISK_FAILED, "The two copies of the audit trail cannot be made equal: " + e, e);
+    }
+    if (failure != null) {
+      throw cannotCatchUp(failure);
     }
   }
 
-  /** Returns false if none was left. */
-  private synchronized boolean equaliseADay() throws IOException {
-    if (unequal == null) {
-      unequal = days();
+  private synchronized List<String> unequalDays() {
+    try {
+      if (!listed) {
+        unequal.addAll(days());
+        listed = true;
+      }
+      return List.copyOf(unequal);
+    } catch (IOException e) {
+      throw cannotCatchUp(e);
     }
-    if (unequal.isEmpty()) {
-      return false;
-    }
-    String day = unequal.first();
+  }
+
+  private synchronized void equalise(String day) throws IOException {
     if (!first.equalsOn(day, second)) {
       copyMissing(day, first, second);
       copyMissing(day, second, first);
     }
     unequal.remove(day);
-    return true;
+  }
+
+  private static NearjoinException cannotCatchUp(Exception cause) {
+    return new NearjoinException(
+        ErrorCode.DISK_FAILED,
+        "The two copies of the audit trail cannot be made equal: " + cause,
+        cause);
   }
 
   private static void copyMissing(String day, TrailCopy from, TrailCopy to) throws IOException {

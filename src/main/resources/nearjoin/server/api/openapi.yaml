@@ -722,7 +722,7 @@ paths:
         - {name: check, in: query, description: Only say whether it would be refused., schema: {type: boolean}}
         - {name: adopt, in: query, description: Take the backup although it is another cluster's., schema: {type: boolean}}
         - {name: lacking, in: query, description: "The runs, with commas between them, whose results the archive lacks. Any other result must be whole on the voters.", schema: {type: string}}
-        - {name: wait, in: query, description: "Seconds to wait for the other voters' copies. Default: until they have them.", schema: {type: integer}}
+        - {name: Prefer, in: header, description: "With this, the answer is 202 if the other voters' copies take over 20 seconds.", schema: {const: respond-async}}
       requestBody:
         content:
           application/octet-stream: {}

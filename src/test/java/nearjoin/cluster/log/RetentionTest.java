@@ -2,6 +2,7 @@ package nearjoin.cluster.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,20 @@ class RetentionTest {
     // The oldest open run is the one that completes.
     assertThat(runAtHour(58).base()).isEqualTo(2);
     assertThat(kept()).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aLatestRunThatASnapshotOfRelease040DoesNotKeepIsNoticed() {
+    found(AT_TWO);
+    runAtHour(2);
+    runAtHour(3);
+    assertThat(state.runs().evictedLatest()).isEmpty();
+
+    ObjectNode snapshot = ControlCodec.decode(ControlCodec.encode(state), ObjectNode.class);
+    snapshot.withObject("/runs").putArray("kept").add(1);
+    state = ControlCodec.decodeSnapshot(ControlCodec.encode(snapshot));
+
+    assertThat(state.runs().evictedLatest()).map(RunReport::run).contains(2L);
   }
 
   @Test

@@ -159,7 +159,9 @@ class DamagedWorkFilesTest extends OneJoin {
   private static void flipBits(Path work, String name, int flips) {
     Random random = new Random(flips);
     try {
-      for (Path file : Folders.named(work, name)) {
+      List<Path> files = Folders.named(work, name);
+      assertThat(files).isNotEmpty();
+      for (Path file : files) {
         try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
           for (int flip = 0; flip < flips; flip++) {
             long offset = random.nextLong(open.length());

@@ -75,6 +75,19 @@ class AuditTrailTest {
   }
 
   @Test
+  void aDayThatCannotBeCopiedHoldsUpNoOther() throws IOException {
+    trail.add(refusal("today"));
+    Files.move(mirror, away(mirror));
+    Files.writeString(data.resolve("2020-01-01.jsonl"), "old");
+    Files.createDirectories(mirror.resolve("2020-01-01.jsonl"));
+
+    assertThatThrownBy(this::open).hasMessageContaining("cannot be made equal");
+
+    breakDown(data);
+    assertThat(calls()).containsExactly("today");
+  }
+
+  @Test
   void copiesOfOneSizeAreStillCompared() throws IOException {
     trail.add(refusal("both"));
     for (Path failing : List.of(data, mirror)) {
