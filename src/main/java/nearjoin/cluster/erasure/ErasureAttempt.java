@@ -254,7 +254,8 @@ final class ErasureAttempt {
 
   /**
    * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only
-   * those that it knows of must answer, or a large cluster would never be complete.
+   * one that is away, and not known to have had a role, is passed over. Otherwise a large cluster
+   * would never be complete.
    */
   private void noteFormerVoters(List<String> voters) throws InterruptedException {
     Set<String> others = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
@@ -274,7 +275,10 @@ final class ErasureAttempt {
         .failures()
         .forEach(
             (node, e) -> {
-              if (known.contains(node)) {
+              boolean away = e.code() == ErrorCode.UNREACHABLE;
+              if (!away && !context.log().read(state -> ErasureCalls.isUpgraded(node, state))) {
+                note(node, "Release 0.4.0 cannot say whether it has a former voter's files. Upgrade it.");
+              } else if (!away || known.contains(node)) {
                 note(node, String.valueOf(e.getMessage()));
               }
             });

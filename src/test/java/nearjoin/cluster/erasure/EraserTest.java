@@ -1,5 +1,7 @@
 package nearjoin.cluster.erasure;
 
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.error.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -192,6 +194,21 @@ class EraserTest {
 
     log.submit(new Entry.NoteRelease("c", Release.THIS));
     eraseAll("a", "d", "pair");
+  }
+
+  @Test
+  void aMemberThatIsThereButCannotSayWhatItKeepsIsNamed() throws Exception {
+    start(Protocol.SIGNATURES);
+    cluster.network.intercept(
+        (_, _, route) -> {
+          if (route.equals(ErasureCalls.FORMER_FILES.route())) {
+            // As release 0.4.0 answers a route that it lacks.
+            throw new NearjoinException(ErrorCode.NOT_READY, "It lacks the role.");
+          }
+          return MemoryNetwork.Verdict.DELIVER;
+        });
+
+    assertThat(erase("a", "b", "member").notReached()).containsOnlyKeys("d");
   }
 
   @Test
