@@ -253,9 +253,9 @@ final class ErasureAttempt {
   }
 
   /**
-   * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only
-   * one that is away, and not known to have had a role, is passed over. Otherwise a large cluster
-   * would never be complete.
+   * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only one
+   * that is away, and not known to have had a role, is passed over. Otherwise a large cluster would
+   * never be complete.
    */
   private void noteFormerVoters(List<String> voters) throws InterruptedException {
     Set<String> others = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
@@ -277,7 +277,9 @@ final class ErasureAttempt {
             (node, e) -> {
               boolean away = e.code() == ErrorCode.UNREACHABLE;
               if (!away && !context.log().read(state -> ErasureCalls.isUpgraded(node, state))) {
-                note(node, "Release 0.4.0 cannot say whether it has a former voter's files. Upgrade it.");
+                note(
+                    node,
+                    "Release 0.4.0 cannot say whether it has a former voter's files. Upgrade it.");
               } else if (!away || known.contains(node)) {
                 note(node, String.valueOf(e.getMessage()));
               }

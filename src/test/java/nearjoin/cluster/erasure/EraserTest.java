@@ -1,7 +1,5 @@
 package nearjoin.cluster.erasure;
 
-import nearjoin.common.error.NearjoinException;
-import nearjoin.common.error.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +30,8 @@ import nearjoin.cluster.resultstore.PagedStore;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.Subject.Name;
 import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
@@ -215,18 +216,26 @@ class EraserTest {
   void aRepeatDropsTheEntriesThatTheLastReleaseLeft() throws Exception {
     start(Protocol.SIGNATURES);
     Review.at(cluster, "a").judge("pair", "Mrs Saltwicket");
+    assertThat(filesWith("saltwicket")).isNotEmpty();
+    Set<String> dropping = ConcurrentHashMap.newKeySet();
     cluster.network.intercept(
-        (_, _, route) ->
-            route.equals(ErasureCalls.SWEEP.route())
-                ? MemoryNetwork.Verdict.LOSE_REQUEST
-                : MemoryNetwork.Verdict.DELIVER);
+        (_, callee, route) -> {
+          if (route.equals(ErasureCalls.DROP_ENTRIES.route())) {
+            dropping.add(callee);
+          }
+          return route.equals(ErasureCalls.SWEEP.route())
+              ? MemoryNetwork.Verdict.LOSE_REQUEST
+              : MemoryNetwork.Verdict.DELIVER;
+        });
     assertThat(erase("a", "d", "pair").notesErased()).isOne();
     cluster.node("a").runLog().orElseThrow().submit(new Entry.EndErasure("d", "pair"));
-    assertThat(filesWith("saltwicket")).anyMatch(it -> it.contains("/run-log/"));
 
     TestCluster.await(
         "the note is gone",
         () -> erase("a", "d", "pair").complete() && filesWith("saltwicket").isEmpty());
+
+    // A routine snapshot may have dropped the note first.
+    assertThat(dropping).containsExactlyInAnyOrder("a", "b", "c");
   }
 
   @Test
