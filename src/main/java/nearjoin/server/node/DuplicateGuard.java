@@ -92,12 +92,7 @@ final class DuplicateGuard implements AutoCloseable {
     OBSERVE.serve(forMembers, this::observe);
     task =
         new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
-    roster.onChange(
-        () -> {
-          if (hasMoved()) {
-            task.wake();
-          }
-        });
+    roster.onChange(this::noteRoster);
     task.start();
   }
 
@@ -255,7 +250,6 @@ final class DuplicateGuard implements AutoCloseable {
     }
     // An only office has nobody to disagree with.
     noteAnswered(address());
-    home.confirm();
   }
 
   private void ask(String observer) throws InterruptedException {
@@ -271,9 +265,6 @@ final class DuplicateGuard implements AutoCloseable {
       noteUnreached();
       throw new NearjoinException(ErrorCode.UNREACHABLE, observer + " says: " + e.getMessage(), e);
     }
-    if (!duplicate) {
-      home.confirm();
-    }
     noteAnswered(address);
   }
 
@@ -284,10 +275,22 @@ final class DuplicateGuard implements AutoCloseable {
   }
 
   private synchronized void noteAnswered(Optional<String> address) {
+    if (duplicate) {
+      home.leave();
+    } else if (address.equals(address())) {
+      home.confirm();
+    }
     known = true;
     unreached = false;
     checkedAddress = address;
     endWaits();
+  }
+
+  private synchronized void noteRoster() {
+    if (hasMoved()) {
+      home.leave();
+      task.wake();
+    }
   }
 
   private synchronized void endWaits() {

@@ -66,14 +66,24 @@ final class HomeMachine {
   /** If that cannot be saved, the next start only has to ask again. */
   synchronized void confirm() {
     isHere = true;
-    Home now = new Home(cards.get().inUse(), folder);
+    save(new Home(cards.get().inUse(), folder));
+  }
+
+  /** The office is elsewhere now, or may be. No folder has the name that is noted. */
+  synchronized void leave() {
+    isHere = false;
+    save(new Home(List.of(), "elsewhere"));
+  }
+
+  private void save(Home now) {
     for (SealedFile file : files) {
       // A card that is idle just now is still the machine's.
       if (read(file)
-          .filter(home -> home.folder().equals(folder) && home.cards().containsAll(now.cards()))
+          .filter(
+              home -> home.folder().equals(now.folder()) && home.cards().containsAll(now.cards()))
           .isEmpty()) {
         try {
-          file.write((String.join(",", now.cards()) + " " + folder).getBytes(UTF_8));
+          file.write((String.join(",", now.cards()) + " " + now.folder()).getBytes(UTF_8));
         } catch (NearjoinException e) {
           LOG.log(Level.WARNING, e.getMessage());
         }

@@ -31,6 +31,7 @@ final class PositionReporter implements AutoCloseable {
   private final Semaphore writes = new Semaphore(0);
   private final Duration longestWait;
   private boolean cutOff;
+  private volatile long answeredNanos = System.nanoTime();
 
   /** A voter of release 0.4.0 gathers reports for longer than a write can wait. */
   private volatile boolean voterGathers;
@@ -66,10 +67,10 @@ final class PositionReporter implements AutoCloseable {
   }
 
   private synchronized void awaitLogged(long written) throws InterruptedException {
-    long end = System.nanoTime() + longestWait.toNanos();
+    long start = System.nanoTime();
     while (!cutOff && !voterGathers && isUnreported(written)) {
-      TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
-      if (end - System.nanoTime() <= 0 && !cutOff && isUnreported(written)) {
+      TimeUnit.NANOSECONDS.timedWait(this, nanosLeft(start));
+      if (nanosLeft(start) <= 0 && !cutOff && isUnreported(written)) {
         LOG.log(
             System.Logger.Level.WARNING,
             "No voter confirms the writes of {0}. Until one does, their loss would go unseen.",
@@ -78,6 +79,14 @@ final class PositionReporter implements AutoCloseable {
         notifyAll();
       }
     }
+  }
+
+  /**
+   * A voter that answers is within reach, even if it takes several calls. So the wait begins anew.
+   */
+  private long nanosLeft(long start) {
+    long extension = Math.clamp(answeredNanos - start, 0, 2 * longestWait.toNanos());
+    return start + extension + longestWait.toNanos() - System.nanoTime();
   }
 
   /** It does not return between reports, since the task would then rest while writes wait. */
@@ -115,6 +124,7 @@ final class PositionReporter implements AutoCloseable {
       }
       if (gate.obstacle().isEmpty()) {
         gate.checkIn();
+        answeredNanos = System.nanoTime();
       }
       return !isUnreported(store.position().sequence()) || report();
     } catch (NearjoinException _) {
@@ -136,6 +146,7 @@ final class PositionReporter implements AutoCloseable {
                         .transport()
                         .call(voter, PositionReport.ROUTE, report.encode(), patience),
                 longestWait.dividedBy(3)));
+    answeredNanos = System.nanoTime();
     boolean logged = in.flag();
     voterGathers = in.remaining() == 0;
     if (logged) {

@@ -44,6 +44,7 @@ final class WriteGate implements AutoCloseable {
   private volatile Instant lastContact;
   private volatile boolean dismissed;
   private volatile boolean stray;
+  private volatile boolean checkedAsVoter;
   private volatile long checkedRosterVersion;
 
   WriteGate(
@@ -72,6 +73,7 @@ final class WriteGate implements AutoCloseable {
     losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
+    roster.onChange(this::checkInIfDue);
     checkingIn.start();
   }
 
@@ -139,7 +141,9 @@ final class WriteGate implements AutoCloseable {
     boolean hasNews =
         known.version() > checkedRosterVersion
             && (roster.excludesThisOffice() || known.clusterVersion() < Release.THIS.version());
-    if (hasNews || Duration.between(lastContact, now).abs().compareTo(gap) > 0) {
+    // Its own log may have gone back together with its records.
+    boolean hasLeftVoters = checkedAsVoter && !known.hasVoter(context.office());
+    if (hasNews || hasLeftVoters || Duration.between(lastContact, now).abs().compareTo(gap) > 0) {
       checkingIn.wake();
     }
   }
@@ -177,6 +181,7 @@ final class WriteGate implements AutoCloseable {
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
   void checkIn() throws InterruptedException {
     Long written = dismissed ? null : store.position().sequence();
+    boolean asVoter = roster.get().hasVoter(context.office());
     NodeCalls.Hello hello = roster.hello(written);
     CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
     Position now = store.position();
@@ -186,6 +191,7 @@ final class WriteGate implements AutoCloseable {
     }
     roster.adoptConfirmed(answer.news(), hello.rosterVersion());
     checkedRosterVersion = roster.get().version();
+    checkedAsVoter = asVoter;
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
     }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import org.junit.jupiter.api.AfterEach;
@@ -77,12 +76,15 @@ class FormerVotersTest {
     }
     cluster.start("a");
     if (cutOff) {
-      await("a leads", () -> cluster.node("a").runLog().filter(RunLog::leads).isPresent());
+      operator.awaitReady(List.of("a"));
+      operator.members("a");
       cluster.network.heal();
     }
 
     await("a knows", () -> votersKnownTo("a").equals(List.of("b")));
-    assertThat(cluster.completeRun("b").run()).isEqualTo(1);
+    await(
+        "a misses its write",
+        () -> cluster.node("a").problem().orElse("").contains("before write 1"));
   }
 
   @Test
@@ -104,7 +106,8 @@ class FormerVotersTest {
     found(offices, 1);
     cluster.stop("a");
     Path old = cluster.copy("a");
-    cluster.up();
+    cluster.up().write("a", "1", 1);
+    cluster.completeRun("a");
     handOn("a", "b");
     await("all know", () -> persistently(() -> cluster.control("b").revoke("abc")).isEmpty());
     cluster.stop("a");

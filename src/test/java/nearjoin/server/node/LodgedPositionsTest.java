@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Entry;
@@ -161,6 +163,62 @@ class LodgedPositionsTest {
           });
 
       assertWriteIsNeitherLodgedNorAcknowledged(cluster);
+    }
+  }
+
+  @Test
+  void aRestartWhileCutOffDoesNotForgetAMove() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      cluster.write("b", "1", 1);
+      cluster.network.intercept(
+          (_, callee, _) ->
+              callee.equals("b")
+                  ? MemoryNetwork.Verdict.LOSE_REQUEST
+                  : MemoryNetwork.Verdict.DELIVER);
+      cluster.control("a").putMember(new Member("b", "localhost:2", "", false, true));
+      await(
+          "b has saved the roster",
+          () -> {
+            ((KnownRoster) cluster.node("b").peering().roster()).refresh();
+            return new RosterFiles(cluster.parts("b"))
+                .fromDataFolder()
+                .filter(it -> it.member("b").address().equals("localhost:2"))
+                .isPresent();
+          });
+      cluster.close();
+
+      cluster.start("b");
+
+      await("b doubts", () -> cluster.node("b").problem().orElse("").contains("may be a copy"));
+    }
+  }
+
+  /** Each call takes under half of the wait, and the three together longer than it. */
+  @Test
+  void aWriteWaitsOnWhileAVoterAnswers() throws Exception {
+    Timing timing = Timing.of(Duration.ofSeconds(1), Duration.ofSeconds(100));
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withTiming(timing).up()) {
+      cluster
+          .node("a")
+          .runLog()
+          .orElseThrow()
+          .submit(new Entry.PutMember(new Member("c", "localhost:1", "", false, true)));
+      cluster.network.intercept(
+          (caller, _, route) -> {
+            if (caller.equals("b")
+                && (route.equals(PositionReport.ROUTE)
+                    || route.equals(NodeCalls.CHECK_IN.route()))) {
+              new CompletableFuture<>().completeOnTimeout(null, 4, TimeUnit.SECONDS).join();
+            }
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+
+      cluster.write("b", "1", 1);
+      cluster.node("b").awaitReported();
+
+      Optional<Position> logged =
+          cluster.node("a").runLog().orElseThrow().read(state -> state.position("b"));
+      assertThat(logged).isPresent();
     }
   }
 
