@@ -46,6 +46,11 @@ public interface Cluster {
   /** A stopped voter's run log from another cluster. */
   Path foreignRunLog();
 
+  /** Whether it has taken a write. From then on, it must get over a foreign run log by itself. */
+  default boolean isFounded() {
+    return true;
+  }
+
   /** What the node tells an operator. Only a cluster that supports foreign run logs is asked. */
   default Optional<String> problemOf(String office) throws InterruptedException {
     throw new UnsupportedOperationException();

@@ -200,10 +200,17 @@ public final class Nemesis {
   }
 
   private boolean movesLogAway(String voter) throws InterruptedException {
+    boolean founded = cluster.isFounded();
     boolean asked =
         cluster.problemOf(voter).orElse("").contains("If so, stop " + voter + " and move its");
     synchronized (this) {
-      if (!asked || !isNight() || !stricken.add(voter)) {
+      if (asked && founded) {
+        undoings.add(
+            CompletableFuture.failedFuture(
+                new AssertionError(
+                    "A founded cluster asks to have the log of " + voter + " moved.")));
+        return true;
+      } else if (!asked || !isNight() || !stricken.add(voter)) {
         return false;
       }
       note("the operator moves the run log of " + voter + " away");

@@ -56,6 +56,7 @@ final class DirectService implements Service {
   private final List<String> voters;
   private final List<RunReport> reports = new CopyOnWriteArrayList<>();
   private final AtomicInteger turn = new AtomicInteger();
+  private volatile boolean saved;
 
   DirectService(SimulatedCluster cluster, List<String> voters) {
     this.cluster = cluster;
@@ -70,6 +71,7 @@ final class DirectService implements Service {
         node -> {
           node.requireWritable();
           node.store().write(changes);
+          saved = true;
           node.awaitReported();
           return node.store().position().sequence();
         });
@@ -93,6 +95,11 @@ final class DirectService implements Service {
     }
     reports.add(report);
     return Optional.of(facts(report));
+  }
+
+  /** A new office takes no write before it has checked in with the voters. */
+  boolean hasSaved() {
+    return saved;
   }
 
   /** Those of the finished runs. */

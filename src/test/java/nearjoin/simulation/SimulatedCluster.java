@@ -253,6 +253,11 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   }
 
   @Override
+  public boolean isFounded() {
+    return service.hasSaved();
+  }
+
+  @Override
   public Optional<String> problemOf(String office) throws InterruptedException {
     try {
       return ask(office, Node::problem);

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.Member;
@@ -141,22 +143,27 @@ class OutsidersTest {
       assertThat(cluster.control("new").status().nodes()).hasSize(3).allMatch(node -> node.up());
       cluster.completeRun("new");
 
-      List<Route> checks =
-          List.of(
-              DuplicateGuard.OBSERVE.route(),
-              DuplicateGuard.IDENTIFY.route(),
-              NodeCalls.CHECK_IN.route());
+      List<Route> ofAddresses =
+          List.of(DuplicateGuard.OBSERVE.route(), DuplicateGuard.IDENTIFY.route());
       AtomicInteger rosterCalls = new AtomicInteger();
+      Map<String, Integer> checkIns = new ConcurrentHashMap<>();
       cluster.network.intercept(
-          (_, _, route) -> {
-            rosterCalls.addAndGet(
-                route.phase().equals("members") && !checks.contains(route) ? 1 : 0);
+          (caller, _, route) -> {
+            if (route.equals(NodeCalls.CHECK_IN.route())) {
+              checkIns.merge(caller, 1, Integer::sum);
+            } else if (route.phase().equals("members") && !ofAddresses.contains(route)) {
+              rosterCalls.incrementAndGet();
+            }
             return MemoryNetwork.Verdict.DELIVER;
           });
-      for (String office : List.of("a", "b", "new")) {
-        cluster.write(office, "1", 1);
+      for (int night = 1; night <= 3; night++) {
+        for (String office : List.of("a", "b", "new")) {
+          cluster.write(office, "deed" + night, night);
+        }
+        assertThat(cluster.completeRun("new").facts().pairs()).isEqualTo(3L * night);
       }
-      assertThat(cluster.completeRun("new").facts().pairs()).isEqualTo(3);
+      // Those that follow the first night's roster may come late, but no later night adds one.
+      assertThat(checkIns.values()).allMatch(count -> count <= 2);
       assertThat(rosterCalls).hasValue(0);
     }
   }
