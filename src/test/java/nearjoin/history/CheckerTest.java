@@ -112,6 +112,14 @@ class CheckerTest {
   }
 
   @Test
+  void findsThatACorrectedRecordHasLostItsPairWithAnAbsentOffice() {
+    Edit published = history.live("a", 3).get(Pair.idOf(EQUAL.first()));
+    write("a", new Edit(5, published.id(), false, published.tokens()));
+    interim(Map.of("a", 4L, "b", 1L), Set.of("b"));
+    assertThat(kinds()).containsExactly(WRONG_INTERIM);
+  }
+
+  @Test
   void findsAnInterimResultThatLacksMoreThanItSays() {
     write("a", new Edit(5, "3", false, List.of("P", "Q", "R", "S")));
     interim(Map.of("a", 4L, "b", 1L), Set.of(), EQUAL);

@@ -69,6 +69,11 @@ final class InterimChecker {
       reportAny(
           "does not own up to lacking",
           missing.stream().filter(pair -> !lacks(pair.first()) && !lacks(pair.second())));
+      reportAny(
+          "has lost the published pairs of corrected records",
+          missing.stream()
+              .filter(pair -> !carriesOver(pair.first()) || !carriesOver(pair.second()))
+              .filter(pair -> !seen.contains(pair.withoutScore()) && alwaysMatched(pair)));
     }
     reportAny(
         "has lost the published pairs",
@@ -79,6 +84,33 @@ final class InterimChecker {
   private boolean wasTrueForAbsentOffice(Pair pair) {
     return (lacks(pair.first()) && matchedSinceBase(pair, pair.first(), pair.second()))
         || (lacks(pair.second()) && matchedSinceBase(pair, pair.second(), pair.first()));
+  }
+
+  /** Then it is a pair whichever run since the base the result has it as of. */
+  private boolean alwaysMatched(Pair pair) {
+    return lasts(pair.first())
+        && lasts(pair.second())
+        && versionsSinceBase(pair.first()).stream()
+            .allMatch(
+                one ->
+                    versionsSinceBase(pair.second()).stream()
+                        .allMatch(other -> match(pair, one, other)));
+  }
+
+  private boolean match(Pair pair, Edit first, Edit second) {
+    Map<String, Map<String, Edit>> two =
+        Map.of(
+            officeOf(pair.first()), Map.of(first.id(), first),
+            officeOf(pair.second()), Map.of(second.id(), second));
+    return BruteForce.pairs(two, request).stream()
+        .anyMatch(it -> it.withoutScore().equals(pair.withoutScore()));
+  }
+
+  /** Whether the base has the record, and it was neither deleted nor erased since. */
+  private boolean lasts(String name) {
+    return atBase(name).findAny().isPresent()
+        && !history.interims.get(interim).contains(name)
+        && editsSinceBase(name).noneMatch(Edit::deletes);
   }
 
   private boolean matchedSinceBase(Pair pair, String absent, String other) {
@@ -100,12 +132,15 @@ final class InterimChecker {
   }
 
   private List<Edit> versionsSinceBase(String name) {
+    return Stream.concat(atBase(name), editsSinceBase(name).filter(edit -> !edit.deletes()))
+        .toList();
+  }
+
+  private Stream<Edit> editsSinceBase(String name) {
     String office = officeOf(name);
     long from = Math.min(baseCutoffs.getOrDefault(office, 0L), cutoff(office));
-    Stream<Edit> later =
-        history.sent.get(office).subList((int) from, (int) cutoff(office)).stream()
-            .filter(edit -> edit.id().equals(idOf(name)) && !edit.deletes());
-    return Stream.concat(atBase(name), later).toList();
+    return history.sent.get(office).subList((int) from, (int) cutoff(office)).stream()
+        .filter(edit -> edit.id().equals(idOf(name)));
   }
 
   private Stream<Edit> atBase(String name) {
