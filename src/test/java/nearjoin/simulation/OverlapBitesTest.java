@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.history.Edit;
 import nearjoin.history.OverlapClients;
 import nearjoin.history.RunFacts;
 import nearjoin.history.Violation;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.simulation.Mutant.Cut;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -68,24 +69,38 @@ class OverlapBitesTest {
     }
   }
 
-  /** An office goes down between its signatures and its answers, and then all others restart. */
+  /** An office sends its signatures but gets no question about them, and then all restart. */
   static final class RestartWhileCandidatesWait implements Callable<String> {
     @Override
     public String call() throws IOException, InterruptedException {
       try (Rig rig = new Rig(1)) {
         OverlapClients operator = startWithOnePair(rig);
-        AtomicBoolean struck = new AtomicBoolean();
-        rig.cluster.watch(
-            (step, _, peer) -> {
-              if (step.endsWith("(verify) request")
-                  && peer.equals(LATE)
-                  && !struck.getAndSet(true)) {
-                rig.cluster.crash(LATE);
-              }
-            });
+        AtomicInteger lost = new AtomicInteger();
+        rig.cluster
+            .network()
+            .intercept(
+                (_, callee, route) -> {
+                  if (!callee.equals(LATE) || !route.phase().equals("verify")) {
+                    return MemoryNetwork.Verdict.DELIVER;
+                  }
+                  lost.incrementAndGet();
+                  return MemoryNetwork.Verdict.LOSE_REQUEST;
+                });
         operator.askByHand(DEADLINE);
-        operator.awaitResultWithout(Set.of(LATE));
+        // An owner saves its state once a question has failed. An interim result from before the
+        // office's statement, or from a new leader that has yet to get it, would show nothing.
+        rig.clients.insistOnValue(
+            "read an interim result while the candidate waits",
+            () -> {
+              Thread.sleep(10);
+              return rig.history.interims().stream()
+                  .filter(it -> it.cutoffs().keySet().containsAll(Rig.OFFICES))
+                  .filter(it -> it.lackingOwners().isEmpty() && lost.get() >= 3)
+                  .findAny();
+            });
+
         Rig.OFFICES.forEach(rig.cluster::crash);
+        rig.cluster.network().intercept((_, _, _) -> MemoryNetwork.Verdict.DELIVER);
         Rig.OFFICES.forEach(office -> rig.restart(office, () -> {}));
         return verdict(rig, operator);
       }

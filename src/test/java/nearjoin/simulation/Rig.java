@@ -30,7 +30,7 @@ final class Rig implements AutoCloseable {
   private static final Duration HELD_UP_FOR = Duration.ofSeconds(2);
 
   private final Path folder = Files.createTempDirectory("nearjoin-rig");
-  private final History history = new History(OFFICES);
+  final History history = new History(OFFICES);
   private final Script script;
   final SimulatedCluster cluster;
   final Clients clients;
