@@ -12,5 +12,4 @@
 - `MetricsEndpoints.ofRuns` is [a bug](bugs/293.md).
 - An interim result that has a record in two versions lists a finding for each, with its own partner. The complete run has one.
 - By reading, not tried: an interim cluster may have one record of an office only in an outdated version, beside a newer record of that office. Its verdict is then taken to be about the first one's new text too, since a verdict has one cutoff for each office.
-- By reading, not tried: a record that a stricter setting parted, and that edits then bring back into another cluster and out again, is not listed as fixed. The leader sees such a return only if the subject returns, or the settings change.
 - `VerdictChecker` against that of 0.4.0: it is stricter on hidden verdicts and on which rules may hand over. It accepts two things that the old one did not, both because a rule's names now share their words: a newer note from the other name, also as the cause of a pending pair, and a successor's note in an older run. A third excuse, for runs before the judged one, is gone with its cause.

@@ -13,7 +13,7 @@ A verdict, withdrawal or assignment is a **word** about the tokens that its audi
 | A digest of the tokens, and one for each field | Moments later, by the leader | Whether other versions have the judged tokens, under any later settings, when the offices no longer have the text |
 | Whether some versions have those tokens, under which settings | When a result first has them | So that reading asks no office |
 | Which records a change of settings, a retirement or a loss has parted | With a lapse, and at later changes | Which findings are not fixed, though they match nothing |
-| The partners of a cluster's records that had at most 16 | With a lapse | On which pairs a finding rested |
+| The partners of a cluster's records that had at most 16 | Moments later, and with a lapse | On which pairs a finding rested |
 | Each change of rules, in the run log's state | At the next request for a run | Whose words count under which name |
 
 A word holds, differs, or is not known to do either. The third makes its subject **pending**, in every read, and no bulk write touches it.

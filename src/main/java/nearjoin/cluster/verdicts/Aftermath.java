@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is logged of a confirmation's records since it lapsed. A record that matches none of the
@@ -18,7 +19,15 @@ final class Aftermath {
   private final BitSet excused = new BitSet();
   private final NavigableMap<Long, Fact.Parted> parted = new TreeMap<>();
   private final Map<Long, BitSet> corrected = new HashMap<>();
-  private Map<Integer, List<Integer>> partners = Map.of();
+  private @Nullable Map<Integer, List<Integer>> partners;
+  private List<String> heldUnder = List.of();
+
+  /** For a word that has lapsed or returned. Only its records' partners stay known. */
+  Aftermath anew() {
+    Aftermath next = new Aftermath();
+    next.partners = partners;
+    return next;
+  }
 
   void add(long run, Fact.OfAftermath fact) {
     switch (fact) {
@@ -26,6 +35,7 @@ final class Aftermath {
       case Fact.Parted found -> parted.put(run, found);
       case Fact.Corrected(BitSet places) -> corrected.put(run, places);
       case Fact.FewPartners found -> partners = found.byPlace();
+      case Fact.HeldUnder(List<String> rules) -> heldUnder = rules;
     }
   }
 
@@ -34,7 +44,20 @@ final class Aftermath {
   }
 
   Optional<List<Integer>> partnersOf(int place) {
-    return Optional.ofNullable(partners.get(place));
+    return Optional.ofNullable(partners).map(it -> it.get(place));
+  }
+
+  boolean knowsPartners() {
+    return partners != null;
+  }
+
+  /** Empty unless the word had passed to several rules. */
+  List<String> heldUnder() {
+    return heldUnder;
+  }
+
+  boolean hasEverParted() {
+    return parted.values().stream().anyMatch(it -> !it.places().isEmpty());
   }
 
   boolean tellsOf(long run) {

@@ -31,6 +31,11 @@ final class Course {
     return word.lapse().isEmpty() && (kept.isEmpty() || kept.getLast().number() < word.run());
   }
 
+  /** Parted records of a cluster may match again in another, where nothing leads to this word. */
+  static boolean mayMatchAgainUnseen(Word word) {
+    return word.event().size() > 2 && word.aftermath().hasEverParted();
+  }
+
   /**
    * The next event that is due.
    *
@@ -104,9 +109,11 @@ final class Course {
     if (heldBefore && dossier.size() > 2) {
       hadAFinding = matches.matchedIn(kept.get(at - 1));
       facts.set(0, new Fact.Excused(without(matches.all(), hadAFinding)));
-      facts.add(
-          matches.fewPartnersIn(
-              in(at - 1).stream().filter(it -> word.fit(it) == Fit.HOLDS).toList()));
+      List<Sighting> held = in(at - 1).stream().filter(it -> word.fit(it) == Fit.HOLDS).toList();
+      facts.add(matches.fewPartnersIn(held));
+      if (held.size() > 1) {
+        facts.add(new Fact.HeldUnder(held.stream().map(Sighting::rule).toList()));
+      }
     }
     long before = at > 0 ? kept.get(at - 1).number() : Math.min(triedRun, kept.getFirst().number());
     Collection<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
@@ -128,6 +135,7 @@ final class Course {
         .boxed()
         .flatMap(at -> in(at).stream())
         .filter(it -> word.fit(it) != Fit.DIFFERS)
+        .filter(it -> dossier.on(it).on(it).finding() == null)
         .flatMap(
             it ->
                 dossier.on(it).lastThatMayHold(it).stream()

@@ -39,6 +39,7 @@ final class DigestRecorder {
     for (Word word : dossier.standing()) {
       if (!word.isErased() && !tokens.locate(word)) {
         word.basis().ifPresent(it -> tokens.record(word, it));
+        tokens.recordPartners(word);
       }
     }
     return tokens.learnt();

@@ -38,7 +38,14 @@ public record Dossier(VerdictView view, List<VerdictHistory> histories) {
                 .flatMap(
                     history ->
                         underItsRule(history).lastFinding(run).stream()
-                            .filter(it -> it.event().key().equals(history.key()))),
+                            .filter(it -> it.event().key().equals(history.key())))
+                // A rule that has the word may rank another above it.
+                .filter(
+                    word ->
+                        histories.size() == 1
+                            || view.succession()
+                                .scopesOf(run)
+                                .noneMatch(it -> it.includes(word.event()))),
             underRulesOf(run).flatMap(words -> words.lastFinding(run).stream())));
   }
 

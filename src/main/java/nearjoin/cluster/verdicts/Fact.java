@@ -39,6 +39,8 @@ sealed interface Fact {
       case Parted.KIND -> new Parted(BitSet.valueOf(in.bytes()), BitSet.valueOf(in.bytes()));
       case Corrected.KIND -> new Corrected(BitSet.valueOf(in.bytes()));
       case FewPartners.KIND -> FewPartners.read(in);
+      case About.KIND -> new About(in.number());
+      case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
     };
   }
@@ -73,15 +75,17 @@ sealed interface Fact {
     /**
      * Whether another result names the same records by writes that came before these cutoffs, and
      * no earlier than the judged ones. A name lasts only while its tokens do, so those are the
-     * judged tokens, under any settings.
+     * judged tokens: under any settings if that result is no older, and else under those that these
+     * vouch for.
      */
-    boolean spans(List<Share> others) {
-      return allOf(
-          others,
-          (own, other) ->
-              haveOneIncarnation(own, other)
-                  && own.newest() <= other.newest()
-                  && other.newest() <= own.cutoff().sequence());
+    boolean spans(Basis result) {
+      return (reading.vouchesFor(result.reading) || isNoLaterThan(result.shares))
+          && allOf(
+              result.shares,
+              (own, other) ->
+                  haveOneIncarnation(own, other)
+                      && own.newest() <= other.newest()
+                      && other.newest() <= own.cutoff().sequence());
     }
 
     /**
@@ -96,6 +100,15 @@ sealed interface Fact {
                   haveOneIncarnation(own, other)
                       && own.newest() <= other.cutoff().sequence()
                       && other.cutoff().sequence() <= own.cutoff().sequence());
+    }
+
+    /** Whether a field that counts in an older result, and did not here, may differ by one name. */
+    boolean mayHaveChangedUnseenSince(Sighting older) {
+      return !reading.vouchesFor(older.reading()) && !isNoLaterThan(older.basis().shares());
+    }
+
+    private boolean isNoLaterThan(List<Share> others) {
+      return allOf(others, (own, other) -> own.cutoff().sequence() <= other.cutoff().sequence());
     }
 
     boolean isAcrossALossFrom(List<Share> others) {
@@ -233,6 +246,26 @@ sealed interface Fact {
         byPlace.put(in.smallNumber(), in.list(in::smallNumber));
       }
       return new FewPartners(byPlace);
+    }
+  }
+
+  /** The rules under which a cluster's verdict last held, if it had passed to several. */
+  record HeldUnder(List<String> rules) implements OfAftermath {
+    private static final int KIND = 11;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).list(rules, out::text);
+    }
+  }
+
+  /** The run of the word that is meant. Words under other settings may have the same versions. */
+  record About(long run) implements Fact {
+    private static final int KIND = 12;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).number(run);
     }
   }
 

@@ -71,6 +71,16 @@ final class JudgedTokens {
     }
   }
 
+  /** Learns a confirmed cluster's pairs now, since an erasure may leave no result that has them. */
+  void recordPartners(Word word) {
+    if (word.confirms() && dossier.size() > 2 && !word.aftermath().knowsPartners()) {
+      holding(word)
+          .reduce((_, later) -> later)
+          .map(it -> new Matches(dossier, word).fewPartnersIn(List.of(it)))
+          .ifPresent(it -> learnt.add(word.noting(word.run(), it)));
+    }
+  }
+
   /** The digest of the judged tokens under a reading, as {@link SubjectDigests#of} gives it. */
   private OptionalLong digest(Word word, Reading reading) {
     Long stored = word.digests().get(reading);

@@ -11,7 +11,6 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.FormerFinding.Outcome;
-import org.jspecify.annotations.Nullable;
 
 /** Finds what has become of one lapsed confirmation's records in one run. For one thread. */
 final class LapsedConfirmation {
@@ -23,7 +22,7 @@ final class LapsedConfirmation {
   private final IntToLongFunction partedSince;
   private final String rule;
   private final Map<Long, List<Overruling>> overrulings = new HashMap<>();
-  private @Nullable Map<Integer, Matches.Match> notOverruled;
+  private final Map<String, Map<Integer, Matches.Match>> notOverruled = new HashMap<>();
 
   /** A later cluster that was marked distinct, and the confirmed records that it left out. */
   private record Overruling(Set<Subject.Name> members, List<Subject.Name> others) {}
@@ -47,7 +46,7 @@ final class LapsedConfirmation {
                 dossier.sightings(word, run).stream()
                     .allMatch(it -> word.fit(it) == Word.Fit.DIFFERS))
         .map(word -> new LapsedConfirmation(dossier, word, run, distinct))
-        .flatMap(it -> it.findings(it.matches.in(run)))
+        .flatMap(it -> it.findings(it.matchesByRule()))
         .toList();
   }
 
@@ -55,7 +54,7 @@ final class LapsedConfirmation {
   static List<FormerFinding> allUnmatchedIn(
       Dossier dossier, RunSubjects run, DistinctClusters distinct) {
     return wordsOf(dossier, run)
-        .flatMap(word -> new LapsedConfirmation(dossier, word, run, distinct).findings(Map.of()))
+        .flatMap(word -> new LapsedConfirmation(dossier, word, run, distinct).findings(List.of()))
         .toList();
   }
 
@@ -64,21 +63,41 @@ final class LapsedConfirmation {
         .filter(it -> it.confirms() && it.hasLapsedBy(run.number()));
   }
 
-  private Stream<FormerFinding> findings(Map<Integer, Matches.Match> now) {
+  /** Under each rule for which the word counts, and no other has come since. */
+  private List<Map<Integer, Matches.Match>> matchesByRule() {
+    return dossier.heirs(word, run).stream()
+        .filter(
+            it ->
+                dossier
+                    .under(it, run.number())
+                    .lastFinding(run.number())
+                    .filter(last -> last.serial() == word.serial())
+                    .isPresent())
+        .map(it -> matches.in(run, it))
+        .toList();
+  }
+
+  private Stream<FormerFinding> findings(List<Map<Integer, Matches.Match>> now) {
     return IntStream.range(0, matches.names().size())
-        .mapToObj(
+        .boxed()
+        .flatMap(
             at ->
-                Optional.ofNullable(now.get(at))
-                    .map(it -> matched(at, it))
-                    .orElseGet(() -> unmatched(at)));
+                now.stream().noneMatch(it -> it.containsKey(at))
+                    ? Stream.of(unmatched(at))
+                    : now.stream()
+                        .flatMap(it -> Stream.ofNullable(it.get(at)))
+                        .map(it -> matched(at, it)));
   }
 
   private FormerFinding matched(int place, Matches.Match match) {
     Subject.Name own = matches.names().get(place);
     Optional<Matches.Match> open = Optional.of(match);
-    if (matches.isExcepted(own, match.other())) {
-      notOverruled = notOverruled == null ? matches.notOverruledIn(run) : notOverruled;
-      open = Optional.ofNullable(notOverruled.get(place));
+    if (matches.exception(own, match.other(), match.rule(), run.number()).isPresent()) {
+      open =
+          Optional.ofNullable(
+              notOverruled
+                  .computeIfAbsent(match.rule(), it -> matches.notOverruledIn(run, it))
+                  .get(place));
     }
     return open.filter(
             it -> overrulingsOf(own).stream().noneMatch(one -> one.members().contains(it.other())))
@@ -97,7 +116,13 @@ final class LapsedConfirmation {
       return finding(own, own, rule, Outcome.PARTED, parted);
     }
     long since = Math.max(word.heldBefore(), word.aftermath().lastMatched(place, run.number()) + 1);
-    return finding(own, other.get(), rule, Outcome.FIXED, since);
+    String under =
+        word.aftermath().heldUnder().stream()
+            .filter(run.result().rules()::contains)
+            .filter(it -> matches.exception(own, other.get(), it, run.number()).isEmpty())
+            .findFirst()
+            .orElse(rule);
+    return finding(own, other.get(), under, Outcome.FIXED, since);
   }
 
   /** A partner on which no auditor has said otherwise, before the lapse or since. */

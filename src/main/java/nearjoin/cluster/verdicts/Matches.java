@@ -12,9 +12,9 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.results.Blocks;
@@ -59,35 +59,30 @@ final class Matches {
   }
 
   /** By their places among the names. */
-  Map<Integer, Match> in(RunSubjects run) {
-    return in(run, this::wasExcepted);
+  Map<Integer, Match> in(RunSubjects run, String rule) {
+    return in(run, rule, it -> it.heldSince() < ended);
   }
 
   /** The same, less the pairs that were given another verdict after the lapse. */
-  Map<Integer, Match> notOverruledIn(RunSubjects run) {
-    return in(run, this::isExcepted);
+  Map<Integer, Match> notOverruledIn(RunSubjects run, String rule) {
+    return in(run, rule, _ -> true);
   }
 
-  private Map<Integer, Match> in(
-      RunSubjects run, BiPredicate<Subject.Name, Subject.Name> excepted) {
+  private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Word> excepts) {
+    RecordFinder finder = run.finder(rule);
+    int[] now =
+        names.stream().mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id()))).toArray();
+    IntUnaryOperator partner =
+        partners(
+            run.result(),
+            Arrays.stream(now).filter(it -> it != ABSENT).sorted().toArray(),
+            (a, b) ->
+                exception(run.name(a), run.name(b), rule, run.number()).filter(excepts).isEmpty());
     Map<Integer, Match> matches = new HashMap<>();
-    Result result = run.result();
-    for (String rule : dossier.heirs(word, run)) {
-      RecordFinder finder = run.finder(rule);
-      int[] now =
-          names.stream()
-              .mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id())))
-              .toArray();
-      IntUnaryOperator partner =
-          partners(
-              result,
-              Arrays.stream(now).filter(it -> it != ABSENT).sorted().toArray(),
-              (a, b) -> !excepted.test(run.name(a), run.name(b)));
-      for (int at = 0; at < now.length; at++) {
-        int other = now[at] == ABSENT ? ABSENT : partner.applyAsInt(now[at]);
-        if (other != ABSENT) {
-          matches.putIfAbsent(at, new Match(run.name(other), result.records().rule(other)));
-        }
+    for (int at = 0; at < now.length; at++) {
+      int other = now[at] == ABSENT ? ABSENT : partner.applyAsInt(now[at]);
+      if (other != ABSENT) {
+        matches.put(at, new Match(run.name(other), rule));
       }
     }
     return matches;
@@ -101,7 +96,7 @@ final class Matches {
 
   BitSet matchedIn(RunSubjects run) {
     BitSet matched = new BitSet();
-    in(run).keySet().forEach(matched::set);
+    dossier.heirs(word, run).forEach(rule -> in(run, rule).keySet().forEach(matched::set));
     return matched;
   }
 
@@ -202,23 +197,32 @@ final class Matches {
 
   /** Whether a pair had a verdict of its own against that of its cluster, when that last held. */
   boolean wasExcepted(Subject.Name a, Subject.Name b) {
-    return exception(a, b).filter(it -> it.heldSince() < ended).isPresent();
+    return exceptions(a, b).allMatch(it -> it.filter(one -> one.heldSince() < ended).isPresent());
   }
 
   /** The same, or whether it has had one since. */
   boolean isExcepted(Subject.Name a, Subject.Name b) {
-    return exception(a, b).isPresent();
+    return exceptions(a, b).allMatch(Optional::isPresent);
   }
 
-  private Optional<Word> exception(Subject.Name a, Subject.Name b) {
-    String rule = word.event().rule();
+  /** A pair's last verdict under a rule of a run, if that is against the cluster's. */
+  Optional<Word> exception(Subject.Name a, Subject.Name b, String rule, long run) {
     return dossier.size() == 2
         ? Optional.empty()
         : dossier
             .view()
             .dossier(Subject.keyOf(rule, a, b), rule)
-            .under(rule, word.run())
+            .under(rule, run)
             .lastFinding(Long.MAX_VALUE)
             .filter(it -> !it.confirms() && it.heldBefore() >= ended);
+  }
+
+  /** Under each rule under which the cluster's verdict last held. */
+  private Stream<Optional<Word>> exceptions(Subject.Name a, Subject.Name b) {
+    List<String> rules = word.aftermath().heldUnder();
+    return rules.isEmpty()
+        ? Stream.of(exception(a, b, word.event().rule(), word.run()))
+        : rules.stream()
+            .map(it -> exception(a, b, it, dossier.view().succession().completeBefore(ended)));
   }
 }

@@ -26,6 +26,11 @@ record Reading(String tokeniser, List<String> fields, Values values) {
                 .allMatch(it -> fields.stream().anyMatch(it::equalsIgnoreCase)));
   }
 
+  /** Whether records with equal tokens under it have equal tokens under the other. */
+  boolean vouchesFor(Reading other) {
+    return covers(other) && tokeniser.equals(other.tokeniser) && values == other.values;
+  }
+
   ByteWriter write(ByteWriter out) {
     return out.text(tokeniser).list(fields, out::text).flag(values == Values.AS_WRITTEN);
   }

@@ -45,7 +45,10 @@ final class UncarriedVerdicts {
     Predicate<Word> concerned =
         it ->
             it.verdict() != null
-                && (it.lapse().isEmpty() || (before != null && !comparable && it.confirms()));
+                && (it.lapse().isEmpty()
+                    || (before == null
+                        ? Course.mayMatchAgainUnseen(it)
+                        : !comparable && it.confirms()));
     return LongStream.concat(
             Arrays.stream(present),
             gone.filter(it -> it.standing().stream().anyMatch(concerned))

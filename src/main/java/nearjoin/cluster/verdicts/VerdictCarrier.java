@@ -29,7 +29,7 @@ final class VerdictCarrier {
   private final ResultStore results;
   private final Backlog backlog;
 
-  /** The anchors of verdicts that no complete run shows, and that the next may let lapse. */
+  /** The anchors of verdicts that no complete run shows, and that the next may bear on. */
   private final Set<Long> watched = ConcurrentHashMap.newKeySet();
 
   private Moment seen = new Moment(0, Map.of(), "");
@@ -132,7 +132,7 @@ final class VerdictCarrier {
         // Who is excused is told by places among all members, so those come first.
         course.next(triedRun).filter(_ -> !tokens.locate(word)).ifPresent(events::add);
         course.findCorrected(tokens, readable);
-        if (course.awaitsALaterRun()) {
+        if (course.awaitsALaterRun() || Course.mayMatchAgainUnseen(word)) {
           watched.add(dossier.anchor());
         }
       }

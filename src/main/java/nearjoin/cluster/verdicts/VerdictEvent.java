@@ -91,7 +91,7 @@ public record VerdictEvent(
   }
 
   /** One that only records a fact about the word on these versions. */
-  static VerdictEvent noting(Subject.Key key, long versions, long run, Fact fact) {
+  static VerdictEvent noting(Subject.Key key, long versions, long run, Fact... facts) {
     return new VerdictEvent(
         key,
         Kind.CARRIED,
@@ -104,7 +104,7 @@ public record VerdictEvent(
         Instant.EPOCH,
         null,
         Rule.NONE,
-        List.of(fact));
+        List.of(facts));
   }
 
   static VerdictEvent erasing(VerdictHistory history, long run, String by, boolean withARecord) {
@@ -160,7 +160,9 @@ public record VerdictEvent(
   /** Whether a subject may stand otherwise after it, in some result. */
   boolean bearsOnWhatHolds() {
     return facts.isEmpty()
-        || !facts.stream().allMatch(it -> it.isADigest() || it instanceof Fact.OfAftermath);
+        || !facts.stream()
+            .allMatch(
+                it -> it.isADigest() || it instanceof Fact.OfAftermath || it instanceof Fact.About);
   }
 
   <T extends Fact> Optional<T> fact(Class<T> type) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.records.tokens.Rule;
 import org.jspecify.annotations.Nullable;
@@ -143,11 +144,17 @@ final class Word {
 
   Fit fit(Sighting sighting) {
     long versions = sighting.subject().versions();
-    return underAnyReading.contains(versions) ? Fit.HOLDS : fit(versions, sighting.basis());
+    boolean named =
+        underAnyReading.contains(versions)
+            && event
+                .fact(Fact.Basis.class)
+                .filter(it -> it.mayHaveChangedUnseenSince(sighting))
+                .isEmpty();
+    return named ? Fit.HOLDS : fit(versions, sighting.basis());
   }
 
   private Fit fit(long versions, Fact.Basis other) {
-    if (basis != null && (basis.spans(other.shares()) || basis.reachesBackTo(other))) {
+    if (basis != null && (basis.spans(other) || basis.reachesBackTo(other))) {
       return Fit.HOLDS;
     }
     Boolean same = compared.get(new Versions(other.reading(), versions));
@@ -180,11 +187,7 @@ final class Word {
         || (later.finding() == null && !later.event.isAnAssignment())) {
       return false;
     }
-    Reading own = basis.reading();
-    Reading other = later.basis.reading();
-    return !(other.covers(own)
-        && other.tokeniser().equals(own.tokeniser())
-        && other.values() == own.values());
+    return !later.basis.reading().vouchesFor(basis.reading());
   }
 
   /** What is known of the tokens of a word that this one replaces is true of its own. */
@@ -216,6 +219,8 @@ final class Word {
       return;
     } else if (later.facts().isEmpty() ? !announced.contains(about) : about != event.versions()) {
       return;
+    } else if (later.fact(Fact.About.class).filter(it -> it.run() != run()).isPresent()) {
+      return;
     }
     if (carries) {
       announced.add(later.versions());
@@ -226,7 +231,7 @@ final class Word {
     if (!later.isHidden()) {
       heldSince = carries && lapse != null ? later.run() : heldSince;
       lapse = carries ? null : numbered;
-      aftermath = new Aftermath();
+      aftermath = aftermath.anew();
     }
     for (Fact fact : later.facts()) {
       switch (fact) {
@@ -236,14 +241,14 @@ final class Word {
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
         case Fact.OfAftermath found -> aftermath.add(later.run(), found);
-        case Fact.Assigned _, Fact.Members _ -> {}
+        case Fact.Assigned _, Fact.Members _, Fact.About _ -> {}
       }
     }
   }
 
   /** An event that only records a fact about this word. */
   VerdictEvent noting(long run, Fact fact) {
-    return VerdictEvent.noting(event.key(), event.versions(), run, fact);
+    return VerdictEvent.noting(event.key(), event.versions(), run, fact, new Fact.About(run()));
   }
 
   VerdictEvent carriedTo(Sighting now) {
@@ -271,6 +276,6 @@ final class Word {
         at,
         null,
         Rule.NONE,
-        facts);
+        Stream.concat(facts.stream(), Stream.of(new Fact.About(run()))).toList());
   }
 }

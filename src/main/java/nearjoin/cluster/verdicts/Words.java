@@ -74,7 +74,7 @@ public final class Words {
     }
     last = preferring(last, it -> it.verdict() != null);
     last = preferring(last, it -> it.finding() != null);
-    last = preferring(last, it -> scope.kinshipOf(it.event()) == RuleSuccession.Kinship.OWN);
+    last = preferring(last, this::isOwn);
     if (last.isEmpty()) {
       return Standing.NONE;
     }
@@ -88,7 +88,7 @@ public final class Words {
   List<Word> lastThatMayHold(Sighting sighting) {
     List<Word> last = new ArrayList<>();
     for (Word word : standing.reversed()) {
-      if (last.stream().noneMatch(it -> succession.follows(it.event(), word.event()))
+      if (last.stream().noneMatch(it -> follows(it, word))
           && word.fit(sighting) != Word.Fit.DIFFERS) {
         last.add(word);
       }
@@ -109,11 +109,22 @@ public final class Words {
     return standing.reversed().stream()
         .filter(it -> it.finding() != null)
         .max(
-            Comparator.comparingLong(it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE));
+            Comparator.<Word>comparingLong(
+                    it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE)
+                .thenComparing(this::isOwn));
   }
 
   boolean mayHoldOtherwiseAfter(long serial) {
     return events.stream().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  /** A merged rule does not undo what this one's own line had inherited too. */
+  private boolean follows(Word word, Word earlier) {
+    return succession.follows(word.event(), earlier.event()) && (isOwn(word) || !isOwn(earlier));
+  }
+
+  private boolean isOwn(Word word) {
+    return scope.kinshipOf(word.event()) == RuleSuccession.Kinship.OWN;
   }
 
   private static List<Word> preferring(List<Word> words, Predicate<Word> better) {
@@ -132,9 +143,7 @@ public final class Words {
     }
     Word word = new Word(numbered);
     List<Word> replaced =
-        standing.stream()
-            .filter(it -> it.isReplacedBy(word) && succession.follows(event, it.event()))
-            .toList();
+        standing.stream().filter(it -> it.isReplacedBy(word) && follows(word, it)).toList();
     if (event.kind() != VerdictEvent.Kind.IMPORTED) {
       replaced.forEach(word::takeOverFrom);
       standing.removeIf(it -> replaced.contains(it) && !it.outlasts(word));

@@ -49,6 +49,15 @@ public final class StoredWords {
         .allMatch(it -> it.isErased() || it.byField().isPresent());
   }
 
+  public static boolean knowsAllPartners(VerdictStore store) throws InterruptedException {
+    return store
+        .view()
+        .changedAfter(0)
+        .filter(it -> it.size() > 2)
+        .flatMap(it -> it.standing().stream())
+        .allMatch(it -> it.aftermath().knowsPartners());
+  }
+
   /** In the files and the log's state, as they lie there. */
   public static long digestsOnDisk(VerdictStore store) throws InterruptedException {
     VerdictView view = store.view();

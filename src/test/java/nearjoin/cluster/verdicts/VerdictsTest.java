@@ -266,6 +266,8 @@ public class VerdictsTest {
                 new Fact.Parted(BitSet.valueOf(new long[] {2}), BitSet.valueOf(new long[] {8})),
                 new Fact.Corrected(BitSet.valueOf(new long[] {2})),
                 new Fact.FewPartners(new TreeMap<>(Map.of(1, List.of(0, 2)))),
+                new Fact.HeldUnder(List.of("deeds")),
+                new Fact.About(3),
                 new Fact.Members(names)));
     assertThat(VerdictEvent.decode(event.encode())).isEqualTo(event);
     Fuzz.DEFAULT.check(event.encode(), VerdictEvent::decode);

@@ -244,6 +244,42 @@ class FindingsTest {
   }
 
   @Test
+  void anErasureFixesNoRecordThatHadNoFinding() throws Exception {
+    String words = "a b c d e f g h i j ";
+    cluster.put("a", "middle", "chain", words);
+    cluster.put("b", "left", "chain", words + "k l");
+    cluster.put("c", "right", "chain", words + "m n");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=chain", DUPLICATE);
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=2&office_a=a&id_a=middle&office_b=b&id_b=left",
+        "{'finding':'distinct'}");
+    TestCluster.await(
+        "its pairs are stored",
+        () -> StoredWords.knowsAllPartners(cluster.nodes.control("a").verdicts()));
+    cluster.erase("c", "right");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("middle", "right");
+  }
+
+  @Test
+  void recordsThatWerePartedAndThenReopenedCanStillBeFixed() throws Exception {
+    cluster.put("c", "d3", "deed", AuditedCluster.DEED + "Maier");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT verdicts?run=2&cluster=1", DUPLICATE);
+    cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+    cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meyer");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).isEmpty();
+    cluster.delete("a", "d1");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("d1", "d2");
+  }
+
+  @Test
   void aPairThatIsClearedInALaterClusterIsNeverFixed() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
     cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");

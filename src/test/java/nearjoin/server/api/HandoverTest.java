@@ -19,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HandoverTest {
   private static final String PAIR = "office_a=a&id_a=d1&office_b=b&id_b=d2";
 
+  private static final String TWO_RULES = "[{'name':'all'}, {'name':'texts','fields':['text']}]";
+
   private AuditedCluster cluster;
 
   @BeforeEach
@@ -62,6 +64,56 @@ class HandoverTest {
 
     assertThat(cluster.get("findings?state=fixed").findValuesAsText("id"))
         .containsExactly("d1", "d2");
+  }
+
+  @Test
+  void aDroppedRuleDoesNotUndoWhatItsSiblingInherited() throws Exception {
+    cluster.runUnder(TWO_RULES);
+    cluster.call(cluster.secret, "DELETE verdicts?run=2&rule=all&" + PAIR, "");
+    cluster.runUnder("[{'name':'renamed','fields':['text']}]");
+
+    assertThat(finding(3, "renamed")).isEqualTo("duplicate");
+  }
+
+  @Test
+  void aConfirmationThatAnotherRulesVerdictOutranksIsNeverFixed() throws Exception {
+    cluster.runUnder(TWO_RULES);
+    judge(2, "texts", "distinct");
+    judge(2, "all", "duplicate");
+    cluster.runUnder("[{'name':'renamed','fields':['text']}]");
+    assertThat(finding(3, "renamed")).isEqualTo("distinct");
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+  }
+
+  @Test
+  void aClustersFindingsGoOnUnderEachRuleThatItPassedTo() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", "{'finding':'duplicate'}");
+    cluster.call(cluster.secret, "DELETE verdicts?run=1&" + PAIR, "");
+    cluster.runUnder(TWO_RULES);
+    judge(2, "all", "distinct");
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=2&rule=all&office_a=a&id_a=d1&office_b=c&id_b=d3",
+        "{'finding':'distinct'}");
+    cluster.delete("a", "d1");
+    cluster.nodes.completeRun("a");
+
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("rule"))
+        .containsExactly("texts");
+    assertThat(cluster.get("findings?state=reopened&office=b").findValuesAsText("rule"))
+        .containsExactlyInAnyOrder("all", "texts");
+  }
+
+  @Test
+  void aCorrectionOnTheRunBeforeARenamingCountsUnderTheNewName() throws Exception {
+    cluster.runUnder("[{'name':'one'}]");
+    cluster.call(
+        cluster.secret, "PUT verdicts?run=1&" + PAIR, "{'finding':'distinct','note':'Late'}");
+
+    assertThat(finding(2, "one")).isEqualTo("distinct");
   }
 
   @Test

@@ -271,6 +271,24 @@ class VerdictKeepingTest {
   }
 
   @Test
+  void aVerdictUnderFewerFieldsOnTheSameVersionsIsNotAboutTheWholeText() throws Exception {
+    call("PUT verdicts?run=1&" + PAIR, DUPLICATE);
+    cluster.runUnder("[{'name':'all'}]");
+    call("PUT verdicts?run=2&" + PAIR, "{'finding':'duplicate'}");
+    cluster.runUnder("[{'name':'all','fields':['text']}]");
+    cluster.put("a", "p0", "edited", WORDS);
+    cluster.nodes.completeRun("a");
+    call("PUT verdicts?run=4&" + PAIR, "{'finding':'distinct'}");
+
+    cluster.put("a", "p0", "parcel", WORDS);
+    cluster.runUnder("[{'name':'all'}]");
+    for (String run : List.of("run=2", "run=5")) {
+      TestCluster.await("it holds in " + run, () -> finding(run).equals("duplicate"));
+    }
+    assertThat(finding("run=4")).isEqualTo("distinct");
+  }
+
+  @Test
   void anAssignmentUnderFewerFieldsLeavesTheVerdictOnTheWholeText() throws Exception {
     call("PUT verdicts?run=1&" + PAIR, DUPLICATE);
     cluster.put("a", "p0", "edited", WORDS);

@@ -1,0 +1,17 @@
+# 311. An outranked confirmation becomes a fixed or reopened finding
+
+Found by: the tester of the fixes to verdicts.
+
+How it showed: after two rules were merged, a pair that showed *distinct* was listed as fixed once a record was deleted.
+
+Cause: each former rule's last finding counted, also where the present rule ranked another above it.
+
+Fix: where a rule of the run has a word, only that rule's last finding counts, and its own line wins a tie.
+
+Cost: none.
+
+Test: `HandoverTest.aConfirmationThatAnotherRulesVerdictOutranksIsNeverFixed`. It was not run without the fix; the script was.
+
+Script: exit 0 on the fix.
+
+Status: fixed
