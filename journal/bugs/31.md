@@ -10,7 +10,7 @@ Fix: Nothing is copied any more: a rule reads the words of the one that it repla
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictKeepingTest.aVerdictThatWaitsForAnOfficeIsPendingEverywhereAndNoBulkVerdictTouchesIt`, `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictKeepingTest.aVerdictThatWaitsForAnOfficeIsPendingEverywhereAndNoBulkVerdictTouchesIt`, `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: an unknown fit taken for no verdict.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: The leader settles words for the interim result and every kept run. Until t
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`, `VerdictsTest.aVerdictOnAnEarlierRunIsCarriedOnceItsOfficeIsBack`. It was not run on the old code.
+Test: `VerdictModelTest`, `VerdictsTest.aVerdictOnAnEarlierRunIsCarriedOnceItsOfficeIsBack`. The first of these failed when the fix was taken out of a copy: interim results left unsettled, and an unknown fit taken for no verdict.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: A word stores its cutoffs. A name between the judged one and that cutoff ha
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictKeepingTest.aVerdictOnRecordsThatWereNotWrittenSinceNeedsNoOffice`, and `VerdictChecker`, which no longer excuses a hidden verdict. It was not run on the old code.
+Test: `VerdictKeepingTest.aVerdictOnRecordsThatWereNotWrittenSinceNeedsNoOffice`, and `VerdictChecker`, which no longer excuses a hidden verdict. The first of these failed when the fix was taken out of a copy: the cutoffs ignored.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: A word stores its cutoffs and digests, and needs no kept run. Without evide
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`, which keeps two runs; `VerdictsTest.aVerdictAsTheLastReleaseLoggedItGainsItsFactsAndOutlastsItsRun`. It was not run on the old code.
+Test: `VerdictModelTest`, which keeps two runs; `VerdictsTest.aVerdictAsTheLastReleaseLoggedItGainsItsFactsAndOutlastsItsRun`. The first of these failed when the fix was taken out of a copy: a word taken to differ once its run is gone.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: A word stores the interim result's cutoffs and its digests.
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: a word on an interim result taken to differ once that is gone.
 
 Script: exit 0 on the fix.
 

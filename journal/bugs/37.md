@@ -10,7 +10,7 @@ Fix: `RunSubjects.cutoffs` gives the cutoff at which the result has the pair. Co
 
 Cost: none.
 
-Test: `VerdictKeepingTest.anInterimResultShowsAndJudgesTheTextThatItsPairHas`. It was not run on the old code.
+Test: `VerdictKeepingTest.anInterimResultShowsAndJudgesTheTextThatItsPairHas`. The first of these failed when the fix was taken out of a copy: the newest cutoff used for every pair.
 
 Script: exit 0 on the fix.
 

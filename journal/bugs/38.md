@@ -10,7 +10,7 @@ Fix: A new rule reads all words of the old one, lapsed or not. A return is logge
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: lapsed words withheld from a new rule.
 
 Script: exit 0 on the fix.
 

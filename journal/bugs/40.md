@@ -10,7 +10,7 @@ Fix: A withdrawal is a word like any other, and counts under both names.
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`, `RuleSuccessionTest`. It was not run on the old code.
+Test: `VerdictModelTest`, `RuleSuccessionTest`. The first of these failed when the fix was taken out of a copy: withdrawals withheld from the other name.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: Each digest is stored with the settings that it was read under. For a lapse
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`, with changes of `fields`; a change of tokeniser only by the script. It was not run on the old code.
+Test: `VerdictModelTest`, with changes of `fields`; a change of tokeniser only by the script. The first of these failed when the fix was taken out of a copy: a lapsed word's digest compared under other settings.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: The index keeps the excepted pairs. A finding names another partner, and a 
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictKeepingTest.aFindingInABlockNamesAPartnerThatWasNotExcepted`, `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictKeepingTest.aFindingInABlockNamesAPartnerThatWasNotExcepted`, `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: excepted pairs ignored.
 
 Script: exit 0 on the fix.
 

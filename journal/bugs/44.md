@@ -10,7 +10,7 @@ Fix: A verdict stores all members. For one of 0.4.0 whose members are lost, a re
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictKeepingTest.anErasureReachesTheNoteOnALargeClusterThatNoKeptRunHas`, `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictKeepingTest.anErasureReachesTheNoteOnALargeClusterThatNoKeptRunHas`, `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: only the first 16 members used.
 
 Script: exit 0 on the fix.
 

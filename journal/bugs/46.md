@@ -10,7 +10,7 @@ Fix: `FormerFindings` lists a record as fixed only if no confirmation of it stan
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: standing confirmations ignored.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: The carrier looks at all verdicts after an erasure, and watches those of in
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`. It was not run on the old code.
+Test: `VerdictModelTest`. The first of these failed when the fix was taken out of a copy: no second look after an erasure or an interim result.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,7 @@ Fix: They read no report. `RuleTimeline` keeps each change of rules for good.
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `RuleSuccessionTest.theLogRemembersARenamingWhenItsRunsAreLongForgotten`; the 404 itself only by the script. It was not run on the old code.
+Test: `RuleSuccessionTest.theLogRemembersARenamingWhenItsRunsAreLongForgotten`; the 404 itself only by the script. The first of these failed when the fix was taken out of a copy: no change of rules remembered.
 
 Script: exit 0 on the fix.
 

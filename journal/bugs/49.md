@@ -10,7 +10,7 @@ Fix: It names the logged digest.
 
 Cost: none.
 
-Test: `ReleasedFilesTest` gives a verdict on each release's latest run. It was not run on the old code.
+Test: `ReleasedFilesTest` gives a verdict on each release's latest run. With the fix taken out of a copy it had not ended after five minutes.
 
 Script: exit 0 on the fix.
 

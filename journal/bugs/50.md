@@ -10,7 +10,7 @@ Fix: From cluster version 2 it accepts them on the interim result on offer. A ve
 
 Cost: none.
 
-Test: `VerdictModelTest`, which cancels the run before it judges. It was not run on the old code.
+Test: `VerdictModelTest`, which cancels the run before it judges. The first of these failed when the fix was taken out of a copy: verdicts on such a result refused.
 
 Script: exit 0 on the fix.
 

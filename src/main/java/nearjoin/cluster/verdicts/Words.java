@@ -75,6 +75,7 @@ public final class Words {
     last = preferring(last, it -> it.verdict() != null);
     last = preferring(last, it -> it.finding() != null);
     last = preferring(last, this::isOwn);
+    last = preferring(last, it -> it.event().rule().equals(scope.rule()));
     if (last.isEmpty()) {
       return Standing.NONE;
     }

@@ -14,6 +14,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.common.disk.Disk;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,12 @@ class RuleSuccessionTest {
           .isEqualTo(Map.of("b", RuleSuccession.Kinship.APART));
       assertThat(rules.scopeOf("c", 2).kin()).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(bug = 318)
+  void aRuleThatReturnsUnderAnotherNameAfterAPauseHasItsWords() {
+    assertThat(after("a b", "a", "a2 b2").scopeOf("b2", 3).others()).containsKey("b");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,42 @@ public final class StoredWords {
                 verdict.by(),
                 verdict.at(),
                 verdict,
+                Rule.NONE,
+                List.of())));
+  }
+
+  /** Logs a confirmation of a pair in run 1, and its lapse in run 2, as 0.4.0 did. */
+  public static void addLapsed(VerdictStore store, Subject.Name a, Subject.Name b)
+      throws InterruptedException {
+    Subject.Key key = Subject.keyOf(Rule.NONE, a, b);
+    Verdict verdict = new Verdict(Verdict.Finding.DUPLICATE, "", "ada", Instant.EPOCH, 1, null);
+    store.appendOwn(
+        store.view(),
+        List.of(
+            new VerdictEvent(
+                key,
+                VerdictEvent.Kind.GIVEN,
+                1,
+                0,
+                2,
+                List.of(a, b),
+                1,
+                "ada",
+                Instant.EPOCH,
+                verdict,
+                Rule.NONE,
+                List.of()),
+            new VerdictEvent(
+                key,
+                VerdictEvent.Kind.LAPSED,
+                1,
+                1,
+                2,
+                List.of(),
+                2,
+                "",
+                Instant.EPOCH,
+                null,
                 Rule.NONE,
                 List.of())));
   }

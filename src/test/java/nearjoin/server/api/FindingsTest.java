@@ -8,8 +8,10 @@ import java.util.List;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
+import nearjoin.cluster.verdicts.Subject;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
@@ -280,6 +282,32 @@ class FindingsTest {
   }
 
   @Test
+  @ExpectedToFail(bug = 316)
+  void aPairThatWasReopenedAndThenPartedBeforeTheUpgradeIsNotFixed() throws Exception {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    cluster.nodes.completeRun("a");
+    cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+    cluster.nodes.completeRun("a");
+    addLapsedPair();
+
+    assertThat(fixed()).isEmpty();
+  }
+
+  /** An absent office stands in for a leader of 0.4.0, which compares no tokens either. */
+  @Test
+  @ExpectedToFail(bug = 317)
+  void aLapseThatTheLastReleaseLoggedNeedsNoComparison() throws Exception {
+    cluster.nodes.completeRun("a");
+    cluster.nodes.stop("b");
+    addLapsedPair();
+
+    assertThat(cluster.get("verdicts?run=2&" + D1_D2).path("pending").asBoolean()).isFalse();
+  }
+
+  @Test
   void aPairThatIsClearedInALaterClusterIsNeverFixed() throws Exception {
     cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
     cluster.put("d", "d4", "deed", AuditedCluster.DEED + "Meier");
@@ -358,6 +386,13 @@ class FindingsTest {
             log.read(
                 it -> it.verdictLog().head().carriedRun() == it.runs().kept().getLast().run()));
     return cluster.get("findings?state=fixed").findValuesAsText("id");
+  }
+
+  private void addLapsedPair() throws InterruptedException {
+    StoredWords.addLapsed(
+        cluster.nodes.control("a").verdicts(),
+        new Subject.Name("a", "d1"),
+        new Subject.Name("b", "d2"));
   }
 
   private String progress(String office) throws Exception {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
 import nearjoin.server.node.SideBySide;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,19 @@ class HandoverTest {
 
     assertThat(finding(2, "texts")).isEqualTo("duplicate");
     assertThat(finding(2, "all")).isEmpty();
+  }
+
+  @Test
+  void aVerdictHoldsUnderMoreFieldsThoughOneOfThemChangedMeanwhile() throws Exception {
+    cluster.runUnder("[{'name':'one','fields':['text']}]");
+    cluster.call(cluster.secret, "DELETE verdicts?run=2&" + PAIR, "");
+    judge(2, "one", "unsure");
+    cluster.put("a", "d1", "transfer", AuditedCluster.DEED + "Meier");
+    cluster.nodes.completeRun("a");
+    cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier");
+    cluster.runUnder("[{'name':'one'}]");
+
+    TestCluster.await("it is carried", () -> finding(4, "one").equals("unsure"));
   }
 
   @Test

@@ -109,6 +109,16 @@ class RuleVerdictsTest {
   }
 
   @Test
+  void aRuleThatReturnsByNameAfterAPauseShowsItsOwnVerdict() throws Exception {
+    judge(1, "deeds", PAIR, "duplicate");
+    runUnder(ALL);
+    judge(2, "all", PAIR, "distinct");
+    runUnder(rule("renamed", "*", "0.8"), rule("deeds", "deed", "0.8"));
+
+    assertThat(finding(3, "deeds")).isEqualTo("duplicate");
+  }
+
+  @Test
   void aRenamedRuleKeepsItsVerdictAgainstThatOfOneThatEndsBesideIt() throws Exception {
     judge(1, "all", PAIR, "duplicate");
     judge(1, "deeds", PAIR, "distinct");
