@@ -24,6 +24,6 @@
 
 **Cost.** An office reads a published run's batches once more, for their deaths.
 
-**Test.** `BoundedJoinTest.anOfficesFilesDoNotGrowWithTheVersionsThatHaveDied`, which fails without the fix. The command above is too long for CI.
+**Test.** `BoundedJoinTest.anOfficesFilesDoNotGrowWithTheVersionsThatHaveDied`, which fails without the fix. What remains is `ManyNightsTest.diskStaysLevelOverAHundredCalmNightsOfCorrections`, which is expected to fail. It takes ten minutes, so only `scripts/nights -Dhundred.calm.nights=true` runs it. Its margin is as small as the run log's swings, so it may pass now and then.
 
 Status: open. That command still fails, by 0.002 points under signatures and 0.08 under postings. No other part was seen to grow without bound, but no more than 100 nights were run.

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import nearjoin.config.Timing;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.lab.bench.NightLog.Night;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
@@ -33,6 +34,7 @@ import nearjoin.net.transport.Link;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,19 +62,33 @@ class ManyNightsTest {
   /** Dead versions go in batches, which a mean over two weeks evens out to within this factor. */
   private static final double STEADY_DISK = 1.02;
 
-  private final Workload workload =
-      new Workload(
-          WorkloadSpec.of(RECORDS, OFFICES, Profile.STORM, SEED)
-              .withStormSize(CLUSTER_MEMBERS)
-              .withDays(NIGHTS, dayKinds()));
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
 
+  private Workload workload;
   private List<Pair> published = List.of();
 
   @Test
+  @DisabledIfSystemProperty(named = "hundred.calm.nights", matches = "true")
   void everyNightIsExactAndCostsLevelOff() throws Exception {
+    play(PROTOCOL, RECORDS, NIGHTS, dayKinds(), CALM);
+  }
+
+  /** In place of the test above, since a process can claim its namespace only once. */
+  @ExpectedToFail(bug = 159)
+  @Test
+  @EnabledIfSystemProperty(named = "hundred.calm.nights", matches = "true")
+  void diskStaysLevelOverAHundredCalmNightsOfCorrections() throws Exception {
+    play("postings", 20_000, 100, List.of(CORRECTIONS), true);
+  }
+
+  private void play(String protocol, int records, int nights, List<DayKind> days, boolean calm)
+      throws Exception {
+    workload =
+        new Workload(
+            WorkloadSpec.of(records, OFFICES, Profile.STORM, SEED)
+                .withStormSize(CLUSTER_MEMBERS)
+                .withDays(nights, days));
     Namespace namespace =
         Namespace.claim()
             .orElseThrow(() -> new AssertionError("Use scripts/nights, for a network namespace."));
@@ -81,12 +97,12 @@ class ManyNightsTest {
     PacketFilter packets = namespace.filterOn(local.ports());
     try (Operator operator = new Operator(folder.resolve("cluster"), folder.resolve("days"))) {
       operator.up();
-      operator.ask("settings", "--protocol", PROTOCOL);
+      operator.ask("settings", "--protocol", protocol);
       Almanac almanac = new Almanac(operator, folder.resolve("attic"));
       NightLog log = new NightLog(operator);
-      for (int night = 0; night <= NIGHTS; night++) {
+      for (int night = 0; night <= nights; night++) {
         operator.load(night, operator.members());
-        Almanac.Event event = CALM ? almanac.plainNight() : almanac.of(night);
+        Almanac.Event event = calm ? almanac.plainNight() : almanac.of(night);
         long before = packets.count().bytes();
         JsonNode run = event.story().play(night);
         long bytes = packets.count().bytes() - before;
