@@ -10,7 +10,7 @@ Fix: There are no copies. Both names read the same words, and the newest counts.
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`, `RuleSuccessionTest`. The model's two usual seeds passed with the fix taken out of a copy, so `HandoverTest.aCorrectionOnTheRunBeforeARenamingCountsUnderTheNewName` was added.
+Test: `VerdictModelTest`, `RuleSuccessionTest`. The model's two usual seeds passed with the fix taken out of a copy, so `HandoverTest.aCorrectionOnTheRunBeforeARenamingCountsUnderTheNewName` was added, and failed there.
 
 Script: exit 0 on the fix.
 

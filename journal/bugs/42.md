@@ -12,7 +12,7 @@ Tried and failed: one digest of all fields, which left such verdicts pending for
 
 Cost: see [what a verdict stores](../what-a-verdict-stores.md).
 
-Test: `VerdictModelTest`. Its two usual seeds passed with the fix taken out of a copy, so `HandoverTest.aVerdictHoldsUnderMoreFieldsThoughOneOfThemChangedMeanwhile` was added.
+Test: `VerdictModelTest`. Its two usual seeds passed with the fix taken out of a copy, so `HandoverTest.aVerdictHoldsUnderMoreFieldsThoughOneOfThemChangedMeanwhile` was added, and failed there.
 
 Script: exit 0 on the fix.
 
