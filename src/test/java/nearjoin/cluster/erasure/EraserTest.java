@@ -35,6 +35,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.Protocol;
 import nearjoin.config.Timing;
+import nearjoin.faults.Folders;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
@@ -236,6 +237,20 @@ class EraserTest {
 
     // A routine snapshot may have dropped the note first.
     assertThat(dropping).containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  void aFileOfEntriesThatRatisHasForgottenGoesToo() throws Exception {
+    start(Protocol.SIGNATURES);
+    Review.at(cluster, "a").judge("pair", "Mrs Saltwicket");
+    RunLog log = cluster.node("b").runLog().orElseThrow();
+    log.dropEntriesUpTo(log.applied());
+    Path votes = Folders.named(cluster.parts("b").runLogFolder(), "raft-meta").getFirst();
+    Path forgotten = Files.writeString(votes.resolveSibling("log_1-2"), "Mrs Saltwicket");
+
+    TestCluster.await("the erasure is complete", () -> erase("a", "d", "pair").complete());
+
+    assertThat(forgotten).doesNotExist();
   }
 
   @Test

@@ -39,6 +39,7 @@ record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
           // Ratis takes no snapshot without a new entry, and purges only after one.
           log.submit(new Entry.Barrier());
           server.takeSnapshot();
+          deleteForgottenSegments();
           if (Stream.concat(segmentStarts().stream(), snapshotEnds().stream())
               .anyMatch(it -> it <= index)) {
             throw new NearjoinException(
@@ -61,6 +62,33 @@ record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
     }
   }
 
+  /**
+   * A snapshot from the leader empties Ratis's queue of work, and with it any purge that waited
+   * there. Ratis purges oldest first and allows no gap, so a file before a gap is not its own.
+   */
+  private void deleteForgottenSegments() {
+    List<Path> files = filesIn("current");
+    List<Long> starts =
+        files.stream().flatMap(it -> SegmentFile.firstIndexOf(it).stream()).toList();
+    long covered = snapshotEnds().stream().max(Long::compare).orElse(-1L);
+    long beforeGap =
+        files.stream()
+            .flatMap(file -> SegmentFile.lastIndexOf(file).stream())
+            .filter(last -> last < covered && !starts.contains(last + 1))
+            .filter(last -> starts.stream().anyMatch(start -> start > last))
+            .max(Long::compare)
+            .orElse(-1L);
+    for (Path file : files) {
+      if (SegmentFile.lastIndexOf(file).filter(last -> last <= beforeGap).isPresent()) {
+        try {
+          Files.deleteIfExists(file);
+        } catch (IOException e) {
+          throw DiskErrors.cannotWrite(file, e);
+        }
+      }
+    }
+  }
+
   private List<Long> segmentStarts() {
     return indexesIn("current", SegmentFile::firstIndexOf);
   }
@@ -75,9 +103,13 @@ record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
   }
 
   private List<Long> indexesIn(String name, Function<Path, Optional<Long>> indexOf) {
+    return filesIn(name).stream().flatMap(file -> indexOf.apply(file).stream()).toList();
+  }
+
+  private List<Path> filesIn(String name) {
     Path folder = server.folder().resolve(name);
     try (Stream<Path> files = Files.list(folder)) {
-      return files.flatMap(file -> indexOf.apply(file).stream()).toList();
+      return files.toList();
     } catch (IOException e) {
       throw DiskErrors.cannotRead(folder, e);
     }

@@ -31,7 +31,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
  * @param intactBytes where that entry ends
  */
 record SegmentFile(Path path, long first, long next, long lastTerm, int intactBytes, Tail tail) {
-  private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-\\d+)");
+  private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
   /** The most that the length of an entry of a megabyte takes. */
@@ -67,6 +67,12 @@ record SegmentFile(Path path, long first, long next, long lastTerm, int intactBy
     return name.matches()
         ? Optional.of(Long.parseLong(name.group(name.group(1) == null ? 2 : 1)))
         : Optional.empty();
+  }
+
+  /** Empty unless it is a closed file of entries. */
+  static Optional<Long> lastIndexOf(Path file) {
+    Matcher name = NAME.matcher(file.getFileName().toString());
+    return Optional.ofNullable(name.matches() ? name.group(3) : null).map(Long::valueOf);
   }
 
   boolean isEmpty() {
