@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.FaultyDisk;
 import nearjoin.common.error.ErrorCode;
@@ -117,11 +118,17 @@ class ClusterCredentialsTest {
     cluster.network.heal();
 
     await(
-        "b has checked",
+        "b has the new roster",
         () -> {
           cluster.control("a").putMember(member);
-          return at("b").knownHolderOf(secret).isEmpty();
+          return rosterAt("b").equals(rosterAt("a"));
         });
+
+    assertThat(persistently(() -> at("b").holderOf(secret))).isEmpty();
+  }
+
+  private Roster rosterAt(String office) {
+    return cluster.node(office).peering().roster().get();
   }
 
   @ParameterizedTest

@@ -151,18 +151,20 @@ class OutsidersTest {
           (caller, _, route) -> {
             if (route.equals(NodeCalls.CHECK_IN.route())) {
               checkIns.merge(caller, 1, Integer::sum);
+            } else if (caller.equals("a") && route.equals(NodeCalls.NEWER_ROSTER.route())) {
+              // An only voter asks at its start whether it has been replaced, and gets no roster.
             } else if (route.phase().equals("members") && !ofAddresses.contains(route)) {
               rosterCalls.incrementAndGet();
             }
             return MemoryNetwork.Verdict.DELIVER;
           });
-      for (int night = 1; night <= 3; night++) {
+      for (int night = 1; night <= 8; night++) {
         for (String office : List.of("a", "b", "new")) {
           cluster.write(office, "deed" + night, night);
         }
         assertThat(cluster.completeRun("new").facts().pairs()).isEqualTo(3L * night);
       }
-      // Those that follow the first night's roster may come late, but no later night adds one.
+      // Those that follow the first night's roster may come late. One a night would make eight.
       assertThat(checkIns.values()).allMatch(count -> count <= 2);
       assertThat(rosterCalls).hasValue(0);
     }
