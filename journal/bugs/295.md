@@ -8,7 +8,7 @@
 
 **Fix.** A request of several batches is refused only for a write between its connection and its head. After that, a body with a length is older than any other write, so such a line is left out and counted in `left`, as if it had been saved first. A chunked body's line may be the newer, and is saved.
 
-**Cost.** A long chunked write that was given up is stopped only if its connection is closed.
+**Cost.** A long chunked write that was given up could land late: see [320](320.md).
 
 **Test.** `LateWriteTest.aLongUploadGetsThroughBesideAClerk` and `aLongUploadOnAConnectionFromBefore...`. The first fails without the fix. `writes6_bulk_write_starves_beside_clerks` exits 0.
 

@@ -15,6 +15,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.Replication;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
@@ -145,14 +146,19 @@ public final class VoterRestore {
   private void gatherResults(SavedState saved, Collection<Long> lacking)
       throws InterruptedException {
     String backup = saved.digest();
-    for (RunReport run : saved.state().runs().held()) {
+    RunStateMachine runs = saved.state().runs();
+    for (RunReport run : runs.held()) {
       String result = run.facts().digest();
       boolean outdated =
           context
               .log()
               .read(
                   state -> state.wasRestoredFrom(backup) && !state.runs().files().contains(result));
-      if (!outdated && !lacking.contains(run.run()) && !results.gatherForRestore(result)) {
+      // The night before the oldest kept run is only counted against, so it is no reason to wait.
+      if (!outdated
+          && !lacking.contains(run.run())
+          && !results.gatherForRestore(result)
+          && runs.kept().contains(run)) {
         throw new NearjoinException(
             ErrorCode.NOT_READY,
             "No voter has all files of the result of run %d. Repeat the restore."

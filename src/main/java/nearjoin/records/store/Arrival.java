@@ -1,12 +1,25 @@
 package nearjoin.records.store;
 
+import java.util.OptionalLong;
+
 /**
  * When a write without a fencing token reached the node, by {@link System#nanoTime}.
  *
  * @param nanos its first sign, which may be a connection that was opened ahead of need
  * @param headNanos by when its client had surely begun to send it
+ * @param stalledNanos when a stream's last long silence began, in which its client may have given
+ *     up
  */
-public record Arrival(long nanos, long headNanos, Part part) {
+public record Arrival(long nanos, long headNanos, Part part, OptionalLong stalledNanos) {
+  public Arrival(long nanos, long headNanos, Part part) {
+    this(nanos, headNanos, part, OptionalLong.empty());
+  }
+
+  /** A body with a length needs no such time, since all of it is as old as its head. */
+  public Arrival stalledAt(OptionalLong time) {
+    return part == Part.OF_STREAM ? new Arrival(nanos, headNanos, part, time) : this;
+  }
+
   /** What the changes are of their request. */
   public enum Part {
     /** All of it, so it is quick to send again. */

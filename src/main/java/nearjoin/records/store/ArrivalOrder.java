@@ -28,17 +28,19 @@ final class ArrivalOrder {
 
   /**
    * Whether the write must be refused. A long one is not refused for what came after its head, or
-   * it would never get through beside busy clerks.
+   * it would never get through beside busy clerks, unless it has stalled.
    */
   boolean isOvertaken(Arrival arrival, List<Change> changes) {
     long time = arrival.nanos() - startNanos;
     boolean whole = arrival.part() == Arrival.Part.WHOLE;
     long until = whole ? Long.MAX_VALUE : arrival.headNanos() - startNanos;
+    long stalled =
+        arrival.stalledNanos().stream().map(at -> at - startNanos).findAny().orElse(Long.MAX_VALUE);
     boolean suspect = whole && System.nanoTime() - arrival.nanos() > SUSPECT_AGE.toNanos();
     return (suspect && latestForgotten > time)
         || changes.stream()
             .mapToLong(change -> latestOf(Fence.hash(change)))
-            .anyMatch(latest -> latest > time && latest <= until);
+            .anyMatch(latest -> (latest > time && latest <= until) || latest > stalled);
   }
 
   /** Whether a line is older than its record's last write, and so counts as replaced by that. */

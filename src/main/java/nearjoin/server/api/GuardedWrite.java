@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.sources.SourceTag;
@@ -35,6 +36,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final RetryFence.Attempt attempt;
   private volatile boolean bodyIsRead;
   private volatile boolean begun;
+  private volatile Supplier<OptionalLong> stalled = OptionalLong::empty;
 
   GuardedWrite(
       Request request,
@@ -61,10 +63,12 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     if (token.isPresent()) {
       return request.body();
     }
-    byte[] start = request.body().readNBytes(HELD_BACK_BYTES);
+    StallWatch body = new StallWatch(request.body());
+    stalled = body::progress;
+    byte[] start = body.readNBytes(HELD_BACK_BYTES);
     bodyIsRead = start.length < HELD_BACK_BYTES;
     InputStream held = new ByteArrayInputStream(start);
-    return bodyIsRead ? held : new SequenceInputStream(held, request.body());
+    return bodyIsRead ? held : new SequenceInputStream(held, body);
   }
 
   /** Without a token, a closed connection is the only sign that the client has given up. */
@@ -75,7 +79,9 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     request.permit().require();
     boolean watched = (last || bodyIsRead) && token.isEmpty();
     Optional<Arrival> arrival =
-        token.isPresent() ? Optional.empty() : Optional.of(request.arrivalOf(last && !begun));
+        token.isPresent()
+            ? Optional.empty()
+            : Optional.of(request.arrivalOf(last && !begun).stalledAt(stalled.get()));
     begun = true;
     WriteGuard guard =
         new WriteGuard(

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.PowerCuts;
@@ -23,6 +24,7 @@ import nearjoin.common.disk.Containment;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.identity.ClusterId;
+import nearjoin.faults.Folders;
 import nearjoin.results.Deltas;
 import nearjoin.server.node.Review;
 import nearjoin.server.node.SideBySide;
@@ -190,6 +192,25 @@ class VoterRestoreTest {
     assertThat(partial.lacking()).containsExactly(1L);
     assertThat(partial.runs()).containsExactly(2L);
     assertThat(partial.compareWith(whole)).isEqualTo(Containment.UNKNOWN);
+  }
+
+  @Test
+  void aLostNightBeforeTheKeptRunsHoldsUpNoRestore() throws Exception {
+    LoneVoter voter = filled();
+    for (String office : voter.log.read(LogState::roster).members().keySet()) {
+      voter.log.append(new Entry.NoteRelease(office, Release.THIS));
+    }
+    voter.logPublication(voter.begin(), voter.latest().report().facts().digest());
+    RunReport hidden = voter.log.read(state -> state.runs().held().getFirst());
+    List<RunReport> kept = voter.log.read(state -> state.runs().kept());
+    assertThat(kept).doesNotContain(hidden);
+    Files.delete(Folders.named(folder.resolve("lost"), hidden.facts().digest()).getFirst());
+    BackupArchive archive = saveOf(new LoneVoter(voter.log, Disk.REAL, folder.resolve("lost")));
+
+    LoneVoter restored = empty();
+    restore(archive, restoreInto(restored, CLUSTER));
+
+    assertThat(restored.latest().report().run()).isEqualTo(3);
   }
 
   @Test

@@ -3,6 +3,7 @@ package nearjoin.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -138,6 +139,7 @@ class LateWriteTest {
   @ParameterizedTest
   @CsvSource({"true, clerk", "false, export"})
   void aLongUploadGetsThroughBesideAClerk(boolean hasLength, String kept) throws Exception {
+    long start = System.nanoTime();
     byte[] body = lines(5_000, "export");
     try (Socket upload = connect()) {
       CountDownLatch headIsRead = new CountDownLatch(1);
@@ -150,9 +152,29 @@ class LateWriteTest {
       headIsRead.await();
       office.put("7", bytes("{\"text\":\"clerk\"}"));
       byte[] rest = hasLength ? body : bytes(chunk(new String(body, UTF_8)) + chunk(""));
-      assertThat(answerTo(upload, rest)).contains("200 OK");
+      String answer = answerTo(upload, rest);
+      assumeTrue(
+          hasLength || System.nanoTime() - start < StallWatch.STALL.toNanos(), "It stalled.");
+      assertThat(answer).contains("200 OK");
     }
     assertThat(north.records()).hasSize(5_000).containsEntry("7", "{\"text\":\"" + kept + "\"}");
+  }
+
+  @Test
+  void aLongStreamThatHasStalledDoesNotLandOnAWriteFromMeanwhile() throws Exception {
+    try (Socket upload = connect()) {
+      CountDownLatch headIsRead = new CountDownLatch(1);
+      north.beforeEachCall(_ -> headIsRead.countDown());
+      String lines = new String(lines(5_000, "export"), UTF_8);
+      upload.getOutputStream().write(bytes(chunked("records") + chunk(lines)));
+      headIsRead.await();
+      Thread.sleep(StallWatch.STALL);
+      office.put("7", bytes("{\"text\":\"clerk\"}"));
+      Thread.sleep(StallWatch.STALL);
+      office.put("7", bytes("{\"text\":\"clerk\"}"));
+      assertThat(answerTo(upload, bytes(chunk("")))).contains("arrived later");
+    }
+    assertThat(north.records()).containsEntry("7", "{\"text\":\"clerk\"}");
   }
 
   @Test
