@@ -302,7 +302,7 @@ final class ErasureAttempt {
 
   /** Runs may have completed while this waited for its turn, with a new record under the id. */
   private long lastRunBeforeDeletion(long lastRun) {
-    return context.log().read(state -> state.runs().kept()).stream()
+    return context.log().read(state -> state.runs().held()).stream()
         .filter(run -> run.run() <= lastRun && !followsDeletion(run))
         .mapToLong(RunReport::run)
         .max()

@@ -23,6 +23,7 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
@@ -203,6 +204,19 @@ class LoadGuardsTest {
     Loader told = new Loader(cluster, DEFAULT, Loader.Mode.NEW_FILES);
     assertThat(told.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
     assertThat(office.records()).containsEntry("0", "{\"owner\":\"Ann\"}");
+  }
+
+  @ExpectedToFail(bug = 322)
+  @Test
+  void aCorrectionDuringTheFirstLoadOfRelease040MakesNoOldFileNew() throws Exception {
+    north.write("{\"id\":0,\"owner\":\"Ann\"}\n{\"id\":1,\"owner\":\"Ann\"}".getBytes(UTF_8));
+    change("0", "corrected");
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 3));
+    change("1", "corrected");
+
+    write(2, _ -> "Ann,");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.Verdict;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
@@ -106,6 +107,21 @@ class WaitingErasureTest {
 
     assertThat(Review.at(cluster, "a").pinned().result().summary().pairs()).isOne();
     assertThat(cluster.completeRun("a").facts().pairs()).isOne();
+  }
+
+  @Test
+  void theNightBeforeTheKeptRunsIsRewrittenHoweverLongTheRestWaits() throws Exception {
+    cluster.control("a").changeSettings(old -> new Settings(old.match(), null, 2, 60));
+    cluster.write("c", "old", 1);
+    cluster.completeRun("a");
+    Retry.Request<ErasureReceipt> rest = begin("key", () -> false);
+    long second = cluster.completeRun("a").run();
+    cluster.completeRun("a");
+
+    assertThat(rest.make().complete()).isTrue();
+
+    assertThat(cluster.control("a").watchRun(second, Duration.ZERO).report().facts().gonePairs())
+        .isZero();
   }
 
   @Test
