@@ -7,6 +7,6 @@
 - **Rejected on paper:** Bytes alone miss a file that is saved again, and would refuse the options that `load` itself advises.
 - **Cost:** Where others write during a load, loading that file under other options needs `--force`. An edited file is a new file.
 - **Test:** `LoadGuardsTest`. Not run on the old code.
-- **Script:** `clients2_old_file_beside_deletes_undoes_corrections` exits 0.
+- **Script:** The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Such a command line exits 2.
 
-**Test.** `SyncSqliteTest.aSourceAddsToTheListsAtTheTopAndNullUnsetsAKey`. It fails without the fix. `clients2_sync_config_ignores_max_age_and_exclude` exits 0.
+**Test.** `SyncSqliteTest.aSourceAddsToTheListsAtTheTopAndNullUnsetsAKey`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Test.** `SyncContract.theDecimalCommaIsForTextAndNotForTypedNumbers`. It fails without the fix. `clients2_decimal_comma_multiplies_database_numbers` exits 0.
+**Test.** `SyncContract.theDecimalCommaIsForTextAndNotForTypedNumbers`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `SyncPostgresTest.aServerThatIsNotNamedAsLoopbackMustUseTls`. It fails without the fix. `clients2_postgres_sslmode_in_other_case_is_clear_text` exits 0.
+**Test.** `SyncPostgresTest.aServerThatIsNotNamedAsLoopbackMustUseTls`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

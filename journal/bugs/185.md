@@ -10,6 +10,6 @@
 
 **Cost.** One that holds only text needs a `CAST` in a query.
 
-**Test.** `SyncSqliteTest.refusesAColumnOfBytes`. It fails without the fix. `clients2_sqlite_blob_saved_as_garbled_text` exits 0.
+**Test.** `SyncSqliteTest.refusesAColumnOfBytes`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None measured.
 
-**Test.** `StaleRosterTest.anOfficeFollowsARunLogThatHasBegunAgainBelowItsRoster` and one in `BackupCommandTest`. Both failed with the fix taken out. `operator2_adopted_office_keeps_the_old_roster` exits 0.
+**Test.** `StaleRosterTest.anOfficeFollowsARunLogThatHasBegunAgainBelowItsRoster` and one in `BackupCommandTest`. Both failed with the fix taken out. The tester's script exits 0.
 
 Status: fixed

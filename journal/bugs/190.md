@@ -10,6 +10,6 @@
 
 **Cost.** A source that lacks a shared column needs the list moved to the others.
 
-**Test.** `SyncSqliteTest.aSourceAddsToTheListsAtTheTopAndNullUnsetsAKey`. It fails without the fix. `clients2_sync_top_level_exclude_dropped` exits 0.
+**Test.** `SyncSqliteTest.aSourceAddsToTheListsAtTheTopAndNullUnsetsAKey`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `SyncSqliteTest.aDryRunForgetsNothing`. It fails without the fix. `clients2_forget_with_dry_run_forgets` exits 0.
+**Test.** `SyncSqliteTest.aDryRunForgetsNothing`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

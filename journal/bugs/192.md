@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Test.** `SyncSqliteTest.theOfficeHearsOfAMissingPasswordFile`. It fails without the fix. `clients2_sync_failure_before_the_pass_is_unseen` exits 0.
+**Test.** `SyncSqliteTest.theOfficeHearsOfAMissingPasswordFile`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

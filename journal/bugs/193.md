@@ -6,6 +6,6 @@
 - **Fix:** That of bug 86.
 - **Cost:** The load stops, and must be repeated.
 - **Test:** `DamagedFilesTest`. Not run on the old code.
-- **Script:** `clients2_file_renamed_during_load_skips_the_guards` exits 0.
+- **Script:** The tester's script exits 0.
 
 Status: fixed

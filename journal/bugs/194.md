@@ -7,6 +7,6 @@
 - **Rejected on paper:** Obeying for a single file would garble UTF-8 in scripts that always give the option.
 - **Cost:** Such a file must be converted, or loaded without the option.
 - **Test:** `DamagedFilesTest`. Not run on the old code.
-- **Script:** `clients2_stated_encoding_overruled` exits 0.
+- **Script:** The tester's script exits 0.
 
 Status: fixed

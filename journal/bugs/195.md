@@ -6,6 +6,6 @@
 - **Fix:** `\,` is a comma within an item. An element of a JSON list is one item. `--null` refuses a bare comma between digits.
 - **Cost:** `--null 0,9999` must be written as two options.
 - **Test:** `LoadAmbiguityTest`. Only the script covers sync.json. Seen to fail on 0.4.0.
-- **Script:** `clients2_null_word_with_comma_drops_other_values` exits 0.
+- **Script:** The tester's script exits 0.
 
 Status: fixed

@@ -6,6 +6,6 @@
 - **Fix:** The members count too.
 - **Cost:** A writer's credential cannot list them, and knows only the nodes that it is given. With another credential, a folder that holds other files too needs the list of members.
 - **Test:** `LoadCommandTest`. Not run on the old code.
-- **Script:** `clients2_load_by_url_leaves_an_office_out` exits 0.
+- **Script:** The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Such ids change.
 
-**Test.** `SyncPostgresTest.aJsonValueInAnIdIsItsTextOrItsDigits`. It fails without the fix. `clients2_json_id_column_saves_java_text_as_id` exits 0.
+**Test.** `SyncPostgresTest.aJsonValueInAnIdIsItsTextOrItsDigits`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

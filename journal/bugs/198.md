@@ -6,6 +6,6 @@
 - **Fix:** It is escaped again, so that the record's parser refuses it.
 - **Cost:** None.
 - **Test:** `LoadAmbiguityTest`. Seen to fail on 0.4.0.
-- **Script:** `clients2_json_array_lone_surrogate_becomes_question_mark` exits 0.
+- **Script:** The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `FiltersTest`. It was not run against the old code. `clients2_kind_filter_depends_on_letter_case` exits 0.
+**Test.** `FiltersTest`. It was not run against the old code. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Voters of 0.4.0 do not say so, and are not counted.
 
-**Test.** `DivergedLogTest.theLogOfAClusterUnderAnotherAuthorityYieldsToMostVoters`, not run against the old code. `core2_voter_keeps_another_clusters_log` exits 0.
+**Test.** `DivergedLogTest.theLogOfAClusterUnderAnotherAuthorityYieldsToMostVoters`, not run against the old code. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `aLockedDatabaseIsWorthAnotherTry` and `aServerWithNoFreeConnectionIsWorthAnotherTry`. Both fail without the fix. `clients2_passing_database_faults_exit_2` exits 0.
+**Test.** `aLockedDatabaseIsWorthAnotherTry` and `aServerWithNoFreeConnectionIsWorthAnotherTry`. Both fail without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `FiltersTest`. It was not run against the old code. `clients2_filters_refused_by_pairs_and_exports` exits 0.
+**Test.** `FiltersTest`. It was not run against the old code. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Runs of 0.4.0 still lack such kinds.
 
-**Test.** `FiltersTest`. It was not run against the old code. `core2_long_kind_cannot_be_filtered` exits 0.
+**Test.** `FiltersTest`. It was not run against the old code. The tester's script exits 0.
 
 Status: fixed

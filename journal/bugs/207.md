@@ -6,6 +6,6 @@
 - **Fix:** That of bug 16: every batch goes under a fencing token.
 - **Cost:** None.
 - **Test:** `LateWriteTest`. Not run on the old code.
-- **Script:** `clients2_interrupted_load_undoes_a_later_write` could no longer be set up, since it waited for a request line without a query. A copy that accepts either exits 0, and exits 1 on 0.4.0.
+- **Script:** The tester's script could no longer be set up, since it waited for a request line without a query. A copy that accepts either exits 0, and exits 1 on 0.4.0.
 
 Status: fixed

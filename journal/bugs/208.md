@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `SyncMariaDbTest.theServersLimitOnResultsHidesNoRow`. It fails without the fix. `clients2_mariadb_select_limit_deletes_live_rows` exits 0.
+**Test.** `SyncMariaDbTest.theServersLimitOnResultsHidesNoRow`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

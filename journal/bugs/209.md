@@ -12,6 +12,6 @@
 
 **Cost.** The next run looks at those records again. A pass that still finds the row claims the record back.
 
-**Test.** `SyncContract.aRowThatIsArchivedByALoadStaysThoughItWasEqual`. It fails without the fix. `clients2_sync_deletes_records_loaded_since` exits 0.
+**Test.** `SyncContract.aRowThatIsArchivedByALoadStaysThoughItWasEqual`. It fails without the fix. The tester's script exits 0.
 
 Status: fixed

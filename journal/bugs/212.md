@@ -10,6 +10,6 @@
 
 **Cost.** One failed call if the first guess is wrong.
 
-**Test.** `StaleRosterTest.anEditOfTheFoundingFileDoesNotOutrankALaterMove` and `PeerChecksTest.aPeerWithTwoAddressesIsFoundAtTheSecond`. Both failed with the fix taken out. `operator2_old_edit_of_founding_outranks_a_later_move` exits 0.
+**Test.** `StaleRosterTest.anEditOfTheFoundingFileDoesNotOutrankALaterMove` and `PeerChecksTest.aPeerWithTwoAddressesIsFoundAtTheSecond`. Both failed with the fix taken out. The tester's script exits 0.
 
 Status: fixed

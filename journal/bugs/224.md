@@ -10,6 +10,6 @@
 
 **Cost.** None beyond that of [209](209.md).
 
-**Test.** `SyncSqliteTest.anEqualWriteBeforeTheFirstPassAfterAnUpgradeKeepsItsRecord`, not run without the fix. `clients3_upgraded_sync_deletes_records_loaded_since` exits 0.
+**Test.** `SyncSqliteTest.anEqualWriteBeforeTheFirstPassAfterAnUpgradeKeepsItsRecord`, not run without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -18,6 +18,6 @@ The first form of this fix asked for `--new-files` on any change to a recent rec
 
 **Cost.** Up to two more readings of the file. Once the log has been compacted, a small file that corrects no old record may need `--new-files`. So may any file at a node that is still at 0.4.0.
 
-**Test.** `LoadGuardsTest.aFileThatRelease040MayHaveLoaded...` and `anOldFileUnderOtherOptions...`. Seen to fail without the fix. `clients3_file_loaded_by_old_release_undoes_corrections` exits 0. After two generated days loaded by 0.4.0 and the upgrade, five more loaded with no option, and the first day, sorted, was refused.
+**Test.** `LoadGuardsTest.aFileThatRelease040MayHaveLoaded...` and `anOldFileUnderOtherOptions...`. Seen to fail without the fix. The tester's script exits 0. After two generated days loaded by 0.4.0 and the upgrade, five more loaded with no option, and the first day, sorted, was refused.
 
 Status: fixed

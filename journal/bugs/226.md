@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Test.** `LoadGuardsTest.aLoadUnderAnotherPrefixDoesNotMakeAFileNewer`, not run without the fix. `clients3_file_under_two_prefixes_confuses_the_guard` exits 0.
+**Test.** `LoadGuardsTest.aLoadUnderAnotherPrefixDoesNotMakeAFileNewer`, not run without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `anotherAuthoritysGenerationsRevokeNothingHere`, not run against the old code. `operator3_adopted_backup_revokes_the_new_keys` exits 0.
+**Test.** `anotherAuthoritysGenerationsRevokeNothingHere`, not run against the old code. The tester's script exits 0.
 
 Status: fixed

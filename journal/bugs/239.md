@@ -14,6 +14,6 @@ A later try finds a bound or is refused. The bound is now a whole position, sinc
 **Cost.** One more entry for each erasure. If a voter dies between the two entries, the command exits 5 and must be repeated. The log keeps 1,000 keys.
 Until the cluster version is 2 it keeps none, so only a repeat at the same voter is known. An office of 0.4.0 is asked whether it answers, and then deletes whatever the id holds.
 
-**Test.** `WaitingErasureTest`. Its first case was the expected failure. `access4_waiting_erasure_takes_a_later_record` exits 0.
+**Test.** `WaitingErasureTest`. Its first case was the expected failure. The tester's script exits 0.
 
 Status: fixed

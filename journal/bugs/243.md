@@ -13,6 +13,6 @@
 **Cost.** One more exchange for each of these calls. Nodes of 0.4.0 neither send nor heed a ticket.
 The office's step of `accept-loss` has none. A late one only begins the incarnation that the admin asked for, and only while the loss is still there.
 
-**Test.** `GivenUpCallTest.aRequestThatIsHeldUpBetweenNodesIsDropped`, in place of the expected failure, and one in `EnrolmentTest`. `access4_late_start_and_cancel_are_not_dropped` exits 0.
+**Test.** `GivenUpCallTest.aRequestThatIsHeldUpBetweenNodesIsDropped`, in place of the expected failure, and one in `EnrolmentTest`. The tester's script exits 0.
 
 Status: fixed

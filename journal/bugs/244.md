@@ -15,6 +15,6 @@ A revocation that committed between a change's confirmation and its entry did no
 
 **Cost.** One more entry for each revocation. The first such call after 30 s of quiet waits for one more exchange, or once for 3 s if the office is cut off. Revoking a monitor or an auditor exits 5 while any office is away.
 
-**Test.** Three in `ClusterCredentialsTest`, of which the restart was the expected failure; `PermitTest`; `GivenUpCallTest.aRevocationJustBeforeItsEntryStopsAChange`. `access4_revoked_writer_after_the_telling_voter_restarts` exits 0.
+**Test.** Three in `ClusterCredentialsTest`, of which the restart was the expected failure; `PermitTest`; `GivenUpCallTest.aRevocationJustBeforeItsEntryStopsAChange`. The tester's script exits 0.
 
 Status: fixed

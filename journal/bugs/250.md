@@ -10,6 +10,6 @@
 
 **Cost.** Nodes' founding files may differ. They are only used to find the voters, and to found a log when no roster is left.
 
-**Test.** `EnrolmentTest.aNewOfficeIsToldThePresentVoters`. `operator5_enrolled_office_gets_the_first_days_voters` exits 0.
+**Test.** `EnrolmentTest.aNewOfficeIsToldThePresentVoters`. The tester's script exits 0.
 
 Status: fixed

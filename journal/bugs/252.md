@@ -10,6 +10,6 @@
 
 **Cost.** None seen. A query with a column such as `random()` still needs `--zone`.
 
-**Test.** `SyncPostgresTest.aWriteBetweenTheTrialsOfZones...`. Seen to fail without the fix. `clients5_busy_postgres_is_taken_for_zone_dependent` exits 0.
+**Test.** `SyncPostgresTest.aWriteBetweenTheTrialsOfZones...`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Such a source needs `--date-columns`.
 
-**Test.** `SyncSqliteTest.aColumnOfDatesAndLookAlikesIsNotRewritten`. Seen to fail without the fix. `clients5_sync_dates_rewrites_parcel_numbers` exits 0.
+**Test.** `SyncSqliteTest.aColumnOfDatesAndLookAlikesIsNotRewritten`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

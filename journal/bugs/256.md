@@ -10,6 +10,6 @@
 
 **Cost.** Whoever loaded such ids with options under 0.4.0 has them without spaces, and must trim them in the file.
 
-**Test.** `LoadAmbiguityTest`. Seen to fail without the fix. `clients5_json_id_changes_with_any_option` exits 0.
+**Test.** `LoadAmbiguityTest`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Tried or considered.** Letting many other lines outvote one would garble a line of UTF-8 that was appended to an old file.
 
-**Test.** `DamagedFilesTest.aWordThatLooksLikeUtf8IsReadAsItsUserSays`. `clients5_legacy_file_refused_as_partly_utf8` exits 0 only with that option added. The script failed before the fix; the test was not run without it.
+**Test.** `DamagedFilesTest.aWordThatLooksLikeUtf8IsReadAsItsUserSays`. The tester's script exits 0 only with that option added. The script failed before the fix; the test was not run without it.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** A title that is not padded with delimiters needs `--delimiter` under `--row-numbers`.
 
-**Test.** `LoadAmbiguityTest`. Seen to fail without the fix. `clients5_one_column_list_loses_its_first_records` exits 0.
+**Test.** `LoadAmbiguityTest`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

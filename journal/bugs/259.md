@@ -8,6 +8,6 @@
 
 **Fix.** Failing that, their names come from the status, which any node gives.
 
-**Test.** `LoadCommandTest.theMembersAreKnownWithoutAQuorum`. Seen to fail without the fix. `clients5_readme_in_folder_makes_load_need_a_quorum` exits 0.
+**Test.** `LoadCommandTest.theMembersAreKnownWithoutAQuorum`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -8,6 +8,6 @@
 
 **Fix.** A single try takes its silence from the command's patience.
 
-**Test.** `SilenceWatchTest.aFrozenNodeUsesUpThePatience`. `clients5_trail_ignores_patience` exits 0. The script failed before the fix; the test was not run without it.
+**Test.** `SilenceWatchTest.aFrozenNodeUsesUpThePatience`. The tester's script exits 0. The script failed before the fix; the test was not run without it.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** One look-up in memory for each new record of a guarded write.
 
-**Test.** `LoadGuardsTest.aDeletionMadeDuringALoadOutlastsIt` and `WriteGuardTest.aDeletionIsANewerWrite...`. Seen to fail without the fix. `clients5_load_undoes_a_deletion_made_during_it` exits 0.
+**Test.** `LoadGuardsTest.aDeletionMadeDuringALoadOutlastsIt` and `WriteGuardTest.aDeletionIsANewerWrite...`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

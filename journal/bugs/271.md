@@ -10,6 +10,6 @@
 
 **Cost.** A node that freezes during such an upload is waited for for a minute, whatever the patience.
 
-**Test.** `SilenceWatchTest.aShortPatienceDoesNotHurry...`. Seen to fail without the fix. `clients5_short_patience_ends_a_moving_upload` exits 0.
+**Test.** `SilenceWatchTest.aShortPatienceDoesNotHurry...`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

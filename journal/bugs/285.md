@@ -10,6 +10,6 @@
 
 **Cost.** One more reading when a load is repeated. Under other options the file's content is new to the office, which has never held that record, and saves it.
 
-**Test.** `LoadGuardsTest.aFileDoesNotBringBack...`. Seen to fail without the fix. `clients5_old_file_alone_revives_a_withdrawn_record` exits 0.
+**Test.** `LoadGuardsTest.aFileDoesNotBringBack...`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

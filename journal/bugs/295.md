@@ -10,6 +10,6 @@
 
 **Cost.** A long chunked write that was given up could land late: see [320](320.md).
 
-**Test.** `LateWriteTest.aLongUploadGetsThroughBesideAClerk` and `aLongUploadOnAConnectionFromBefore...`. The first fails without the fix. `writes6_bulk_write_starves_beside_clerks` exits 0.
+**Test.** `LateWriteTest.aLongUploadGetsThroughBesideAClerk` and `aLongUploadOnAConnectionFromBefore...`. The first fails without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** The files of an office that is down are not checked.
 
-**Test.** `LoadGuardsTest.theOfficeIsLookedAtBeforeItsFileIsRead`, which fails without the fix. `writes6_load_undoes_changes_made_while_it_checks` exits 0.
+**Test.** `LoadGuardsTest.theOfficeIsLookedAtBeforeItsFileIsRead`, which fails without the fix. The tester's script exits 0.
 
 Status: fixed

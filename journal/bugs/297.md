@@ -8,6 +8,6 @@
 
 **Fix.** No option for dates changes an id. `load` says that the column is left as written.
 
-**Test.** `LoadAmbiguityTest`, which fails without the fix. `writes6_date_columns_doubles_records_after_upgrade` exits 0.
+**Test.** `LoadAmbiguityTest`, which fails without the fix. The tester's script exits 0.
 
 Status: fixed

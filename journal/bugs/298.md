@@ -10,6 +10,6 @@
 
 **Tried or considered.** Another folder at one path is also what a second container sees, so without the operator's word the pass must refuse.
 
-**Test.** `SyncSqliteTest.aDatabaseThatItsOperatorNamedMayMove`. `writes6_sqlite_export_in_a_new_folder_stops_sync` exits 0 only with `--origin` added.
+**Test.** `SyncSqliteTest.aDatabaseThatItsOperatorNamedMayMove`. The tester's script exits 0 only with `--origin` added.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** A used token returns if one disk goes back and the other's copy is damaged.
 
-**Test.** `EnrolmentTest.oneIntactCopyOfAnInvitationIsEnough`. `writes6_one_damaged_invitation_blocks_enrolment` exits 0.
+**Test.** `EnrolmentTest.oneIntactCopyOfAnInvitationIsEnough`. The tester's script exits 0.
 
 Status: fixed

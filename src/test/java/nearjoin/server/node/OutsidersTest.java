@@ -146,6 +146,7 @@ class OutsidersTest {
       List<Route> ofAddresses =
           List.of(DuplicateGuard.OBSERVE.route(), DuplicateGuard.IDENTIFY.route());
       AtomicInteger rosterCalls = new AtomicInteger();
+      AtomicInteger votersQuestions = new AtomicInteger();
       Map<String, Integer> checkIns = new ConcurrentHashMap<>();
       cluster.network.intercept(
           (caller, _, route) -> {
@@ -153,6 +154,7 @@ class OutsidersTest {
               checkIns.merge(caller, 1, Integer::sum);
             } else if (caller.equals("a") && route.equals(NodeCalls.NEWER_ROSTER.route())) {
               // An only voter asks at its start whether it has been replaced, and gets no roster.
+              votersQuestions.incrementAndGet();
             } else if (route.phase().equals("members") && !ofAddresses.contains(route)) {
               rosterCalls.incrementAndGet();
             }
@@ -166,6 +168,7 @@ class OutsidersTest {
       }
       // Those that follow the first night's roster may come late. One a night would make eight.
       assertThat(checkIns.values()).allMatch(count -> count <= 2);
+      assertThat(votersQuestions).as("one for each office and night").hasValueLessThan(16);
       assertThat(rosterCalls).hasValue(0);
     }
   }
