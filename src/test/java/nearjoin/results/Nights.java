@@ -29,6 +29,7 @@ public final class Nights {
   private final Random random;
   private final Map<Name, Live> live = new LinkedHashMap<>();
   private final Map<String, Long> positions = new HashMap<>();
+  private final List<Map.Entry<String, Long>> losses = new ArrayList<>();
   private final int vocabulary;
   private final int setSize;
   private Threshold threshold = Threshold.DEFAULT;
@@ -54,6 +55,13 @@ public final class Nights {
 
   /** Changes the records, and returns the delta from {@code base}, which is last night's result. */
   ResultDelta next(Result base) {
+    return next(base, Map.of());
+  }
+
+  /**
+   * Takes some earlier {@link #tokens}, and ends the day by going back to them if there are any.
+   */
+  ResultDelta next(Result base, Map<Name, Set<String>> restored) {
     List<Live> before = List.copyOf(live.values());
     boolean fromNothing = random.nextInt(8) == 0;
     if (fromNothing && random.nextBoolean()) {
@@ -63,6 +71,9 @@ public final class Nights {
     dropped.forEach(this::rollBack);
     for (int changes = random.nextInt(4) == 0 ? 0 : random.nextInt(40); changes > 0; changes--) {
       change();
+    }
+    if (!restored.isEmpty()) {
+      restore(restored);
     }
     Set<Live> carried = new HashSet<>(fromNothing ? List.of() : before);
     carried.removeIf(
@@ -94,6 +105,26 @@ public final class Nights {
     return pairs;
   }
 
+  Map<Name, Set<String>> tokens() {
+    Map<Name, Set<String>> tokens = new LinkedHashMap<>();
+    live.forEach((name, record) -> tokens.put(name, record.tokens()));
+    return tokens;
+  }
+
+  int losses() {
+    return losses.size();
+  }
+
+  /** The office's last sequence number that has outlived all but so many first losses. */
+  long lastSurviving(String office, int earlierLosses) {
+    return losses.stream()
+        .skip(earlierLosses)
+        .filter(loss -> loss.getKey().equals(office))
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   Set<String> words() {
     return live.values().stream().flatMap(it -> it.tokens().stream()).collect(Collectors.toSet());
   }
@@ -119,8 +150,21 @@ public final class Nights {
   /** As after an accepted loss: the later half is gone, and its sequence numbers come again. */
   private void rollBack(String office) {
     long position = positions.merge(office, 0L, (old, _) -> old / 2);
+    losses.add(Map.entry(office, position));
     live.values()
         .removeIf(it -> it.ref().office().equals(office) && it.ref().sequence() > position);
+  }
+
+  private void restore(Map<Name, Set<String>> earlier) {
+    live.keySet().retainAll(earlier.keySet());
+    Map<Name, Set<String>> now = tokens();
+    earlier.forEach(
+        (name, tokens) -> {
+          if (!tokens.equals(now.get(name))) {
+            write(name, tokens);
+          }
+        });
+    change();
   }
 
   private void change() {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
@@ -16,6 +18,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
 import nearjoin.results.query.Result;
+import nearjoin.results.update.Redating;
 import nearjoin.results.update.Renaming;
 import nearjoin.results.update.UpdateOptions;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +55,12 @@ public record Publisher(ResultStore store, Waits waits) {
           from.map(it -> judge(it.report(), run, rule, delta)).orElse(Renaming.Judge.NONE);
       changes.add(
           new ResultStore.RuleChange(
-              rule.rule(), from, delta, options(from, delta, rule, rerun), judge));
+              rule.rule(),
+              from,
+              delta,
+              options(from, delta, rule, rerun),
+              judge,
+              redater(from, run, rule, rerun, _ -> true)));
     }
     ResultStore.Built built = onOwnDisk(() -> store.build(changes, false));
     String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
@@ -76,8 +84,11 @@ public record Publisher(ResultStore store, Waits waits) {
       ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
       Optional<Base> from = startOf(base, delta);
       UpdateOptions options = options(from, delta, rule, rerun).withoutCompaction();
+      // No office is asked, as its records may be as of another run than this.
+      var redater = redater(from, run, rule, rerun, _ -> false);
       changes.add(
-          new ResultStore.RuleChange(rule.rule(), from, delta, options, Renaming.Judge.NONE));
+          new ResultStore.RuleChange(
+              rule.rule(), from, delta, options, Renaming.Judge.NONE, redater));
     }
     return onOwnDisk(() -> store.build(changes, true)).result();
   }
@@ -110,6 +121,30 @@ public record Publisher(ResultStore store, Waits waits) {
         run,
         rule,
         office -> !namesLast || delta.droppedOffices().contains(office));
+  }
+
+  /** A result that is built on the night before's needs none. Voters of 0.4.0 cannot apply one. */
+  private Function<Result, Optional<Redating>> redater(
+      Optional<Base> from,
+      RunReport run,
+      MatchSettings rule,
+      boolean rerun,
+      Predicate<String> asked)
+      throws InterruptedException {
+    Optional<Base> compared =
+        open(log().read(state -> state.runs().nightBefore(rerun)))
+            .filter(night -> from.isEmpty() || from.get().report().run() != night.report().run())
+            .filter(_ -> allAreUpgraded());
+    return result ->
+        compared
+            .map(
+                night ->
+                    Redating.of(
+                        result,
+                        night.result().ofRule(rule.rule()),
+                        new RenamingJudge(store.context(), night.report(), run, rule, asked),
+                        rerun))
+            .filter(redating -> !redating.isEmpty());
   }
 
   /**

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.RunReport;
@@ -22,6 +24,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.Result;
 import nearjoin.results.update.RecordRemoval;
+import nearjoin.results.update.Redating;
 import nearjoin.results.update.Renaming;
 import nearjoin.results.update.ResultUpdate;
 import nearjoin.results.update.UpdateOptions;
@@ -66,20 +69,31 @@ public final class ResultStore {
    * The digests of one rule's new result, and of the parts that make it.
    *
    * @param base of the result that they apply to. Null from a leader of 0.4.0, for the holding's
+   * @param redating of the {@link Redating} that follows the parts, if one does
    */
   record Update(
       @JsonProperty("rule") String rule,
       @JsonProperty("digest") String digest,
       @JsonProperty("parts") List<String> parts,
-      @JsonProperty("base") @Nullable String base) {}
+      @JsonProperty("base") @Nullable String base,
+      @JsonProperty("redating") @Nullable String redating) {
+    Stream<String> files() {
+      return Stream.concat(parts.stream(), Stream.ofNullable(redating));
+    }
+  }
 
-  /** What a run changes in a base, under one rule. */
+  /**
+   * What a run changes in a base, under one rule.
+   *
+   * @param redater finds what the changed result wrongly marks as new
+   */
   record RuleChange(
       String rule,
       Optional<Publisher.Base> from,
       ResultDelta delta,
       UpdateOptions options,
-      Renaming.Judge judge) {
+      Renaming.Judge judge,
+      Function<Result, Optional<Redating>> redater) {
     Result base() {
       return from.map(Publisher.Base::result).orElse(Result.EMPTY);
     }
@@ -247,18 +261,23 @@ public final class ResultStore {
                     change.options(),
                     change.judge(),
                     files.pages()::add);
-            byRule.put(change.rule(), update.result());
+            Optional<Redating> redating = change.redater().apply(update.result());
+            Result dated =
+                redating
+                    .map(it -> it.applyTo(update.result(), files.pages()::add))
+                    .orElse(update.result());
+            byRule.put(change.rule(), dated);
             List<String> parts =
                 interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
+            String lastPart =
+                interim ? null : redating.map(Redating::encode).map(files::addBlob).orElse(null);
             updates.add(
-                new Update(change.rule(), update.result().digest(), parts, change.baseDigest()));
+                new Update(change.rule(), dated.digest(), parts, change.baseDigest(), lastPart));
           }
           Result result = results.add(Result.of(byRule));
           lost.remove(result.digest());
           sweeper.spareResult(
-              result.digest(),
-              updates.stream().flatMap(it -> it.parts().stream()).toList(),
-              interim);
+              result.digest(), updates.stream().flatMap(Update::files).toList(), interim);
           return new Built(result, updates);
         });
   }
@@ -327,6 +346,9 @@ public final class ResultStore {
           new ResultUpdate.Receiver(base.ofRule(update.rule()), files.pages()::add);
       for (String part : update.parts()) {
         receiver.apply(files.blobFrom(leader, part));
+      }
+      if (update.redating() != null) {
+        receiver.redate(files.blobFrom(leader, update.redating()));
       }
       byRule.put(update.rule(), receiver.finish(update.digest()));
     }

@@ -30,7 +30,7 @@ public interface ClusterFilter {
   static ClusterFilter fresh() {
     return (_, segment, clusters) ->
         segment.clusters().ranges().stream()
-            .filter(range -> range.birth() <= segment.manifest().newSince())
+            .filter(range -> !segment.manifest().isNew(range.birth()))
             .forEach(range -> clusters.clear(range.from(), range.to()));
   }
 

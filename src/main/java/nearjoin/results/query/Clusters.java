@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Manifest;
 import nearjoin.results.segment.RankedBits;
 import nearjoin.results.segment.SegmentClusters;
 import nearjoin.results.segment.Segments;
@@ -33,11 +34,12 @@ public final class Clusters {
   Clusters(Segments segments) {
     this.segments = segments;
     for (LiveSegment segment : segments.all()) {
-      int newSince = segment.manifest().newSince();
+      Manifest manifest = segment.manifest();
       placesBySegment.add(new TreeMap<>());
       segment.clusters().ranges().stream()
           .filter(range -> range.size() > 1)
-          .forEach(range -> stretches.add(new Stretch(segment, range, range.birth() > newSince)));
+          .forEach(
+              range -> stretches.add(new Stretch(segment, range, manifest.isNew(range.birth()))));
     }
     stretches.sort(
         Comparator.comparing((Stretch it) -> !it.fresh())

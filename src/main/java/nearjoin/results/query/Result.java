@@ -116,7 +116,7 @@ public final class Result {
 
   /** Whether the night before had no result that named this record with these tokens. */
   public boolean isFresh(int record) {
-    return birth(record) > segments.ofRecord(record).manifest().newSince();
+    return segments.ofRecord(record).manifest().isNew(birth(record));
   }
 
   /** The generation that first named a record, or 0 if that is too long ago to matter. */

@@ -43,6 +43,13 @@ public record Manifest(
    */
   public record Item(int serial, String segment, List<String> blockFiles) {}
 
+  /**
+   * Whether what has this birth is new. A rerun may date it after itself, for the next to judge.
+   */
+  public boolean isNew(int birth) {
+    return birth > newSince && birth <= generation;
+  }
+
   public Set<String> files() {
     Set<String> files = new LinkedHashSet<>(tombstones);
     for (Item item : segments) {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import nearjoin.results.Blocks;
 import nearjoin.results.RecordTable;
 import nearjoin.results.query.Result;
@@ -47,6 +48,14 @@ final class Footprint {
     }
   }
 
+  /** Of some of the base's own records. */
+  Footprint(Result base, IntStream records) {
+    this.base = base.segments();
+    this.base.all().forEach(_ -> clusters.add(new BitSet()));
+    known = new int[0];
+    records.forEach(this::groupOfRecord);
+  }
+
   /** The base's record with the office and sequence number of one that the changes name, if any. */
   int known(int named) {
     return known[named];
@@ -62,11 +71,15 @@ final class Footprint {
     return groupSizes.toArray();
   }
 
+  /** How many records the touched clusters have. */
+  long records() {
+    return Arrays.stream(groupSizes()).asLongStream().sum();
+  }
+
   /** How many records the touched clusters have together with those that the changes add. */
   long recordsWith(Changes changes) {
-    long touched = Arrays.stream(groupSizes()).asLongStream().sum();
     long added = Arrays.stream(known).filter(it -> it == RecordTable.ABSENT).count();
-    return Math.max(touched + added, changes.records().size());
+    return Math.max(records() + added, changes.records().size());
   }
 
   int groupOfRecord(int record) {

@@ -47,15 +47,7 @@ public final class RecordRemoval {
             ListedPairs.NONE,
             List.of());
     Manifest old = result.segments().manifest();
-    UpdateOptions options =
-        new UpdateOptions(
-            old.threshold(),
-            false,
-            old.newSince(),
-            UpdateOptions.SEGMENT_RECORDS,
-            false,
-            true,
-            false);
+    UpdateOptions options = UpdateOptions.amending(old);
     Segments built =
         ResultUpdate.prepare(result, delta, options, Renaming.Judge.NONE, files)
             .result()

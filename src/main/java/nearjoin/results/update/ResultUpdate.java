@@ -61,6 +61,7 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     private final Result base;
     private final Function<byte[], PagedFile> files;
     private @Nullable ResultBuilder builder;
+    private @Nullable Redating redating;
 
     public Receiver(Result base, Function<byte[], PagedFile> files) {
       this.base = base;
@@ -74,9 +75,15 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       builder.add(part.changes(), touched, part.counts());
     }
 
+    /** Takes a {@link Redating} of the result that the parts make. */
+    public void redate(byte[] bytes) {
+      redating = Redating.decode(bytes);
+    }
+
     /** Returns exactly the result with that digest, or throws {@code DAMAGED}. */
     public Result finish(String digest) {
-      Result result = Objects.requireNonNull(builder, "an update has a part").finish();
+      Result built = Objects.requireNonNull(builder, "an update has a part").finish();
+      Result result = redating == null ? built : redating.applyTo(built, files);
       if (!result.digest().equals(digest)) {
         throw new NearjoinException(
             ErrorCode.DAMAGED,

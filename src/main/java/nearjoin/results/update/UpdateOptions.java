@@ -6,6 +6,7 @@ import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.query.Result;
+import nearjoin.results.segment.Manifest;
 
 /**
  * How a result is built, apart from its changes. Every part of an update starts with these.
@@ -42,6 +43,12 @@ public record UpdateOptions(
         true,
         false,
         true);
+  }
+
+  /** For a correction to a result, which leaves its other segments alone. */
+  static UpdateOptions amending(Manifest old) {
+    return new UpdateOptions(
+        old.threshold(), false, old.newSince(), SEGMENT_RECORDS, false, true, false);
   }
 
   public UpdateOptions newSince(Result nightBefore) {

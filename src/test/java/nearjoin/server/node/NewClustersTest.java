@@ -13,7 +13,6 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
@@ -63,19 +62,47 @@ class NewClustersTest extends ScheduledCluster {
     }
   }
 
-  @ExpectedToFail(bug = 281)
   @Test
   void anEditThatOnlyARerunSawMakesNothingNew() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
-      schedule(cluster, 7);
-      put(cluster, "d", "id1", "one two three", "");
-      put(cluster, "e", "id1", "one two three", "");
-      night(cluster);
+    try (TestCluster cluster = afterTwoNights()) {
       put(cluster, "e", "id1", "a slip", "");
       cluster.completeRun("a");
-      put(cluster, "e", "id1", "one two three", "");
+      cluster.write("e", "id1", 1);
+      filePair(cluster, 3);
+      assertThat(newIn(cluster, cluster.completeRun("a"))).containsExactly("id2", "id3");
 
-      assertThat(newIn(cluster, night(cluster))).isEmpty();
+      assertThat(newIn(cluster, night(cluster))).containsExactly("id3");
+    }
+  }
+
+  @Test
+  void anEditThatIsUndoneAfterItsNightIsNotNewInARerunButIsInTheNextNight() throws Exception {
+    try (TestCluster cluster = afterTwoNights()) {
+      put(cluster, "e", "id1", "a slip", "");
+      night(cluster);
+      cluster.write("e", "id1", 1);
+
+      assertThat(newIn(cluster, cluster.completeRun("a"))).isEmpty();
+      assertThat(newIn(cluster, cluster.completeRun("a"))).isEmpty();
+      assertThat(newIn(cluster, night(cluster))).containsExactly("id1");
+    }
+  }
+
+  @Test
+  void aCopyThatOnlyARerunSawMakesNothingNewInTheNextNightsInterimResult() throws Exception {
+    try (TestCluster cluster = afterTwoNights()) {
+      cluster.write("a", "id1", 1);
+      cluster.completeRun("a");
+      put(cluster, "a", "id1", "another deed", "");
+      filePair(cluster, 3);
+      cluster.completeRun("a");
+      cluster.stop("f");
+
+      beginNight(cluster);
+      await("there is an interim result", () -> hasInterim(cluster));
+
+      assertThat(newIn(persistently(cluster.node("a")::openInterim).result()))
+          .containsExactly("id3");
     }
   }
 
