@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
 import java.util.ServiceLoader;
@@ -104,6 +105,19 @@ class SyncMariaDbTest extends SyncContract {
   void theServersLimitOnResultsHidesNoRow() throws Exception {
     givenUrl = url + "?sessionVariables=sql_select_limit=2";
     syncDeeds().succeeded();
+    assertThat(office.records()).hasSize(3);
+  }
+
+  @Test
+  void theServersLevelOfIsolationShowsNoHalfOfATransaction() throws Exception {
+    givenUrl = url + "?sessionVariables=tx_isolation='READ-UNCOMMITTED'";
+    try (Connection clerk = connect();
+        Statement refill = clerk.createStatement()) {
+      clerk.setAutoCommit(false);
+      refill.execute("DELETE FROM deeds WHERE id = '7'");
+      syncDeeds().succeeded();
+      clerk.rollback();
+    }
     assertThat(office.records()).hasSize(3);
   }
 

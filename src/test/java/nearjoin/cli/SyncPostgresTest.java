@@ -188,21 +188,90 @@ class SyncPostgresTest extends SyncContract {
         "CREATE USER beside PASSWORD '" + PASSWORD + "'",
         "GRANT SELECT ON deeds TO beside");
     givenUser = "beside";
+    syncBeside(
+            "SELECT pg_advisory_lock(1)",
+            "INSERT INTO deeds VALUES (2); COMMIT; SELECT pg_advisory_unlock(1)",
+            "SELECT id FROM deeds, pg_advisory_xact_lock(1)")
+        .succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void columnsThatMoveDuringTheTrialsOfZonesAreNotMistakenForOthers() throws Exception {
+    useNewDatabase("moving", "UTF8");
+    execute(
+        "CREATE TABLE deeds (id int, buyer text, seller text) PARTITION BY LIST (id)",
+        "CREATE TABLE part PARTITION OF deeds DEFAULT",
+        "INSERT INTO deeds VALUES (1, 'Ann', 'Bo')",
+        "CREATE USER amid PASSWORD '" + PASSWORD + "'",
+        "GRANT SELECT ON deeds TO amid");
+    givenUser = "amid";
+    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
+        Connection holder = connect();
+        Statement statement = holder.createStatement()) {
+      statement.execute("BEGIN; LOCK part");
+      Future<Cli.Outcome> pass = thread.submit(() -> sync("--query", "SELECT * FROM deeds"));
+      awaitWaiters(1, pass);
+      Future<?> migration =
+          thread.submit(
+              () -> {
+                execute("ALTER TABLE deeds DROP buyer, ADD buyer text");
+                return null;
+              });
+      awaitWaiters(2, pass);
+      statement.execute("COMMIT");
+      assertThat(pass.get().err()).contains("columns changed");
+      migration.get();
+    }
+    assertThat(office.records()).isEmpty();
+  }
+
+  /** The superuser can see the database's zone, and the other user's pass tries several. */
+  @ParameterizedTest
+  @CsvSource({
+    "refilled, clerk, TRUNCATE hill; INSERT INTO hill VALUES (1)",
+    "tried, trier, TRUNCATE hill; INSERT INTO hill VALUES (1)",
+    "rewritten, clerk, ALTER TABLE hill ADD serial_no bigserial",
+    "swapped, clerk, DROP TABLE hill; CREATE TABLE hill AS SELECT 1 AS id"
+  })
+  void aTableThatIsMadeAnewInOneTransactionNeverLooksEmpty(
+      String database, String user, String change) throws Exception {
+    useNewDatabase(database, "UTF8");
+    execute(
+        "ALTER DATABASE " + database + " SET default_transaction_isolation = 'repeatable read'",
+        "CREATE TABLE hill AS SELECT 1 AS id",
+        "CREATE TABLE town AS SELECT 2 AS id");
+    if (!user.equals(givenUser)) {
+      execute(
+          "CREATE USER " + user + " PASSWORD '" + PASSWORD + "'",
+          "GRANT SELECT ON hill, town TO " + user);
+      givenUser = user;
+    }
+    syncBeside(change, "COMMIT", "SELECT id FROM hill UNION ALL SELECT id FROM town").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  /** A pass beside a transaction, which goes on once the pass waits for one of its locks. */
+  private Cli.Outcome syncBeside(String first, String then, String query) throws Exception {
     try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
         Connection clerk = connect();
         Statement statement = clerk.createStatement()) {
-      statement.execute("SELECT pg_advisory_lock(1)");
-      Future<Cli.Outcome> pass =
-          thread.submit(() -> sync("--query", "SELECT id FROM deeds, pg_advisory_xact_lock(1)"));
-      while (!pass.isDone()
-          && !statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next()) {
+      statement.execute("BEGIN; " + first);
+      Future<Cli.Outcome> pass = thread.submit(() -> sync("--query", query));
+      awaitWaiters(1, pass);
+      statement.execute(then);
+      return pass.get();
+    }
+  }
+
+  private void awaitWaiters(int count, Future<?> unlessDone) throws Exception {
+    String enough = "SELECT FROM pg_locks WHERE NOT granted HAVING count(*) >= " + count;
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      while (!unlessDone.isDone() && !statement.executeQuery(enough).next()) {
         Thread.sleep(10);
       }
-      statement.execute("INSERT INTO deeds VALUES (2)");
-      statement.execute("SELECT pg_advisory_unlock(1)");
-      pass.get().succeeded();
     }
-    assertThat(office.records()).containsOnlyKeys("1");
   }
 
   @Test

@@ -61,6 +61,8 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
 
   @Override
   public void prepare(Statement statement) throws SQLException {
+    // The server's default might show the rows of a transaction that is halfway through.
+    statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     // MariaDB's driver takes Connection.setReadOnly only as a hint for choosing a replica.
     statement.execute("START TRANSACTION READ ONLY");
   }
