@@ -24,4 +24,4 @@ Eight writers with a new connection for each request were told to try again in 1
 
 **Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. The last has both histories, the first as expected to fail. `known_L7_late_write_undoes_a_later_one` exits 0.
 
-Status: open. It remains for a write without a token whose first sign reaches the node after the later write's, on a connection that stays open. No fix exists for that. A long chunked upload on an open connection is let through too, since its lines may be new, and so is any long one once 32,000 other ids have been written since.
+Status: open. It remains for a write without a token whose first sign reaches the node after the later write's, on a connection that stays open. No fix exists for that. An upload that never stalls is let through too, if it is chunked, since its lines may be new, or once 32,000 ids of later writes have come. Beyond 5 MiB, the node sees that its client has closed only at its end.

@@ -6,7 +6,7 @@
 
 **Cause.** Release 0.4.0 kept one hash of the options and of all the files' bytes. A file that did not match counted as new.
 
-**Fix.** In an office that remembers such a load, an unknown file may be that load's. It is refused if it would change a version that is newer than the first of them, or add an id that was deleted since, or may have been. But every row of an old file was saved, so a file passes if one row shows it to be new: an id that the office had not held by the last old load, more absent ids than can have been deleted, or a change to a version from the first old load that no option could make.
+**Fix.** In an office that remembers such a load, an unknown file may be that load's. It is refused if it would change a version that is newer than the first of them, or add an id that was deleted since, or may have been. But every row of an old file was saved, so a file passes if one row shows it to be new: an id that the office had not held by the last old load, more absent ids than can have been deleted, or a change that no option could make to a version that [cannot be a correction](322.md).
 Deletions count only for records that were deleted before. Otherwise `--new-files` says that the file is not old, and lifts only this guard.
 The list of deletions now says when an erasure or a compaction has left it short. That also stops a file of today's release, under other options, from bringing such a record back.
 
@@ -16,7 +16,7 @@ The first form of this fix asked for `--new-files` on any change to a recent rec
 
 **Limits.** An old file passes for new if today's options give it an id that it never had, as `--all-rows` or `--strip-zeros` on a key can, or if 0.4.0 misread its letters. An old deletion that then found no record can delete one written since.
 
-**Cost.** Up to two more readings of the file. Once the log has been compacted, a small file that corrects no old record may need `--new-files`. So may any file at a node that is still at 0.4.0.
+**Cost.** One more reading of the file. Once the log has been compacted, a small file that corrects no old record may need `--new-files`. So may any file at a node that is still at 0.4.0.
 
 **Test.** `LoadGuardsTest.aFileThatRelease040MayHaveLoaded...` and `anOldFileUnderOtherOptions...`. Seen to fail without the fix. The tester's script exits 0. After two generated days loaded by 0.4.0 and the upgrade, five more loaded with no option, and the first day, sorted, was refused.
 

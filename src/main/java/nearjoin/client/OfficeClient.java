@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -171,6 +172,24 @@ public final class OfficeClient {
         position.path("sequence").asLong(),
         position.path("records").asLong(),
         position.path("mark").textValue());
+  }
+
+  /**
+   * With the sequence number of an earlier moment, however long the office took to find or to
+   * answer. A node of release 0.4.0 knows only the present one.
+   *
+   * @param nanos by {@link System#nanoTime}
+   */
+  public Size sizeAsOf(long nanos) throws InterruptedException {
+    Size now = size();
+    if (now.mark() == null) {
+      return now;
+    }
+    long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+    JsonNode then =
+        connection.get(Target.of("offices", office, "sequence").with("millis_ago", millis));
+    return new Size(
+        Math.min(now.sequence(), then.path("sequence").asLong()), now.records(), now.mark());
   }
 
   /**

@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.OlderLoads;
 import nearjoin.client.OfficeClient.Size;
+import nearjoin.client.ingest.ReplacementCheck.Filter;
 import nearjoin.client.ingest.Uploader.Totals;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -76,7 +77,7 @@ final class FileLoad {
         loadedBefore && !isOldNode(now) && history.asOf().equals(OptionalLong.of(now.sequence()));
     ReplacementCheck check =
         onlyItself
-            ? new ReplacementCheck(office, NO_VERSIONS, _ -> true)
+            ? new ReplacementCheck(office, NO_VERSIONS, Filter.ALL)
             : new ReplacementCheck(office, loadedBefore);
     file.read(check);
     check.finish();
@@ -103,38 +104,29 @@ final class FileLoad {
     if (sent == now.sequence()) {
       return;
     } else if (isOldNode(now)) {
-      requireNoChange(compare(Map.of(), _ -> true), SENT_BEFORE);
+      requireNoChange(compare(Map.of(), Filter.ALL), SENT_BEFORE);
     } else if (!LaterDeletions.since(sent, office).complete()) {
-      requireNoChange(compare(NO_VERSIONS, _ -> true), SENT_BEFORE);
+      requireNoChange(compare(NO_VERSIONS, Filter.ALL), SENT_BEFORE);
     }
   }
 
-  /**
-   * Every row of a file that release 0.4.0 loaded was saved. So a file is new if it has an id that
-   * the office had not held by then, or more absent ids than can have been deleted, or if it really
-   * changes a version that has stood since the first of those loads.
-   */
   private void refuseIfPossiblyOld(Size now) throws IOException, InterruptedException {
     Optional<OlderLoads> loads =
         isOldNode(now) ? Optional.of(new OlderLoads(0, 0)) : office.loadsOfOlderRelease();
-    if (loads.isEmpty() || loads.get().first() == now.sequence()) {
+    boolean nothingToUndo = now.sequence() == now.records();
+    if (loads.isEmpty() || nothingToUndo) {
       return;
     }
-    long first = loads.get().first();
+    LaterDeletions deleted =
+        isOldNode(now) ? new LaterDeletions(Set.of(), false) : LaterDeletions.since(0, office);
+    OlderLoadCheck older = new OlderLoadCheck(loads.get(), deleted, now);
     ReplacementCheck harm =
-        isOldNode(now)
-            ? compare(Map.of(), _ -> true)
-            : compare(Map.of("after", first), LaterDeletions.since(0, office)::mayInclude);
-    long mostDeletions = (now.sequence() - now.records()) / 2;
-    if (harm.changed() == 0 || harm.absentRecords() > mostDeletions) {
-      return;
-    }
-    // An old file of deletions may well name an id that was never held.
-    Map<String, Long> untouched =
+        compare(isOldNode(now) ? Map.of() : Map.of("held_by", loads.get().last()), older);
+    boolean isNew =
         file.input().records() == null
-            ? Map.of("up_to", first)
-            : Map.of("up_to", first, "held_by", loads.get().last());
-    if (isOldNode(now) || !compare(untouched, _ -> true).hasNews()) {
+            ? older.showsNewDeletions(harm.rows())
+            : older.showsNewRecords(harm.rows());
+    if (!isNew) {
       requireNoChange(harm, MAY_BE_OLD);
     }
   }
@@ -144,9 +136,9 @@ final class FileLoad {
     return size.mark() == null;
   }
 
-  private ReplacementCheck compare(Map<String, Long> scope, Predicate<String> wasDeleted)
+  private ReplacementCheck compare(Map<String, Long> scope, Filter filter)
       throws IOException, InterruptedException {
-    ReplacementCheck check = new ReplacementCheck(office, scope, wasDeleted);
+    ReplacementCheck check = new ReplacementCheck(office, scope, filter);
     file.read(check);
     check.finish();
     return check;

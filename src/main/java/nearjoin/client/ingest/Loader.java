@@ -69,6 +69,11 @@ public final class Loader {
 
   /** Throws only if the folder as a whole is refused, and then nothing was saved. */
   public List<OfficeLoad> load(RecordFolder folder) throws InterruptedException {
+    return load(folder, System.nanoTime());
+  }
+
+  /** Whatever is written from that start on is newer than the files, however long they wait. */
+  List<OfficeLoad> load(RecordFolder folder, long startNanos) throws InterruptedException {
     List<Callable<OfficeLoad>> tasks = new ArrayList<>();
     NamedIdColumn idColumn = new NamedIdColumn(folder, options);
     if (!folder.others().isEmpty()) {
@@ -80,10 +85,10 @@ public final class Loader {
     }
     try (ExecutorService looks = Executors.newFixedThreadPool(LOOKS_AT_ONCE);
         ExecutorService threads = Executors.newFixedThreadPool(OFFICES_AT_ONCE)) {
-      // Whatever is written from now on is newer than the files, however long they wait.
+      // At once, since an office forgets its recent past at a restart.
       clients.forEach(
           (office, client) -> {
-            Future<Size> look = looks.submit(client::size);
+            Future<Size> look = looks.submit(() -> client.sizeAsOf(startNanos));
             OfficeFiles files = Objects.requireNonNull(folder.offices().get(office));
             tasks.add(() -> loadOffice(office, files, client, look, idColumn));
           });

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.ingest.ReplacementCheck.Change.Kind;
+import nearjoin.common.json.Json;
+import nearjoin.records.sources.RecordHistory;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -24,45 +26,58 @@ final class ReplacementCheck implements ChangeSink {
   private static final int ENOUGH_HELD = 2_000;
 
   /**
-   * What is kept of the office's answer, whose records may be far larger than the file's.
+   * A record that the file would add, replace or delete.
    *
-   * @param changed the ids whose records would be added, replaced or deleted
-   * @param absent how many of the file's records the office lacks
+   * @param beyondOptions whether it ends a version that the same file cannot give under any options
    */
+  record Change(String id, Kind kind, boolean beyondOptions) {
+    enum Kind {
+      ADDITION,
+      REPLACEMENT,
+      DELETION
+    }
+  }
+
+  /** Picks the changes that count, from those of one batch. */
+  interface Filter {
+    Filter ALL = (changes, _) -> changes;
+
+    List<Change> select(List<Change> changes, RecordHistory history);
+  }
+
+  /** What is kept of the office's answer, whose records may be far larger than the file's. */
   private record Answer(
-      List<String> changed, List<TableComparison.Replacement> replacements, int absent) {}
+      List<Change> changes,
+      List<TableComparison.Replacement> replacements,
+      RecordHistory history) {}
 
   private final OfficeClient office;
   private final boolean findsAllChanges;
   private final Map<String, Long> scope;
-  private final Predicate<String> wasDeleted;
+  private final Filter filter;
   private final TableComparison tables = new TableComparison();
 
   /** Null stands for a deletion. */
   private final Map<String, @Nullable ValidRecord> batch = new LinkedHashMap<>();
 
   private int batchBytes;
+  private long rows;
   private long changed;
-  private long absentRecords;
-  private boolean hasNews;
   private String firstChanged = "";
 
   ReplacementCheck(OfficeClient office, boolean findsAllChanges) {
-    this(office, findsAllChanges, Map.of(), _ -> true);
+    this(office, findsAllChanges, Map.of(), Filter.ALL);
   }
 
-  /** Counts only changes to the versions in scope, and additions or deletions of such ids. */
-  ReplacementCheck(OfficeClient office, Map<String, Long> scope, Predicate<String> wasDeleted) {
-    this(office, true, scope, wasDeleted);
+  /** Counts only the changes that the office reports in that scope, and that the filter picks. */
+  ReplacementCheck(OfficeClient office, Map<String, Long> scope, Filter filter) {
+    this(office, true, scope, filter);
   }
 
   private ReplacementCheck(
-      OfficeClient office,
-      boolean findsAllChanges,
-      Map<String, Long> scope,
-      Predicate<String> wasDeleted) {
+      OfficeClient office, boolean findsAllChanges, Map<String, Long> scope, Filter filter) {
     this.scope = scope;
-    this.wasDeleted = wasDeleted;
+    this.filter = filter;
     this.office = office;
     this.findsAllChanges = findsAllChanges;
   }
@@ -82,18 +97,14 @@ final class ReplacementCheck implements ChangeSink {
     }
   }
 
+  /** How many records and deletions were compared. */
+  long rows() {
+    return rows;
+  }
+
   /** How many records the file would add, replace or delete, if all were asked for. */
   long changed() {
     return changed;
-  }
-
-  long absentRecords() {
-    return absentRecords;
-  }
-
-  /** Whether the file really changes a version in scope, or has an id that was never held. */
-  boolean hasNews() {
-    return hasNews;
   }
 
   String firstChanged() {
@@ -109,54 +120,51 @@ final class ReplacementCheck implements ChangeSink {
       return;
     }
     Answer answer = office.differences(batch, scope, this::read);
-    if (changed == 0 && !answer.changed.isEmpty()) {
-      firstChanged = answer.changed.getFirst();
+    List<Change> counted = filter.select(answer.changes, answer.history);
+    if (changed == 0 && !counted.isEmpty()) {
+      firstChanged = counted.getFirst().id;
     }
-    absentRecords += answer.absent;
-    changed += answer.changed.size();
+    changed += counted.size();
     long records = batch.values().stream().filter(record -> record != null).count();
-    tables.add(records - answer.absent, answer.replacements);
+    long added = answer.changes.stream().filter(change -> change.kind == Kind.ADDITION).count();
+    tables.add(records - added, answer.replacements);
     batch.clear();
     batchBytes = 0;
   }
 
   private void add(String id, @Nullable ValidRecord record) throws InterruptedException {
+    rows++;
     batch.put(id, record);
     if (batch.size() == BATCH_IDS || batchBytes > BATCH_BYTES) {
       finish();
     }
   }
 
-  /**
-   * The answer has {@code records}, which differ, {@code absent}, which are ids, and perhaps the
-   * count {@code never_held}.
-   */
+  /** The answer has {@code records}, which differ, {@code absent} ids, and perhaps a history. */
   private Answer read(InputStream body) throws IOException {
-    List<String> ids = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
     List<TableComparison.Replacement> replacements = new ArrayList<>();
-    int absent = 0;
+    RecordHistory history = RecordHistory.UNKNOWN;
     try (JsonParser parser = JsonText.FACTORY.createParser(body)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.START_OBJECT && parser.getParsingContext().getNestingDepth() > 1) {
+        if (token == JsonToken.START_OBJECT && "history".equals(parser.currentName())) {
+          history = Json.MAPPER.readValue(JsonText.ofValue(parser), RecordHistory.class);
+        } else if (token == JsonToken.START_OBJECT
+            && parser.getParsingContext().getNestingDepth() > 1) {
           ValidRecord held = ValidRecord.parse(JsonText.ofValue(parser).getBytes(UTF_8));
           ValidRecord next = batch.get(held.id());
-          if (next != null || wasDeleted.test(held.id())) {
-            ids.add(held.id());
-          }
-          hasNews |= next == null || (!hasNews && Novelty.differsBeyondOptions(held, next));
-          if (next != null) {
+          if (next == null) {
+            changes.add(new Change(held.id(), Kind.DELETION, true));
+          } else {
+            boolean beyondOptions = Novelty.differsBeyondOptions(held, next);
+            changes.add(new Change(held.id(), Kind.REPLACEMENT, beyondOptions));
             replacements.add(tables.compare(held, next));
           }
         } else if (token == JsonToken.VALUE_STRING && batch.get(parser.getText()) != null) {
-          if (wasDeleted.test(parser.getText())) {
-            ids.add(parser.getText());
-          }
-          absent++;
-        } else if (token == JsonToken.VALUE_NUMBER_INT) {
-          hasNews |= parser.getLongValue() > 0;
+          changes.add(new Change(parser.getText(), Kind.ADDITION, false));
         }
       }
     }
-    return new Answer(ids, replacements, absent);
+    return new Answer(changes, replacements, history);
   }
 }

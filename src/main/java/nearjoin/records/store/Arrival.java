@@ -7,7 +7,7 @@ import java.util.OptionalLong;
  *
  * @param nanos its first sign, which may be a connection that was opened ahead of need
  * @param headNanos by when its client had surely begun to send it
- * @param stalledNanos when a stream's last long silence began, in which its client may have given
+ * @param stalledNanos when its first long silence began, in which its client may have given
  *     up
  */
 public record Arrival(long nanos, long headNanos, Part part, OptionalLong stalledNanos) {
@@ -15,9 +15,8 @@ public record Arrival(long nanos, long headNanos, Part part, OptionalLong stalle
     this(nanos, headNanos, part, OptionalLong.empty());
   }
 
-  /** A body with a length needs no such time, since all of it is as old as its head. */
   public Arrival stalledAt(OptionalLong time) {
-    return part == Part.OF_STREAM ? new Arrival(nanos, headNanos, part, time) : this;
+    return new Arrival(nanos, headNanos, part, time);
   }
 
   /** What the changes are of their request. */

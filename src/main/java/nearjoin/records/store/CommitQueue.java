@@ -25,12 +25,14 @@ final class CommitQueue {
   private final Worker writerThread;
   private final LogWriter writer;
   private final Fence fence;
+  private final RecentSequences past;
   private final ArrivalOrder arrivals = new ArrivalOrder();
 
-  CommitQueue(Worker writerThread, LogWriter writer, Fence fence) {
+  CommitQueue(Worker writerThread, LogWriter writer, Fence fence, RecentSequences past) {
     this.writerThread = writerThread;
     this.writer = writer;
     this.fence = fence;
+    this.past = past;
   }
 
   List<Receipt> write(List<Change> changes, WriteGuard guard) {
@@ -52,6 +54,7 @@ final class CommitQueue {
       if (group.isEmpty()) {
         return;
       }
+      past.beforeCommit(System.nanoTime(), writer.log().index().position().sequence());
       List<List<Receipt>> receipts = new ArrayList<>();
       writer.commit(commit -> group.forEach(batch -> receipts.add(apply(batch, commit))));
       for (int i = 0; i < group.size(); i++) {

@@ -3,6 +3,7 @@ package nearjoin.records.store;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   private final LogWriter writer;
   private final Worker writerThread = new Worker("store-writer");
   private final Fence fence = new Fence();
+  private final RecentSequences past = new RecentSequences();
   private final CommitQueue queue;
   private final Retention retention;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -28,7 +30,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   private RecordStore(FolderLock lock, Log log) {
     this.lock = lock;
     writer = new LogWriter(log);
-    queue = new CommitQueue(writerThread, writer, fence);
+    queue = new CommitQueue(writerThread, writer, fence, past);
     retention = new Retention(writerThread, writer);
   }
 
@@ -99,6 +101,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return writer.log().index().mayHaveHeld(id, bySequence);
   }
 
+  /** Whether retention has dropped versions, so that the log no longer shows what was replaced. */
+  public boolean isCompacted() {
+    return writer.log().index().horizon().sequence() > 0;
+  }
+
   public Optional<Version> get(String id) {
     try (LogReader reader = writer.openReader()) {
       return reader.liveVersion(id);
@@ -124,6 +131,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   public Position position() {
     return writer.log().index().position();
+  }
+
+  /** The last write of that moment, or a later one where the store no longer knows. */
+  public long sequenceOf(Duration ago) {
+    return past.at(System.nanoTime() - ago.toNanos()).orElseGet(() -> position().sequence());
   }
 
   /** What keeps a disk from taking writes, or kept it from taking the last one. */

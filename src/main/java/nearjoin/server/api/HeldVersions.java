@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import nearjoin.common.json.Json;
+import nearjoin.records.sources.RecordHistory;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
@@ -26,14 +28,10 @@ final class HeldVersions {
    *
    * @param digests by id
    * @param after if given, only versions with higher sequence numbers are of interest
-   * @param upTo the same for numbers up to this one
-   * @param heldBy asks how many of the ids no version up to this number can have had
+   * @param heldBy asks for the {@link RecordHistory} of the ids, as of this sequence number
    */
   private record Question(
-      Map<String, String> digests,
-      @Nullable Long after,
-      @Nullable Long upTo,
-      @Nullable Long heldBy) {}
+      Map<String, String> digests, @Nullable Long after, @Nullable Long heldBy) {}
 
   private HeldVersions() {}
 
@@ -48,14 +46,12 @@ final class HeldVersions {
     List<String> absent = new ArrayList<>();
     List<String> differing = new ArrayList<>();
     long after = Objects.requireNonNullElse(question.after, 0L);
-    long upTo = Objects.requireNonNullElse(question.upTo, Long.MAX_VALUE);
     question.digests.forEach(
         (id, digest) -> {
           Version held = store.get(id).orElse(null);
           if (held == null) {
             absent.add(id);
           } else if (held.sequence() > after
-              && held.sequence() <= upTo
               && !HexFormat.of().toHexDigits(Fields.digest(held.fields())).equals(digest)) {
             differing.add(id);
           }
@@ -66,11 +62,13 @@ final class HeldVersions {
     JsonGenerator json = Json.MAPPER.createGenerator(out);
     json.writeStartObject();
     json.writeArrayFieldStart("records");
+    Map<String, Long> sequences = new HashMap<>();
     for (String id : differing) {
       Version held = store.get(id).orElse(null);
       if (held == null) {
         absent.add(id);
       } else {
+        sequences.put(id, held.sequence());
         json.writeRawValue(new String(new ValidRecord(held.id(), held.fields()).toJson(), UTF_8));
       }
     }
@@ -78,9 +76,8 @@ final class HeldVersions {
     json.writeObjectField("absent", absent);
     Long heldBy = question.heldBy;
     if (heldBy != null) {
-      json.writeNumberField(
-          "never_held",
-          question.digests.keySet().stream().filter(id -> !store.mayHaveHeld(id, heldBy)).count());
+      json.writeObjectField(
+          "history", RecordHistory.of(store, question.digests.keySet(), heldBy, sequences));
     }
     json.writeEndObject();
     json.flush();

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ final class RecordEndpoints {
 
   void addTo(Router router) {
     router.get(OFFICE, Access.READ_POSITION, this::position);
+    router.get(OFFICE + "/sequence", Access.READ_POSITION, this::sequence).takes("millis_ago");
     router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
     router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
     router
@@ -113,6 +115,11 @@ final class RecordEndpoints {
             .put("records", position.records())
             .put("data_bytes", position.dataBytes())
             .put("mark", Mark.of(position)));
+  }
+
+  private Response sequence(Request request) throws InterruptedException {
+    Duration ago = Duration.ofMillis(request.number("millis_ago", Integer.MAX_VALUE).orElse(0L));
+    return Response.json(Map.of("sequence", storeFor(request).sequenceOf(ago)));
   }
 
   /** As text, since a client may read JSON's numbers as doubles. */

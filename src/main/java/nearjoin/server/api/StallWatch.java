@@ -20,10 +20,10 @@ final class StallWatch extends ProxyInputStream {
     super(body);
   }
 
-  /** Notes that the request has got on, and returns when its last stall began. */
+  /** Notes that the request has got on, and returns when its first stall began. */
   synchronized OptionalLong progress() {
     long now = System.nanoTime();
-    if (now - progressNanos > STALL.toNanos()) {
+    if (stalledNanos.isEmpty() && now - progressNanos > STALL.toNanos()) {
       stalledNanos = OptionalLong.of(progressNanos);
     }
     progressNanos = now;

@@ -80,6 +80,20 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Position"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/offices/{office}/sequence:
+    get:
+      summary: The office's sequence number of a short while ago
+      x-access: READ_POSITION
+      parameters:
+        - $ref: "#/components/parameters/office"
+        - {name: millis_ago, in: query, description: "Good to 100 ms, for at least a quarter of an hour, and back to the node's start.", schema: {type: integer}}
+      responses:
+        "200":
+          description: That number, or a later one where the node no longer knows.
+          content:
+            application/json:
+              schema: {type: object, properties: {sequence: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/digests:
     get:
       summary: List the ids of the live records, each with a digest of its content
@@ -108,14 +122,13 @@ paths:
               properties:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
                 after: {type: integer, description: "Only records with a higher sequence number."}
-                up_to: {type: integer, description: "Only records with at most this sequence number."}
-                held_by: {type: integer, description: "Adds `never_held`: how many of the ids are known to have had no record up to this sequence number."}
+                held_by: {type: integer, description: "A sequence number. Adds `history`."}
       responses:
         "200":
           description: What differs.
           content:
             application/json:
-              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}, never_held: {type: integer}}}
+              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}, history: {type: object, properties: {compacted: {type: boolean, description: "If so, the log shows only `sequences`."}, never_held: {type: integer, description: "How many of the ids are known to have had no record up to `held_by`."}, sequences: {type: object, additionalProperties: {type: integer}, description: "Those of `records`, by id."}, originals: {type: array, items: {type: string}, description: "Those of their ids that are known to have had no other version."}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:

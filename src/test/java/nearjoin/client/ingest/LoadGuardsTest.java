@@ -206,17 +206,69 @@ class LoadGuardsTest {
     assertThat(office.records()).containsEntry("0", "{\"owner\":\"Ann\"}");
   }
 
-  @ExpectedToFail(bug = 322)
-  @Test
-  void aCorrectionDuringTheFirstLoadOfRelease040MakesNoOldFileNew() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aCorrectionDuringTheFirstLoadOfRelease040MakesNoOldFileNew(
+      boolean anotherFollows, boolean compacted) throws Exception {
     north.write("{\"id\":0,\"owner\":\"Ann\"}\n{\"id\":1,\"owner\":\"Ann\"}".getBytes(UTF_8));
     change("0", "corrected");
     north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 3));
-    change("1", "corrected");
+    if (anotherFollows) {
+      change("1", "corrected");
+    }
+    if (compacted) {
+      compact();
+    }
+    Map<String, String> before = office.records();
 
     write(2, _ -> "Ann,");
 
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).isEqualTo(before);
+  }
+
+  @Test
+  void aWholeLogShowsACorrectionAmidAnyNumberOfOtherWrites() throws Exception {
+    loadByRelease040AmidOtherWrites();
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+  }
+
+  /** The log is then as if a first load of five other rows had ended there. */
+  @ExpectedToFail(bug = 322)
+  @Test
+  void aCompactedLogShowsACorrectionAmidAnyNumberOfOtherWrites() throws Exception {
+    loadByRelease040AmidOtherWrites();
+    compact();
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+  }
+
+  private void loadByRelease040AmidOtherWrites() throws Exception {
+    write(1, _ -> "Ann,");
+    north.put("0", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
+    change("0", "corrected");
+    correct("a", "b", "c", "d");
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 6));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "north.csv, 'id,owner¶1,Bob¶9,Ann¶new,Cy', true",
+    "north.csv, 'id,owner¶8,Bob¶9,Ann¶new,Cy', false",
+    "north.deletes, '1¶9', true",
+    "north.deletes, '8¶9', false"
+  })
+  void afterACompactionASmallFileIsNewIfItChangesARecordFromWellBeforeTheFirstLoadsEnd(
+      String name, String text, boolean isNew) throws Exception {
+    for (int id = 0; id < 10; id++) {
+      north.put(String.valueOf(id), "{\"owner\":\"Ann\"}".getBytes(UTF_8));
+    }
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 10));
+    correct("9", "other");
+    change("other", "deleted long ago");
+
+    Files.writeString(folder.resolve(name), text.replace('¶', '\n'));
+
+    assertThat(load(DEFAULT).error()).isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
   }
 
   @ParameterizedTest
@@ -265,6 +317,18 @@ class LoadGuardsTest {
     office.beforeEachCall(_ -> checkedAtFirstLook.compareAndSet(-1, loader.checked()));
     assertThat(loader.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
     assertThat(checkedAtFirstLook).hasValue(0);
+  }
+
+  @Test
+  void aCorrectionOutlastsALoadThatHadBegunButNotYetFoundItsOffice() throws Exception {
+    write(2, _ -> "Ann,x");
+    long longAgo = System.nanoTime() - Duration.ofHours(1).toNanos();
+    correct("0");
+
+    OfficeLoad load = new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), longAgo).getFirst();
+
+    assertThat(load.error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");
   }
 
   @Test
@@ -343,8 +407,12 @@ class LoadGuardsTest {
     if (fate.equals("erased")) {
       assertThat(office.store().erase(id, deletion)).isEqualTo(1);
     } else if (fate.equals("deleted long ago")) {
-      assertThat(office.store().retainFrom(office.store().position())).isTrue();
+      compact();
     }
+  }
+
+  private void compact() {
+    assertThat(office.store().retainFrom(office.store().position())).isTrue();
   }
 
   private void correct(String... ids) {

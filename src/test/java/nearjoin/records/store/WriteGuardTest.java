@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WriteGuardTest {
   @TempDir Path root;
@@ -65,10 +67,53 @@ class WriteGuardTest {
         .isFalse();
 
     order.note(longAgo + 1, List.of(put("a", "later")));
-    order.note(longAgo + 2, puts(0, 2 * ArrivalOrder.REMEMBERED_IDS, "many"));
+    order.note(longAgo + 2, puts(0, 3 * ArrivalOrder.REMEMBERED_IDS, "many"));
     assertThat(order.isOvertaken(new Arrival(longAgo, longAgo, Arrival.Part.WHOLE), late)).isTrue();
     assertThat(order.isOvertaken(new Arrival(longAgo + 3, longAgo + 3, Arrival.Part.WHOLE), late))
         .isFalse();
+  }
+
+  @Test
+  void aLongWritesOwnLinesDoNotPushOutTheLaterWritesThatItWouldUndo() {
+    ArrivalOrder order = new ArrivalOrder();
+    long head = System.nanoTime();
+    OptionalLong stall = OptionalLong.of(head + 1);
+    order.note(head + 2, List.of(put("a", "corrected")));
+    order.note(head, puts(0, 6 * ArrivalOrder.REMEMBERED_IDS, "its own"));
+
+    Arrival fixed = new Arrival(head, head, Arrival.Part.OF_FIXED_BODY, stall);
+    Arrival stream = new Arrival(head, head, Arrival.Part.OF_STREAM, stall);
+    assertThat(order.isOutdated(fixed, put("a", "late"))).isTrue();
+    assertThat(order.isOvertaken(fixed, List.of(put("a", "late")))).isFalse();
+    assertThat(order.isOvertaken(stream, List.of(put("a", "late")))).isTrue();
+    assertThat(order.isOvertaken(stream, List.of(put("b", "late")))).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OF_FIXED_BODY", "OF_STREAM"})
+  void aLongWriteIsRefusedOnceWritesSinceItsStallAreForgotten(Arrival.Part part) {
+    ArrivalOrder order = new ArrivalOrder();
+    long head = System.nanoTime();
+    order.note(head + 2, List.of(put("a", "corrected")));
+    order.note(head + 3, puts(0, 3 * ArrivalOrder.REMEMBERED_IDS, "a load"));
+
+    Arrival steady = new Arrival(head, head, part);
+    List<Change> late = List.of(put("a", "late"));
+    assertThat(order.isOvertaken(steady.stalledAt(OptionalLong.of(head + 1)), late)).isTrue();
+    assertThat(order.isOvertaken(steady, late)).isFalse();
+  }
+
+  @Test
+  void aPastSequenceNumberCoversEveryWriteFromBeforeItsTime() {
+    long step = RecentSequences.STEP.toNanos();
+    RecentSequences past = new RecentSequences();
+    past.beforeCommit(10 * step, 0);
+    past.beforeCommit(10 * step + 2, 1);
+    past.beforeCommit(20 * step, 2);
+
+    assertThat(past.at(0)).hasValue(0);
+    assertThat(past.at(10 * step + 1)).hasValue(2);
+    assertThat(past.at(20 * step + 1)).isEmpty();
   }
 
   @Test

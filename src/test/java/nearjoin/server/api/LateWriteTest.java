@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -175,6 +176,15 @@ class LateWriteTest {
       assertThat(answerTo(upload, bytes(chunk("")))).contains("arrived later");
     }
     assertThat(north.records()).containsEntry("7", "{\"text\":\"clerk\"}");
+  }
+
+  @Test
+  void aSecondStallDoesNotHideTheFirst() throws Exception {
+    StallWatch watch = new StallWatch(InputStream.nullInputStream());
+    Thread.sleep(StallWatch.STALL.plusMillis(1));
+    long first = watch.progress().orElseThrow();
+    Thread.sleep(StallWatch.STALL.plusMillis(1));
+    assertThat(watch.progress()).hasValue(first);
   }
 
   @Test
