@@ -13,5 +13,6 @@
 | "Every call is safe to repeat", yet a late attempt can land after the next write | It no longer does under a token or a later attempt, nor once its client has left or a later write has overtaken it. What remains has [no fix](bugs/16.md) |
 | A repeat of a write that was saved, but not answered, lands on another client's | Left. The two calls overlap, so either may count as the later. Dropping a repeat by its key would lose the writes of a program that reuses keys. `after` guards it |
 | Revoking `pg_control_system()` changes the origin | Left. The pass changes nothing, and one with `--replaces` goes on |
-| Passes that are longer than their cron interval restart each other | Left. A pass restarts only because another has ended well, and gives up after three readings. A restarted pass now counts from its last reading, where it had set the source's time back; no test shows that |
+| Passes that are longer than their cron interval restart each other | Left. A pass restarts only because another has ended well, and gives up after three readings. A restarted pass now counts from its last reading, where it had set the source's time back. `SyncSqliteTest.aPassThatANewerOneOvertook...` fails with that taken out |
 | A chunked write without a token saves nothing until 5 MiB or its end | Meant. Release 0.4.0 promised nothing about lines before the answer. Under a token they are saved as they come |
+| A long bulk write without a token whose client has left | [A bug](bugs/340.md) |

@@ -8,6 +8,8 @@ Cause: the new log began from `founding.json`, and an office that the backup had
 
 Fix: unless the new roster is the later one, `RestoreEntries` first retires the founders that the backup lacks. Ordinary entries do that, so 0.4.0 applies them alike.
 
-Test: `LostVotersTest.whatChangedSinceTheFoundingFileComesFromTheBackup`. Script: exits 0.
+Cost: one more log entry for each such founder, at a restore.
+
+Test: `LostVotersTest.whatChangedSinceTheFoundingFileComesFromTheBackup`. The test fails with the fix taken out. Script: exits 0.
 
 Status: fixed

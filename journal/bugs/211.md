@@ -8,6 +8,8 @@ Cause: that of [162](162.md). `founding.json` listed the founder alone.
 
 Fix: its empty log has both voters of the roster, so it waits for the other.
 
-Test: `LostVotersTest.aFounderThatIsHandedItsRoleBackWaitsForTheLog`. Script: exits 0.
+Cost: the founder does not lead while the leaving voter is down.
+
+Test: `LostVotersTest.aFounderThatIsHandedItsRoleBackWaitsForTheLog`. The test fails with the fix taken out. Script: exits 0.
 
 Status: fixed

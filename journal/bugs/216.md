@@ -8,6 +8,8 @@ Cause: the new log's whole member won over the backup's, for each voter.
 
 Fix: as in [202](202.md), an entry first gives each voter the backup's mark.
 
-Test: `LostVotersTest.whatChangedSinceTheFoundingFileComesFromTheBackup`. Script: exits 0.
+Cost: one more log entry for each voter, at a restore.
+
+Test: `LostVotersTest.whatChangedSinceTheFoundingFileComesFromTheBackup`. The test fails with the fix taken out. Script: exits 0.
 
 Status: fixed

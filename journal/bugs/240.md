@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `EnrolmentTest.aTokenEndsWithALaterActAgainstItsOfficeOrItsMaker`, whose new step was not run without the fix. The tester's script exits 0.
+**Test.** `EnrolmentTest.aTokenEndsWithALaterActAgainstItsOfficeOrItsMaker`. The test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

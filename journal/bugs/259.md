@@ -8,6 +8,8 @@
 
 **Fix.** Failing that, their names come from the status, which any node gives.
 
+**Cost.** One more request, and only where the members cannot be listed.
+
 **Test.** `LoadCommandTest.theMembersAreKnownWithoutAQuorum`. Seen to fail without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -8,6 +8,8 @@
 
 **Fix.** A single try takes its silence from the command's patience.
 
-**Test.** `SilenceWatchTest.aFrozenNodeUsesUpThePatience`. The tester's script exits 0. The script failed before the fix; the test was not run without it.
+**Cost.** A node that is slower than a short patience is reported as silent.
+
+**Test.** `SilenceWatchTest.aFrozenNodeUsesUpThePatience`. The tester's script exits 0. The test fails with the fix taken out.
 
 Status: fixed

@@ -10,6 +10,8 @@
 
 **Tried or considered.** `SET time_zone = DEFAULT` would also overrule a zone that the URL asks for.
 
-**Test.** `MariaDbDialectTest` checks only the property, since the tests have another driver. The tester's script exits 0 with driver 3.4.1. The script failed before the fix; the test was not run without it.
+**Cost.** None: it is one property, which the other drivers ignore.
+
+**Test.** `MariaDbDialectTest` checks only the property, since the tests have another driver. The tester's script exits 0 with driver 3.4.1. The test fails with the fix taken out.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `CallTrailTest.whatCannotBeNotedIsNeitherShownNorChanged`.
+**Test.** `CallTrailTest.whatCannotBeNotedIsNeitherShownNorChanged`. The test fails with the fix taken out.
 
 Status: fixed

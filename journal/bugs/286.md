@@ -8,6 +8,8 @@
 
 **Fix.** A file with such a name and only a part of that number is cut short.
 
+**Cost.** A `.gz` file of no bytes that was meant as no records now exits 2.
+
 **Test.** `LoadGuardsTest.aPackedFileThatEnds...`. Seen to fail without the fix. There was no script.
 
 Status: fixed

@@ -8,6 +8,8 @@
 
 **Fix.** The type's name counts too.
 
+**Cost.** None: only a column that was refused is read otherwise.
+
 **Test.** `SyncMariaDbTest.valuesAreTheDatabasesOwnText`. Seen to fail without the fix. There was no script.
 
 Status: fixed

@@ -8,6 +8,8 @@
 
 **Fix.** No option for dates changes an id. `load` says that the column is left as written.
 
+**Cost.** Dates in an id stay as written, as in 0.4.0.
+
 **Test.** `LoadAmbiguityTest`, which fails without the fix. The tester's script exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** A feed without a token that pauses may get `NOT_READY` beside clerks. A client that gives up within 2 s is still a case of [16](16.md).
 
-**Test.** `LateWriteTest.aLongStreamThatHasStalledDoesNotLandOnAWriteFromMeanwhile`.
+**Test.** `LateWriteTest.aLongStreamThatHasStalledDoesNotLandOnAWriteFromMeanwhile`. The test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -157,6 +158,7 @@ class SyncSqliteTest extends SyncContract {
     mountDatabase(mount, "second", "1", "2");
     Cli.Outcome refused = atOffice(syncOf(mount.resolve("registry.db"), "--force"));
     assertThat(refused.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(refused.err()).contains("a folder for each export", "--origin");
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
 
     String first = refused.err().replaceFirst("(?s).*--replaces (\\S+)\\. .*", "$1");
@@ -202,6 +204,7 @@ class SyncSqliteTest extends SyncContract {
     syncDeeds().succeeded();
     execute("INSERT INTO deeds VALUES ('9', 'Gone again')");
     AtomicBoolean listed = new AtomicBoolean();
+    AtomicLong overtakenAtMillis = new AtomicLong();
     office.beforeEachCall(
         call -> {
           if (call.endsWith("/digests")) {
@@ -210,10 +213,14 @@ class SyncSqliteTest extends SyncContract {
             office.beforeEachCall(_ -> {});
             assertDoesNotThrow(() -> execute("DELETE FROM deeds WHERE id = '9'"));
             assertDoesNotThrow(() -> syncDeeds().succeeded());
+            overtakenAtMillis.set(System.currentTimeMillis());
           }
         });
     syncDeeds().succeeded();
     assertThat(office.records()).containsOnlyKeys("007", "7", "8");
+    // The source's age counts from the second reading.
+    assertThat(office.sources.sources().getFirst().readAtMillis())
+        .isGreaterThanOrEqualTo(overtakenAtMillis.get());
   }
 
   @ParameterizedTest

@@ -141,7 +141,8 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
         " FROM %s source (%s)"
             .formatted(relation.toFrom(statement), list(all, PostgresDialect::alias));
     String plain = "SELECT " + list(wanted, PostgresDialect::alias) + from;
-    if (!zone.set(statement) && PostgresZone.mayMatter(statement, rowSecurity ? null : relation, wanted)) {
+    if (!zone.set(statement)
+        && PostgresZone.mayMatter(statement, rowSecurity ? null : relation, wanted)) {
       tryZones(statement, plain);
       // The transaction that described the columns has let go of its locks.
       if (!describe(statement, relation).equals(all)) {

@@ -117,8 +117,8 @@ final class PostgresZone {
    *
    * @param relation null if a policy may choose its rows
    */
-  static boolean mayMatter(
-      Statement statement, @Nullable Relation relation, List<Column> columns) throws SQLException {
+  static boolean mayMatter(Statement statement, @Nullable Relation relation, List<Column> columns)
+      throws SQLException {
     return !(relation instanceof SourceTable.Table)
         || value(statement, IF_PLAIN_TABLE, relation.toFrom(statement)).isEmpty()
         || columns.stream().anyMatch(PostgresZone::mayHoldInstants);

@@ -7,8 +7,7 @@ import java.util.OptionalLong;
  *
  * @param nanos its first sign, which may be a connection that was opened ahead of need
  * @param headNanos by when its client had surely begun to send it
- * @param stalledNanos when its first long silence began, in which its client may have given
- *     up
+ * @param stalledNanos when its first long silence began, in which its client may have given up
  */
 public record Arrival(long nanos, long headNanos, Part part, OptionalLong stalledNanos) {
   public Arrival(long nanos, long headNanos, Part part) {

@@ -40,7 +40,8 @@ final class ArrivalOrder {
     long stalled =
         arrival.stalledNanos().stream().map(at -> at - startNanos).findAny().orElse(Long.MAX_VALUE);
     boolean suspect = System.nanoTime() - arrival.nanos() > SUSPECT_AGE.toNanos();
-    boolean mayHaveForgotten = whole ? suspect && latestForgotten > time : latestForgotten > stalled;
+    boolean mayHaveForgotten =
+        whole ? suspect && latestForgotten > time : latestForgotten > stalled;
     // The lines of a body with a length are left out instead.
     long from = arrival.part() == Arrival.Part.OF_STREAM ? stalled : Long.MAX_VALUE;
     return mayHaveForgotten

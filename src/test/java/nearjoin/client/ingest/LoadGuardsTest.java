@@ -325,7 +325,8 @@ class LoadGuardsTest {
     long longAgo = System.nanoTime() - Duration.ofHours(1).toNanos();
     correct("0");
 
-    OfficeLoad load = new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), longAgo).getFirst();
+    OfficeLoad load =
+        new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), longAgo).getFirst();
 
     assertThat(load.error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");
