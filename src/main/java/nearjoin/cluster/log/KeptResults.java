@@ -64,7 +64,12 @@ final class KeptResults {
     }
     long begun = table.report(retention.nights(kept).getLast()).requestedAtMillis();
     Instant nights = nightly.latestStart(Instant.ofEpochMilli(begun)).toInstant();
-    Instant own = nightly.latestStart(Instant.ofEpochMilli(run.requestedAtMillis())).toInstant();
+    // A voter with a fast clock dates a request after a start that the leader has yet to reach.
+    long asked =
+        scheduled
+            ? run.requestedAtMillis()
+            : Math.min(run.requestedAtMillis(), covered.toEpochMilli());
+    Instant own = nightly.latestStart(Instant.ofEpochMilli(asked)).toInstant();
     // A start that was already past when the schedule was set began no night.
     boolean neverScheduled =
         !scheduled && own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);

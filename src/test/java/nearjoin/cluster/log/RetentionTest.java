@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
   private static final Schedule AT_TWO = new Schedule("02:00", "UTC");
 
+  private Entry.@Nullable RequestRun lastRequest;
   private LogState state = new LogState();
 
   @Test
@@ -84,6 +86,17 @@ class RetentionTest {
   }
 
   @Test
+  void aRunThatAFastClockDatesAfterTheNextStartIsARerun() {
+    found(AT_TWO);
+    runAtHour(2);
+    runAtHour(26);
+
+    assertThat(runDated(Duration.ofHours(80).toMillis()).base()).isEqualTo(1);
+    assertThat(kept()).containsExactly(1L, 2L, 3L);
+    assertThat(runAtHour(50).base()).as("what it found is still new").isEqualTo(2);
+  }
+
+  @Test
   void theOldestRerunsGoWhateverTheirNumbers() {
     found(AT_TWO);
     runAtHour(2);
@@ -111,7 +124,19 @@ class RetentionTest {
 
   private RunReport runAtHour(int hour) {
     long at = Duration.ofHours(hour).toMillis();
-    apply(new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1));
+    Entry.RequestRun earlier = lastRequest;
+    Schedule nightly = state.settings().nightly();
+    if (nightly != null && earlier != null) {
+      long start = nightly.latestStart(Instant.ofEpochMilli(at)).toInstant().toEpochMilli();
+      // Under a key that has had its run, the leader's start leaves no night waiting.
+      apply(new Entry.RequestNight(Math.max(start, state.coveredUntilMillis()), earlier));
+    }
+    return runDated(at);
+  }
+
+  private RunReport runDated(long at) {
+    lastRequest = new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1);
+    apply(lastRequest);
     RunReport run = state.runs().unfinished().getFirst();
     Attempt attempt = new Attempt(run.run(), "a", 1);
     apply(new Entry.Begin(attempt, false));
