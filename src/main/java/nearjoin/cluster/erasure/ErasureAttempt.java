@@ -220,7 +220,7 @@ final class ErasureAttempt {
   /** Returns the last run that may have the record. */
   private long begin() throws InterruptedException {
     submitFailingRuns(new Entry.BeginErasure(name.office(), name.id(), clock.millis()));
-    return openErasure().orElse(0L);
+    return latestRun();
   }
 
   private void eraseElsewhere(long lastRun, String by) throws InterruptedException {
@@ -230,31 +230,27 @@ final class ErasureAttempt {
     long newestVerdict = notes.serial();
     notesErased.addAll(notes.erase(name, withTheRecord, by));
     unlistedErased = withUnlistedNotes ? notes.eraseUnlisted(name.office(), by) : 0;
-    long latest = latestRun();
     replaceResults(lastRun);
-    if (latestRun() != latest) {
-      // That run was published meanwhile, and counted its gone pairs against a result that had the
-      // record.
-      replaceResults(lastRun);
-    }
     // Auditors could judge the record until now.
     notesErased.addAll(notes.eraseAfter(newestVerdict, name, withTheRecord, by));
     List<String> voters = context.voters();
+    // Before the sweep, since an upgrade after it drops no entries.
+    List<String> behind = context.log().read(ErasureAttempt::votersNotUpgraded);
     ask(voters, ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
     noteFormerVoters(voters);
-    List<String> behind = context.log().read(ErasureAttempt::votersNotUpgraded);
     if (!behind.isEmpty() && notes.wasJudged(name, withTheRecord)) {
       behind.forEach(
           it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
     }
-    if (notReached.isEmpty()) {
+    // One that has begun since, after a later run, may be of a newer record under the id.
+    if (notReached.isEmpty() && openErasure().orElse(0L) <= lastRun) {
       context.log().submit(new Entry.EndErasure(name.office(), name.id()));
     }
   }
 
   /**
    * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only one
-   * that is away, and not known to have had a role, is passed over. Otherwise a large cluster would
+   * that is away, and not known to have had a role or to have just got one, is passed over. Otherwise a large cluster would
    * never be complete.
    */
   private void noteFormerVoters(List<String> voters) throws InterruptedException {
@@ -270,7 +266,8 @@ final class ErasureAttempt {
                     Call.Nothing.NOTHING,
                     context.timing().briefPatience()));
     replies.answers().forEach(this::note);
-    Set<String> known = context.log().read(state -> state.members().formerRoles());
+    Set<String> known = new TreeSet<>(context.voters());
+    known.addAll(context.log().read(state -> state.members().formerRoles()));
     replies
         .failures()
         .forEach(
@@ -286,9 +283,28 @@ final class ErasureAttempt {
             });
   }
 
+  /**
+   * Counts again if the results have changed meanwhile. A new run was counted against one that had
+   * the record, and another erasure may have replaced one that this has counted against.
+   */
   private void replaceResults(long lastRun) throws InterruptedException {
-    List<ResultReplacement> replacements =
+    Set<Map.Entry<Long, String>> counted = new HashSet<>();
+    do {
+      counted.addAll(heldDigests());
+      List<ResultReplacement> replacements =
         new ResultEraser(results).prepare(name.office(), name.id(), lastRunBeforeDeletion(lastRun));
+      publish(replacements);
+      replacements.forEach(it -> counted.add(Map.entry(it.run(), it.facts().digest())));
+    } while (!counted.containsAll(heldDigests()));
+  }
+
+  private List<Map.Entry<Long, String>> heldDigests() {
+    return context.log().read(state -> state.runs().held()).stream()
+        .map(run -> Map.entry(run.run(), run.facts().digest()))
+        .toList();
+  }
+
+  private void publish(List<ResultReplacement> replacements) throws InterruptedException {
     for (List<ResultReplacement> part : ResultReplacement.inParts(replacements)) {
       submitFailingRuns(new Entry.ReplaceResults(part, clock.millis()));
     }
