@@ -34,7 +34,6 @@ final class TrailKeeper implements AutoCloseable {
   }
 
   private boolean catchUp() {
-    trail.catchUp();
-    return true;
+    return trail.catchUp();
   }
 }

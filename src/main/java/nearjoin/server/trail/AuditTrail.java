@@ -18,10 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.server.trail.TrailCopy.Prefix;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +42,18 @@ public final class AuditTrail {
   private final TrailCopy second;
   private final Runnable onGap;
 
-  /** The days that the copies may hold differently. At the start, that is all. */
-  private final SortedSet<String> unequal = new TreeSet<>();
+  /** Guards the appends. It is fair, so that calls get their turn during a long repair. */
+  private final Lock appending = new ReentrantLock(true);
+
+  /**
+   * The days that the copies may hold differently, each with the number of entries that one has
+   * missed. At the start, that is all days.
+   */
+  private final ConcurrentMap<String, Long> unequal = new ConcurrentSkipListMap<>();
 
   private boolean listed;
+
+  private record Day(Prefix first, Prefix second) {}
 
   /** Takes entries one by one. */
   public interface Reader {
@@ -50,23 +64,32 @@ public final class AuditTrail {
    * @param onGap is run when a copy has missed an entry
    */
   public AuditTrail(Path folder, Path mirror, Runnable onGap) {
-    first = new TrailCopy(folder);
-    second = new TrailCopy(mirror);
+    this(new TrailCopy(folder), new TrailCopy(mirror), onGap);
+  }
+
+  AuditTrail(TrailCopy first, TrailCopy second, Runnable onGap) {
+    this.first = first;
+    this.second = second;
     this.onGap = onGap;
   }
 
   /** Returns once the entry is synced. Throws {@code DISK_FAILED} if neither disk takes it. */
-  public synchronized void add(TrailEntry entry) {
+  public void add(TrailEntry entry) {
     List<String> line = List.of(new String(Json.bytes(entry), UTF_8));
     List<Exception> failures = new ArrayList<>();
-    for (TrailCopy copy : List.of(first, second)) {
-      try {
-        copy.append(dayOf(entry.at()), line);
-      } catch (IOException | NearjoinException e) {
-        failures.add(e);
+    appending.lock();
+    try {
+      for (TrailCopy copy : List.of(first, second)) {
+        try {
+          copy.append(dayOf(entry.at()), line);
+        } catch (IOException | NearjoinException e) {
+          failures.add(e);
+        }
       }
+    } finally {
+      appending.unlock();
     }
-    if (!failures.isEmpty() && unequal.add(dayOf(entry.at()))) {
+    if (!failures.isEmpty() && unequal.merge(dayOf(entry.at()), 1L, Long::sum) == 1) {
       LOG.log(Level.WARNING, "A copy of the audit trail cannot be written: " + failures);
       onGap.run();
     }
@@ -102,7 +125,7 @@ public final class AuditTrail {
           }
         };
     for (String day : days().tailSet(dayOf(since))) {
-      readBoth(day, first, lines, second, lines);
+      readBoth(first.soFar(day), lines, second.soFar(day), lines);
     }
     unanswered.keySet().removeAll(answeredEarly);
     for (TrailEntry entry : unanswered.values()) {
@@ -110,12 +133,19 @@ public final class AuditTrail {
     }
   }
 
-  /** Gives each copy what only the other has. If it throws {@code DISK_FAILED}, call it again. */
-  public void catchUp() {
+  /**
+   * Gives each copy what only the other has, while entries are added. Call it from one thread, and
+   * again if it throws {@code DISK_FAILED}.
+   *
+   * @return false if a copy has missed another entry meanwhile
+   */
+  public boolean catchUp() {
+    listDaysOnce();
     Exception failure = null;
-    for (String day : unequalDays()) {
+    for (Map.Entry<String, Long> gap : new TreeMap<>(unequal).entrySet()) {
       try {
-        equalise(day);
+        equalise(gap.getKey());
+        unequal.remove(gap.getKey(), gap.getValue());
       } catch (IOException | NearjoinException e) {
         // One day that cannot be read must not keep the others on one disk.
         failure = e;
@@ -124,26 +154,36 @@ public final class AuditTrail {
     if (failure != null) {
       throw cannotCatchUp(failure);
     }
+    return unequal.isEmpty();
   }
 
-  private synchronized List<String> unequalDays() {
+  private void listDaysOnce() {
     try {
       if (!listed) {
-        unequal.addAll(days());
+        days().forEach(day -> unequal.putIfAbsent(day, 0L));
         listed = true;
       }
-      return List.copyOf(unequal);
     } catch (IOException e) {
       throw cannotCatchUp(e);
     }
   }
 
-  private synchronized void equalise(String day) throws IOException {
+  private void equalise(String day) throws IOException {
     if (!first.equalsOn(day, second)) {
-      copyMissing(day, first, second);
-      copyMissing(day, second, first);
+      Day both = soFar(day);
+      copyMissing(both.first(), both.second());
+      copyMissing(both.second(), both.first());
     }
-    unequal.remove(day);
+  }
+
+  /** Between two entries, so that none seems to be missing only because it is on its way. */
+  private Day soFar(String day) throws IOException {
+    appending.lock();
+    try {
+      return new Day(first.soFar(day), second.soFar(day));
+    } finally {
+      appending.unlock();
+    }
   }
 
   private static NearjoinException cannotCatchUp(Exception cause) {
@@ -153,22 +193,30 @@ public final class AuditTrail {
         cause);
   }
 
-  private static void copyMissing(String day, TrailCopy from, TrailCopy to) throws IOException {
+  private void copyMissing(Prefix from, Prefix to) throws IOException {
     List<String> missing = new ArrayList<>();
     readBoth(
-        day,
         to,
         _ -> {},
         from,
         line -> {
           missing.add(line);
           if (missing.size() == LINES_IN_A_REPAIR) {
-            to.append(day, missing);
+            append(to, missing);
             missing.clear();
           }
         });
     if (!missing.isEmpty()) {
-      to.append(day, missing);
+      append(to, missing);
+    }
+  }
+
+  private void append(Prefix to, List<String> lines) throws IOException {
+    appending.lock();
+    try {
+      to.copy().append(to.day(), lines);
+    } finally {
+      appending.unlock();
     }
   }
 
@@ -176,17 +224,15 @@ public final class AuditTrail {
    * Reads all lines of one copy, and then those that only the other has. Equal lines are counted.
    */
   private static void readBoth(
-      String day, TrailCopy one, TrailCopy.Lines all, TrailCopy other, TrailCopy.Lines rest)
+      Prefix one, TrailCopy.Lines all, Prefix other, TrailCopy.Lines rest)
       throws IOException {
     LongIntHashMap counts = new LongIntHashMap();
     one.read(
-        day,
         line -> {
           counts.addTo(hash(line), 1);
           all.accept(line);
         });
     other.read(
-        day,
         line -> {
           if (counts.addTo(hash(line), -1) < 0) {
             rest.accept(line);

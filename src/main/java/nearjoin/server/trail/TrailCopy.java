@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,14 +13,32 @@ import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.PrivateFiles;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /** The trail on one disk: a file of JSON Lines for each day, which is only ever appended to. */
-record TrailCopy(Path folder) {
+class TrailCopy {
   private static final String SUFFIX = ".jsonl";
+
+  private final Path folder;
 
   /** Takes lines one by one. */
   interface Lines {
     void accept(String line) throws IOException;
+  }
+
+  /** A day's file as far as it went at some time, so without what was appended since. */
+  record Prefix(TrailCopy copy, String day, long bytes) {
+    void read(Lines reader) throws IOException {
+      copy.read(day, bytes, reader);
+    }
+  }
+
+  TrailCopy(Path folder) {
+    this.folder = folder;
+  }
+
+  Prefix soFar(String day) throws IOException {
+    return new Prefix(this, day, bytesOf(day));
   }
 
   /** Such as {@code 2027-01-31}, in no order. */
@@ -65,13 +84,13 @@ record TrailCopy(Path folder) {
     }
   }
 
-  void read(String day, Lines reader) throws IOException {
-    if (bytesOf(day) == 0) {
+  void read(String day, long bytes, Lines reader) throws IOException {
+    if (bytes == 0) {
       return;
     }
     // Unlike Files.newBufferedReader, this reads on past a character that was torn.
-    try (BufferedReader lines =
-        new BufferedReader(new InputStreamReader(Files.newInputStream(fileOf(day)), UTF_8))) {
+    try (InputStream in = BoundedInputStream.builder().setPath(fileOf(day)).setMaxCount(bytes).get();
+        BufferedReader lines = new BufferedReader(new InputStreamReader(in, UTF_8))) {
       for (String line; (line = lines.readLine()) != null; ) {
         if (!line.isEmpty()) {
           reader.accept(line);

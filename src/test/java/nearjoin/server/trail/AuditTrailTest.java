@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.common.error.NearjoinException;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +103,34 @@ class AuditTrailTest {
   }
 
   @Test
+  void callsAreNotedDuringARepairAndEachCopyHasThemOnce() throws IOException {
+    trail.add(refusal("old"));
+    Files.move(mirror, folder.resolve("lost"));
+
+    assertThat(catchUpWhile(() -> trail.add(refusal("meanwhile")))).isTrue();
+
+    assertEachCopyHas("old", "meanwhile");
+  }
+
+  @Test
+  void anEntryThatACopyMissesDuringARepairIsLeftForTheNext() throws IOException {
+    trail.add(refusal("old"));
+    Files.move(mirror, folder.resolve("lost"));
+
+    assertThat(
+            catchUpWhile(
+                () -> {
+                  breakDown(data);
+                  trail.add(refusal("meanwhile"));
+                  mend(data);
+                }))
+        .isFalse();
+
+    assertThat(trail.catchUp()).isTrue();
+    assertEachCopyHas("old", "meanwhile");
+  }
+
+  @Test
   void anEntryThatNoDiskTakesIsAnError() throws IOException {
     trail.add(refusal("before"));
     breakDown(data);
@@ -119,6 +149,39 @@ class AuditTrailTest {
     assertThat(entries())
         .extracting(entry -> entry.call() + " " + entry.status())
         .containsExactly("finished 200", "cut short null");
+  }
+
+  private interface Calls {
+    void make() throws IOException;
+  }
+
+  /** Restarts, and has another thread make the calls as the repair begins to read. */
+  private boolean catchUpWhile(Calls calls) {
+    FutureTask<Boolean> once =
+        new FutureTask<>(
+            () -> {
+              calls.make();
+              return true;
+            });
+    TrailCopy slow =
+        new TrailCopy(data) {
+          @Override
+          void read(String day, long bytes, Lines reader) throws IOException {
+            Thread.startVirtualThread(once);
+            assertThat(once).succeedsWithin(Duration.ofMinutes(1));
+            super.read(day, bytes, reader);
+          }
+        };
+    trail = new AuditTrail(slow, new TrailCopy(mirror), gaps::incrementAndGet);
+    return trail.catchUp();
+  }
+
+  private void assertEachCopyHas(String... expected) throws IOException {
+    for (Path failing : List.of(data, mirror)) {
+      breakDown(failing);
+      assertThat(calls()).containsExactlyInAnyOrder(expected);
+      mend(failing);
+    }
   }
 
   private void breakDown(Path copy) throws IOException {
