@@ -1,8 +1,9 @@
 # Leads on heaps and message sizes
 
 - `ReplaceResults` past a control message's limit is real: see [bug 234](bugs/234.md).
-- Not tried: `CredentialCalls.Share` past the same limit; silence in `GonePairs` and a filtered `/v1/pairs`.
-- By the code: an invitation that waits in a paused signer's socket replaces a later token. The office must then be invited again.
+- `CredentialCalls.Share` could pass the same limit: see [bug 229](bugs/229.md).
+- Not tried: silence in `GonePairs` and a filtered `/v1/pairs`.
+- An invitation that waited in a paused signer's socket did replace a later token. It is part of [bug 243](bugs/243.md).
 - The token census, the log's dictionaries and half-open uploads were real: see bugs [263](bugs/263.md), [261](bugs/261.md) and [262](bugs/262.md).
 - An owner's whole token sets are bounded in bytes since [bug 150](bugs/150.md). Those on their way are bounded in tokens since [bug 299](bugs/299.md), but in text only by 16 MB for each office.
 - A leader now counts a page's versions before it reads them. That has no test of its own: at 8 bytes each, it would take a cluster of 16 million to fill the smallest heap.

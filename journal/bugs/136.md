@@ -18,7 +18,18 @@
 **Why no fix keeps those copies working.** The last two columns are the same input: a certificate under the root's key, with the same extensions, for a host that the copy lacks. Any check that refuses one refuses the other.
 So every deployment by the manual would lose its other nodes at the upgrade, and each new office until all copies were replaced. Asking a listed host for the new limits fails while that voter is down, and whoever has the key can pose as it.
 
-The limit is there for browsers, which use the root for every site. A command uses it only for the URLs that it was given and the members' own, for which the root's holder can vouch in any case.
+**A second attempt, on real processes.** The JDK does enforce the limits if they are given as the server certificate's own conditions: `X509CertSelector.setNameConstraints`, through `PKIXBuilderParameters.setTargetCertConstraints`. That takes ten lines in `TlsContexts`.
+On four offices that were set up by the manual, commands then did just what curl did with the same copy:
+
+| The admin's copy of the root | curl | Commands with the check | Commands as now |
+|---|---|---|---|
+| From step 2 | Reaches only the first voter | Exit 4 for a write to another office, for `trail`, and for `status` while the first voter is paused | All exit 0 |
+| A fresh one | Reaches all | All exit 0 | All exit 0 |
+
+So the check would need an upgrade step, and a new copy on every admin's machine after each enrolment. A copy that was forgotten might show only when the first voter fails.
+
+**Why that break was not made.** Users would gain almost nothing. The limit is there for browsers, which use the root for every site. A command uses it only for the URLs that it was given and the members' own.
+Where the check lets a command work, all those hosts are within the limits, and the root's holder can pose as any of them. The check would help only with a mistyped URL, or a `--ca` file that also holds another cluster's root.
 
 **Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` is expected to fail.
 

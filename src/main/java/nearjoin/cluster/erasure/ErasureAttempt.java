@@ -250,8 +250,8 @@ final class ErasureAttempt {
 
   /**
    * Every member is asked, since the log knows of no voter that left under release 0.4.0. Only one
-   * that is away, and not known to have had a role or to have just got one, is passed over. Otherwise a large cluster would
-   * never be complete.
+   * that is away, and not known to have had a role or to have just got one, is passed over.
+   * Otherwise a large cluster would never be complete.
    */
   private void noteFormerVoters(List<String> voters) throws InterruptedException {
     Set<String> others = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
@@ -292,7 +292,8 @@ final class ErasureAttempt {
     do {
       counted.addAll(heldDigests());
       List<ResultReplacement> replacements =
-        new ResultEraser(results).prepare(name.office(), name.id(), lastRunBeforeDeletion(lastRun));
+          new ResultEraser(results)
+              .prepare(name.office(), name.id(), lastRunBeforeDeletion(lastRun));
       publish(replacements);
       replacements.forEach(it -> counted.add(Map.entry(it.run(), it.facts().digest())));
     } while (!counted.containsAll(heldDigests()));

@@ -223,8 +223,7 @@ public final class AuditTrail {
   /**
    * Reads all lines of one copy, and then those that only the other has. Equal lines are counted.
    */
-  private static void readBoth(
-      Prefix one, TrailCopy.Lines all, Prefix other, TrailCopy.Lines rest)
+  private static void readBoth(Prefix one, TrailCopy.Lines all, Prefix other, TrailCopy.Lines rest)
       throws IOException {
     LongIntHashMap counts = new LongIntHashMap();
     one.read(

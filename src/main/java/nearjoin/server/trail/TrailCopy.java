@@ -89,7 +89,8 @@ class TrailCopy {
       return;
     }
     // Unlike Files.newBufferedReader, this reads on past a character that was torn.
-    try (InputStream in = BoundedInputStream.builder().setPath(fileOf(day)).setMaxCount(bytes).get();
+    try (InputStream in =
+            BoundedInputStream.builder().setPath(fileOf(day)).setMaxCount(bytes).get();
         BufferedReader lines = new BufferedReader(new InputStreamReader(in, UTF_8))) {
       for (String line; (line = lines.readLine()) != null; ) {
         if (!line.isEmpty()) {

@@ -18,6 +18,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
 import nearjoin.net.pki.Revocations;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Route;
@@ -137,7 +138,10 @@ class OutsidersTest {
 
   @Test
   void aJoiningOfficeIsAnsweredAtOnceAndLaterNightsSendNoRoster() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+    // An office that writes has its address checked again once in each patience, which this
+    // outlasts.
+    Timing patient = Timing.of(Duration.ofSeconds(1), Duration.ofHours(1));
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).withTiming(patient).up()) {
       cluster.start("new");
       cluster.control("a").putMember(new Member("new", "localhost:1", "", false, true));
       assertThat(cluster.control("new").status().nodes()).hasSize(3).allMatch(node -> node.up());
@@ -146,6 +150,7 @@ class OutsidersTest {
       List<Route> ofAddresses =
           List.of(DuplicateGuard.OBSERVE.route(), DuplicateGuard.IDENTIFY.route());
       AtomicInteger rosterCalls = new AtomicInteger();
+      AtomicInteger addressChecks = new AtomicInteger();
       AtomicInteger votersQuestions = new AtomicInteger();
       Map<String, Integer> checkIns = new ConcurrentHashMap<>();
       cluster.network.intercept(
@@ -155,7 +160,9 @@ class OutsidersTest {
             } else if (caller.equals("a") && route.equals(NodeCalls.NEWER_ROSTER.route())) {
               // An only voter asks at its start whether it has been replaced, and gets no roster.
               votersQuestions.incrementAndGet();
-            } else if (route.phase().equals("members") && !ofAddresses.contains(route)) {
+            } else if (ofAddresses.contains(route)) {
+              addressChecks.incrementAndGet();
+            } else if (route.phase().equals("members")) {
               rosterCalls.incrementAndGet();
             }
             return MemoryNetwork.Verdict.DELIVER;
@@ -168,7 +175,8 @@ class OutsidersTest {
       }
       // Those that follow the first night's roster may come late. One a night would make eight.
       assertThat(checkIns.values()).allMatch(count -> count <= 2);
-      assertThat(votersQuestions).as("one for each office and night").hasValueLessThan(16);
+      assertThat(votersQuestions).hasValueLessThan(8);
+      assertThat(addressChecks).hasValueLessThan(8);
       assertThat(rosterCalls).hasValue(0);
     }
   }
@@ -203,7 +211,7 @@ class OutsidersTest {
 
   /** Tries every route id, so that a route added later cannot stay open by oversight. */
   private static void assertShutOut(Transport caller, String callee) throws InterruptedException {
-    for (int id = 1; id < 128; id++) {
+    for (int id = 1; id < 256; id++) {
       if (!OPEN_ROUTES.contains(id)) {
         assertThat(outcome(caller, callee, new Route(id, "test")))
             .as("route %d of %s", id, callee)
