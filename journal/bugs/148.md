@@ -12,7 +12,7 @@ Tried and failed: an aim of one third left most of each commit to round trips. L
 
 Cost: a few more entries for each bulk verdict. Its digests are recorded from two election timeouts after its end. A voter that catches up still gets batches of 1 MB, which was not tried on such a link.
 
-Test: `EntrySizeTest` and `BulkWatchTest`, of the new classes. The time only by the script.
+Test: `EntrySizeTest`, also on a voter's real stores, and `BulkWatchTest`. Each test fails with its part of the fix taken out. Only the script shows the time, and that the leader heeds `BulkWatch`.
 
 Script: exit 0 twice, after 96 and 99 s, with reads of at most 6 s meanwhile. Just before the second fix it gave up after 150 s.
 

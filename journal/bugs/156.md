@@ -12,6 +12,6 @@
 
 **Cost.** While an office is away, a run that follows another closely has its cutoff up to 90 s later.
 
-**Test.** `RunPacingTest`, of the new class. No test of ours has a whole cluster with a silent owner and a stream of runs. The tester's script exits 0.
+**Test.** `RunPacingTest`, and `QueuedRunsTest` on a whole cluster with a silent owner. Each test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** New pairs that such an office had already answered for wait for its return. A first run still shows them, since it has no pair to lose. A corrected record's pair in a cell whose owner is away is still missing, and the label names that cell.
 
-**Test.** `SignatureJoinTest.norIsItGoneIfTheOfficeLeavesDuringTheRun`. The tester's script exits 0.
+**Test.** `SignatureJoinTest.norIsItGoneIfTheOfficeLeavesDuringTheRun`. The test fails with the fix taken out, in all three of its cases. The tester's script exits 0.
 
 Status: fixed

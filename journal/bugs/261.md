@@ -8,6 +8,6 @@
 
 **Cost.** A single read of an older record also reads its dictionary. Not measured.
 
-**Test.** `DictionariesTest` indexes 250 MB of them in a heap of 32 MB, and reads blocks under several.
+**Test.** `DictionariesTest` indexes 250 MB of them in a heap of 32 MB, and reads blocks under several. The test fails with the fix taken out.
 
 Status: fixed

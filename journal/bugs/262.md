@@ -8,6 +8,6 @@
 
 **Cost.** A sender that pauses for so long, while others wait, must send again.
 
-**Test.** `StalledUploadTest.aLargeOneGivesItsPlaceToAnother`.
+**Test.** `StalledUploadTest.aLargeOneGivesItsPlaceToAnother`. The test fails with the fix taken out.
 
 Status: fixed

@@ -8,6 +8,6 @@
 
 **Cost.** A node that goes back to 0.4.0 counts too few such records, until its rules change.
 
-**Test.** `SequenceSetTest`, of the new class.
+**Test.** `SequenceSetTest`, of the new class. The test fails with the fix taken out, that is with one `BitSet` for all numbers. No test takes a whole office to 2^31 writes.
 
 Status: fixed

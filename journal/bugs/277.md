@@ -8,8 +8,8 @@
 
 **Fix.** The summary takes them from the run log.
 
-**Cost.** None.
+**Cost.** None: the losses are in the log's state, which the voter reads anyway to open an interim result.
 
-**Test.** `GonePairsTest.aLostRecordIsToldFromOneThatWasDeletedElsewhere`.
+**Test.** `GonePairsTest.aLostRecordIsToldFromOneThatWasDeletedElsewhere`. The test fails with the fix taken out.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** After such a return, the findings are fetched again.
 
-**Test.** `SignatureJoinTest.anOfficeThatGoesBackToOldFilesLeavesNoDeadPairInAnAbsentOwnersCell`, which fails without the fix.
+**Test.** `SignatureJoinTest.anOfficeThatGoesBackToOldFilesLeavesNoDeadPairInAnAbsentOwnersCell`. The test fails with the fix taken out.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** More rounds, with many offices and a small heap. A share is reckoned in words of usual length, since the owner does not know a set's text before it has it. So many offices whose records are each one huge word can still send 16 MB each at once.
 
-**Test.** `PairVerifierTest.theSetsThatAllOfficesAreAskedForAtOnceFitTheRoom`. The tester's script exits 0.
+**Test.** `PairVerifierTest.theSetsThatAllOfficesAreAskedForAtOnceFitTheRoom`. The test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

@@ -2,9 +2,15 @@ package nearjoin.cluster.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import nearjoin.cluster.resultstore.LoneVoter;
+import nearjoin.common.disk.Disk;
+import nearjoin.results.Deltas;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class EntrySizeTest {
   private static final Duration ELECTION = Duration.ofSeconds(10);
@@ -18,6 +24,17 @@ class EntrySizeTest {
       assertThat(took).isLessThan(ELECTION.multipliedBy(3).dividedBy(4));
       size.noteCommit(took);
     }
+  }
+
+  @Test
+  void aBulkVerdictBeginsWithASmallEntry(@TempDir Path folder) throws Exception {
+    LoneVoter voter = new LoneVoter(LoneVoter.founded(Deltas.offices()), Disk.REAL, folder);
+    voter.publish(Deltas.adding(new Deltas(1).lonePairs(100), List.of()));
+    long before = voter.log.applied();
+
+    VerdictFilesTest.judge(voter, 100);
+
+    assertThat(voter.log.applied() - before).as("entries for 100 KB").isGreaterThan(1);
   }
 
   @Test
