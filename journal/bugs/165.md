@@ -8,6 +8,8 @@ Cause: the cluster's id is a digest of the authority's key, and the check had no
 
 Fix: `voter restore --adopt`. The new cluster's members keep their addresses. Voters that survive move to a new authority in the same way, through a backup.
 
-Test: `VoterRestoreTest.anotherClustersBackupIsAdoptedWithThisOnesAddresses`. Script: exits 0.
+Cost: one option. The old cluster's credentials work again in the new one, so the runbook says to revoke any that may be stolen.
+
+Test: `VoterRestoreTest.anotherClustersBackupIsAdoptedWithThisOnesAddresses`. The test fails with the fix taken out. Script: exits 0.
 
 Status: fixed

@@ -10,6 +10,8 @@ Fix: any voter logs another's edited address once that one answers there (`Moved
 
 Wrong guess: counting every address on a new disk as an edit. An old file would move a voter back.
 
-Test: `LostVotersTest.votersThatReturnOnNewMachinesAreFoundAtTheirNewAddresses`, `soIsALoneVoter`, `anOldFoundingFileDoesNotMoveAVoterBack`. Script: exits 0.
+Cost: a voter on a new disk calls each voter whose two addresses differ every 10 s, until one answers. The file of addresses has one more field.
+
+Test: `LostVotersTest.votersThatReturnOnNewMachinesAreFoundAtTheirNewAddresses`, `soIsALoneVoter`, `anOldFoundingFileDoesNotMoveAVoterBack`. The first two fail with the fix taken out; the third guards against the wrong guess. Script: exits 0.
 
 Status: fixed

@@ -10,6 +10,8 @@ Fix: the log notes the newcomer, and `VoterReplacement` removes it without waiti
 
 Wrong guess: skipping the wait whenever both vote. A repeat would then remove a live voter for a dead newcomer.
 
-Test: `LostVotersTest.aHalfDoneReplacementOfALostVoterIsGivenUp`. Script: exits 0.
+Cost: one more name in the run log's state. At cluster version 1, giving up still waits for the lost voter once Raft has added the newcomer.
+
+Test: `LostVotersTest.aHalfDoneReplacementOfALostVoterIsGivenUp`. The test fails with the fix taken out. Script: exits 0.
 
 Status: fixed

@@ -5,7 +5,7 @@
 - **Cause:** The wait was counted from the birth time of the log's file. An erasure, a repair or a restore makes a new file, and some file systems give the time of the last write instead.
 - **Fix:** The store notes in `droppable-since` when it first had versions that it could drop (`OverdueClock`).
 - **Cost:** The wait begins anew once, at the upgrade.
-- **Test:** `ErasureTest.aFewDeadVersionsGoAfterThirtyDays…`. Seen to fail without the fix.
+- **Test:** `ErasureTest.aFewDeadVersionsGoAfterThirtyDays…`. The test fails with the fix taken out.
 - **Script:** None.
 
 Status: fixed

@@ -8,6 +8,8 @@ Cause: a new folder has no mark until its first sweep. A file of a run that ende
 
 Fix: a folder that was empty when the log was opened needs no mark.
 
-Test: `SweeperTest.aNewVoterSetsNothingAsideOfARunThatEndsBeforeItsFirstSweep`. There is no script.
+Cost: none: one listing of the folder at a start.
+
+Test: `SweeperTest.aNewVoterSetsNothingAsideOfARunThatEndsBeforeItsFirstSweep`. The test fails with the fix taken out. There is no script.
 
 Status: fixed

@@ -10,6 +10,8 @@
 
 **Tried or considered.** They cannot go on alone: a last log that an operator has put back looks the same. So `Nemesis` moves the folder away if the voters ask for that, as the runbook says. It no longer spares a cluster that is not founded.
 
-**Test.** `DivergedLogTest.aNewClusterWaitsRatherThanAdoptALeftoverLog`, and `SimulationTest`. There is no script.
+**Cost.** One more small file in the log's folder, and an operator's step in that case.
+
+**Test.** `DivergedLogTest.aNewClusterWaitsRatherThanAdoptALeftoverLog`, and `SimulationTest`. The first fails with the fix taken out. There is no script.
 
 Status: fixed

@@ -6,7 +6,7 @@
 - **Fix:** Both marks are synced, side by side, after the logs and before the acknowledgement. If a disk refuses its mark, the write is still acknowledged, since it is on both copies and a mark must never lead.
 - **Tried and failed / wrong guesses:** Syncing the mark together with the log would save the wait, but it could then lead, and a torn write would stop the node.
 - **Cost:** A second sync for each commit; [the figures](../lodging-positions.md#cost) include it.
-- **Test:** `RecoveryTest.afterAPowerCutDamageToTheLastWrite…`. Seen to fail without the fix. The mark now also catches a log that is not synced, so `CheckerBitesTest` cuts both syncs to show a lost write.
+- **Test:** `RecoveryTest.afterAPowerCutDamageToTheLastWrite…`. The test fails with the fix taken out. The mark now also catches a log that is not synced, so `CheckerBitesTest` cuts both syncs to show a lost write.
 - **Script:** None.
 
 Status: fixed

@@ -10,7 +10,7 @@
 
 **Tried or considered.** Keeping the higher of the backup's position and the new log's would hide a history that has forked meanwhile.
 
-**Cost.** Each office is sent the roster once after such an event, which includes a restart of all voters. That begins after 20 s, and `status` names the offices until then. It needs every node upgraded. An only voter begins no epoch, so one whose own disk has gone back does not ask.
+**Cost.** Each office is sent the roster once after such an event, which includes a restart of all voters. `status` names the offices until then. It needs every node upgraded. [328](328.md) and [330](330.md) closed two gaps.
 
 **Test.** `LodgedPositionsTest.anOfficeLodgesItsPositionAgainAfterTheVotersAreLost`. The script exits 0.
 

@@ -10,6 +10,6 @@
 
 **Cost.** A replacement also waits for what was published meanwhile.
 
-**Test.** `ResultStoreTest.aVoterIsNotCurrentWhileTheLogNamesAResultThatItHasNotFetched` covers the check, and only the tester's script the whole race.
+**Test.** `ResultStoreTest.aVoterIsNotCurrentWhileTheLogNamesAResultThatItHasNotFetched` covers the check, and only the tester's script the whole race. The test fails with the fix taken out.
 
 Status: fixed

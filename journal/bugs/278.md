@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Test.** `FolderOwnerTest`, which needs root.
+**Test.** `FolderOwnerTest`, which needs root. That one does not run the command, so `BackupCommandTest.whatRootRestoresBelongsToTheOwnerOfTheNodesFolders` was added. The test fails with the fix taken out.
 
 Status: fixed

@@ -8,6 +8,8 @@
 
 **Fix.** `PendingCheck` notes a new disk until it passes, and the position that a store was found to lack. A start checks that position first, so a restored office still goes on while cut off.
 
-**Test.** `LodgedPositionsTest.aRestartWhileCutOffDoesNotForgetALoss`. The script exits 0.
+**Cost.** One small file while a check is pending. An office on a new disk takes no writes until it has reached a voter, also after a restart.
+
+**Test.** `LodgedPositionsTest.aRestartWhileCutOffDoesNotForgetALoss`. The test fails with the fix taken out. The script exits 0.
 
 Status: fixed

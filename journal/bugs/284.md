@@ -6,6 +6,8 @@
 
 **Fix.** They are put into the state before it is logged. The outcome is the same before and after, so a repeat still knows its backup.
 
-**Test.** `VoterRestoreTest.anotherClustersBackupIsAdoptedWithThisOnesAddresses`. The script exits 0.
+**Cost.** None: the same change is made before the state is logged instead of after. It caused [333](333.md).
+
+**Test.** `VoterRestoreTest.anotherClustersBackupIsAdoptedWithThisOnesAddresses`. The test fails with the fix taken out. The script exits 0.
 
 Status: fixed

@@ -12,6 +12,6 @@
 
 **Cost.** The state is sent again every 20 s.
 
-**Test.** `VoterBackupEndpointsTest.theWaitForOtherVotersCopiesEndsAndCanBeRepeated`.
+**Test.** `VoterBackupEndpointsTest.theWaitForOtherVotersCopiesEndsAndCanBeRepeated`. It would have hung without the fix, and now has a time limit. The test fails with the fix taken out.
 
 Status: fixed

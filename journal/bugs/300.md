@@ -8,6 +8,8 @@
 
 **Fix.** The entry names the roster of the voter that took the reports, and is left out if that is old. A voter whose report another refuses asks the other voters for the roster.
 
-**Test.** `LodgedPositionsTest.norDoesAVoters`, and the one after it. The script exits 0.
+**Cost.** One number in each entry of positions. A report that crosses a change of members is repeated. It caused [331](331.md).
+
+**Test.** `LodgedPositionsTest.norDoesAVoters`, and `reportsThatAVoterTookUnderAnOldRosterAreLeftOut`. The first passed with the fix taken out, since a failed check-in also asks for the roster; it now holds check-ins back. Both fail with the fix taken out. The script exits 0.
 
 Status: fixed

@@ -6,6 +6,8 @@
 
 **Fix.** The office refuses reads and writes for the same reason, and for as long.
 
-**Test.** `FormerVotersTest.andStopsAtTheWordOfOne`. The script exits 0.
+**Cost.** One member's word stops an only voter's own office too, until `voter trust`.
+
+**Test.** `FormerVotersTest.andStopsAtTheWordOfOne`. The test fails with the fix taken out. The script exits 0.
 
 Status: fixed

@@ -8,6 +8,8 @@
 
 **Fix.** An office checks in again when it stops being a voter.
 
-**Test.** `FormerVotersTest.anOnlyVoterWhoseWholeMachineGoesBackGivesWayToTheWordOfTwo`. The script exits 0.
+**Cost.** One check-in when an office stops being a voter.
+
+**Test.** `FormerVotersTest.anOnlyVoterWhoseWholeMachineGoesBackGivesWayToTheWordOfTwo`. The test fails with the fix taken out. The script exits 0.
 
 Status: fixed

@@ -8,6 +8,8 @@
 
 **Fix.** A node gives up its home when its address changes or another answers there, until it is reached at that address.
 
-**Test.** `LodgedPositionsTest.aRestartWhileCutOffDoesNotForgetAMove`. The script exits 0.
+**Cost.** After its address changes, an office that restarts takes no writes until another node has reached it.
+
+**Test.** `LodgedPositionsTest.aRestartWhileCutOffDoesNotForgetAMove`. The test fails with the fix taken out. The script exits 0.
 
 Status: fixed

@@ -8,6 +8,6 @@
 
 **Cost.** A write can wait up to 9 s while voters answer and do not log its position.
 
-**Test.** `LodgedPositionsTest.aWriteWaitsOnWhileAVoterAnswers`. The script exits 0.
+**Test.** `LodgedPositionsTest.aWriteWaitsOnWhileAVoterAnswers`. The test fails with the fix taken out. The script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `VoterRestoreTest.aLostNightBeforeTheKeptRunsHoldsUpNoRestore`.
+**Test.** `VoterRestoreTest.aLostNightBeforeTheKeptRunsHoldsUpNoRestore`. The test fails with the fix taken out.
 
 Status: fixed

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import nearjoin.config.NodeConfig;
+import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupCommandTest {
@@ -106,6 +109,28 @@ class BackupCommandTest {
     assertThat(replaced.succeeded().err()).contains("set-aside", "mirror/north");
     assertThat(cluster.resolve("mirror/north"))
         .isDirectoryContaining("glob:**/set-aside-20??-??-??T*Z-*");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void whatRootRestoresBelongsToTheOwnerOfTheNodesFolders() throws IOException {
+    Path cluster = home.resolve("cluster");
+    LocalCluster local = LocalCluster.create(cluster, LocalPlan.of(List.of("north")));
+    NodeConfig config = NodeConfig.read(local.configFile("north"));
+    List<Path> folders = List.of(config.data(), config.mirror());
+    UserPrincipal node =
+        home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+    for (Path folder : folders) {
+      Files.setOwner(Files.createDirectories(folder), node);
+    }
+
+    Cli.run("restore", "north", file, "--adopt", "--cluster", cluster).succeeded();
+
+    for (Path folder : folders) {
+      assertThat(Folders.walk(folder))
+          .hasSizeGreaterThan(1)
+          .allSatisfy(path -> assertThat(Files.getOwner(path)).isEqualTo(node));
+    }
   }
 
   private Cli.Outcome call(Object... arguments) {

@@ -63,7 +63,7 @@ public record BackupContents(SavedState saved, LogState state, List<Long> lackin
   public Containment compareWith(Path earlierFile) throws IOException, InterruptedException {
     BackupContents earlier = of(new BackupArchive(earlierFile));
     Containment history =
-        state.wasRestoredFrom(earlier.saved.restoredInto(saved.cluster(), state.roster()).digest())
+        state.wasRestoredFrom(earlier.saved.digest())
             ? Containment.PROVEN
             : compareHistory(earlier.state);
     return history == Containment.PROVEN && earlier.runs().stream().anyMatch(lacking::contains)

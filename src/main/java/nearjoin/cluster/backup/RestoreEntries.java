@@ -16,7 +16,7 @@ import nearjoin.cluster.log.Roster;
  */
 record RestoreEntries(Roster now, Collection<String> founders, SavedState saved, long atMillis) {
   /**
-   * @param foreign whether the backup is another cluster's, and so has this one's members already
+   * @param foreign whether the backup is another cluster's, and so is given this one's members
    */
   List<Entry> inOrder(boolean foreign) {
     Roster then = saved.state().roster();
@@ -24,7 +24,8 @@ record RestoreEntries(Roster now, Collection<String> founders, SavedState saved,
     if (!foreign && now.version() <= then.version()) {
       entries.addAll(changesSinceFounding(then));
     }
-    entries.addAll(Entry.Restore.partsOf(saved.snapshot(), atMillis));
+    byte[] snapshot = foreign ? saved.movedInto(now) : saved.snapshot();
+    entries.addAll(Entry.Restore.partsOf(saved.digest(), snapshot, atMillis));
     return entries;
   }
 

@@ -28,18 +28,15 @@ public record SavedState(ClusterId cluster, byte[] snapshot) {
   }
 
   /**
-   * What is restored into a cluster. A new authority counts generations from 0 again, so the old
-   * one's would revoke its certificates, and the old cluster's addresses may no longer hold.
+   * What is restored into another cluster. A new authority counts generations from 0 again, so the
+   * old one's would revoke its certificates, and the old cluster's addresses may no longer hold.
    *
-   * @param now the target's roster. The outcome is the same before and after the restore
+   * @param now the target's roster
    */
-  SavedState restoredInto(ClusterId target, Roster now) {
-    if (target.equals(cluster)) {
-      return this;
-    }
+  byte[] movedInto(Roster now) {
     LogState state = state();
     state.moveInto(now);
-    return new SavedState(cluster, ControlCodec.encode(state));
+    return ControlCodec.encode(state);
   }
 
   /** Names the backup in the run log. */

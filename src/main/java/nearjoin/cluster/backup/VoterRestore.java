@@ -12,7 +12,6 @@ import java.util.concurrent.TimeoutException;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
-import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
@@ -66,7 +65,7 @@ public final class VoterRestore {
           "The backup is of cluster %s, and this is %s. Nothing was changed. If this cluster takes that one's place, add --adopt."
               .formatted(saved.cluster(), cluster));
     }
-    String digest = asRestored(saved).digest();
+    String digest = saved.digest();
     context
         .log()
         .readConfirmed(
@@ -94,10 +93,9 @@ public final class VoterRestore {
    *
    * @param lacking the runs whose results the backup itself lacks
    */
-  public void finish(SavedState offered, boolean adopt, Collection<Long> lacking, long atMillis)
+  public void finish(SavedState saved, boolean adopt, Collection<Long> lacking, long atMillis)
       throws InterruptedException {
-    check(offered, adopt);
-    SavedState saved = asRestored(offered);
+    check(saved, adopt);
     gatherResults(saved, lacking);
     String backup = saved.digest();
     Optional<Roster> before =
@@ -136,10 +134,6 @@ public final class VoterRestore {
     } finally {
       copies.cancel(true);
     }
-  }
-
-  private SavedState asRestored(SavedState offered) throws InterruptedException {
-    return offered.restoredInto(cluster, context.log().readConfirmed(LogState::roster));
   }
 
   /** The files may lie on several voters, or have been lost with one. */

@@ -172,6 +172,7 @@ final class CutoffRound {
         attempt.run(),
         state.runs().identity(attempt),
         state.position(office).orElse(null),
+        state.displacedPosition(office).orElse(null),
         oldestKept.orElse(null),
         settings.equals(MatchSettings.DEFAULT) ? null : settings,
         Standing.credentialsOf(state, office));

@@ -28,6 +28,7 @@ public final class OfficeCalls {
    *
    * @param identity tells this run from another of the same number
    * @param logged a point through which its history must pass, if any is known
+   * @param displaced another such point, after a restore of the voters
    * @param oldestKept its cutoff in the oldest kept run; versions dead by then may be dropped
    * @param settings the run's, or null for the default ones
    * @param credentials the tag of the office's share; null from a leader of release 0.4.0
@@ -36,6 +37,7 @@ public final class OfficeCalls {
       @JsonProperty("run") long run,
       @JsonProperty("identity") long identity,
       @JsonProperty("logged") @Nullable Position logged,
+      @JsonProperty("displaced") @Nullable Position displaced,
       @JsonProperty("oldestKept") @Nullable Position oldestKept,
       @JsonProperty("settings") @Nullable MatchSettings settings,
       @JsonProperty("credentials") @Nullable Integer credentials) {}

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import nearjoin.common.codec.Hashes;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Position;
@@ -241,7 +242,12 @@ public sealed interface Entry {
       @JsonProperty("atMillis") long atMillis)
       implements Entry {
     public static List<Restore> partsOf(byte[] snapshot, long atMillis) {
-      return Restoration.partsOf(snapshot, atMillis);
+      return partsOf(Hashes.sha256Hex(snapshot), snapshot, atMillis);
+    }
+
+    /** For a snapshot that was made from the backup with that digest. */
+    public static List<Restore> partsOf(String backup, byte[] snapshot, long atMillis) {
+      return Restoration.partsOf(backup, snapshot, atMillis);
     }
   }
 

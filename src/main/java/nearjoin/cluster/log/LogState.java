@@ -17,6 +17,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** What the entries so far add up to. Not thread-safe: see {@link RunLog#read}. */
@@ -61,6 +62,13 @@ public final class LogState {
   /** Kept for retired offices too, so that none can return under its name with other records. */
   @JsonProperty("positions")
   private final SortedMap<String, Position> positions = new TreeMap<>();
+
+  /**
+   * Those that a restore has replaced by earlier ones. Neither stands for the other, since the
+   * history may have forked between them, so the office must pass both until its next cutoff.
+   */
+  @JsonProperty("displacedPositions")
+  private final SortedMap<String, Position> displacedPositions = new TreeMap<>();
 
   /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
   @JsonProperty("votersEntry")
@@ -196,6 +204,11 @@ public final class LogState {
     return Optional.ofNullable(positions.get(office));
   }
 
+  /** A point that was logged before the last restore, and that the history must pass too. */
+  public Optional<Position> displacedPosition(String office) {
+    return Optional.ofNullable(displacedPositions.get(office));
+  }
+
   public Optional<byte[]> votersEntry() {
     return Optional.ofNullable(votersEntry);
   }
@@ -286,7 +299,7 @@ public final class LogState {
         coveredUntilMillis = start;
       }
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings);
-      case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::advance);
+      case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::cutOff);
       case Entry.ReportPositions reported -> reportPositions(reported);
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
@@ -310,8 +323,9 @@ public final class LogState {
     return append;
   }
 
+  /** Whatever was changed in the backup's state before it was logged. */
   public boolean wasRestoredFrom(String backup) {
-    return restoration.isDone(backup);
+    return restoration.isDoneFrom(backup);
   }
 
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */
@@ -323,7 +337,7 @@ public final class LogState {
 
   /** A restore replaces everything, so the log must hold nothing that would be missed. */
   public void requireRestorable(String backup) {
-    if (!restoration.isDone(backup)
+    if (!wasRestoredFrom(backup)
         && (runs.latestComplete().isPresent()
             || verdictLog.head().serial() > 0
             || !verdicts.view().isEmpty())) {
@@ -342,8 +356,12 @@ public final class LogState {
     }
     LogState saved = ControlCodec.decodeSnapshot(snapshot);
     Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
+    Map<String, Position> lodged = Map.copyOf(positions);
     overwrite(snapshot);
     roster = merged;
+    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
+      lodged.forEach(this::keepIfLater);
+    }
     recallPositions();
     restoration.finish(part.digest());
     for (RunReport run : runs.unfinished()) {
@@ -352,6 +370,12 @@ public final class LogState {
               run.run(),
               "The voters were restored from a backup made during the run.",
               part.atMillis()));
+    }
+  }
+
+  private void keepIfLater(String office, Position lodged) {
+    if (position(office).map(saved -> Positions.precedes(saved, lodged)).orElse(true)) {
+      displacedPositions.put(office, lodged);
     }
   }
 
@@ -471,10 +495,14 @@ public final class LogState {
 
   private void setVoter(String office, boolean voter) {
     Member member = roster.member(office);
+    roster = roster.with(member.withVoter(voter));
     if (member.voter() != voter && roster.clusterVersion() >= Release.SECOND_VERSION) {
       members.noteVoterChange(office, voter);
+      if (!voter) {
+        // A former voter on an old or empty disk goes by what the members say.
+        members.mustAllLearn(roster);
+      }
     }
-    roster = roster.with(member.withVoter(voter));
   }
 
   /** For a change that must not wait for the next run. */
@@ -515,6 +543,11 @@ public final class LogState {
     (checked ? reported.following(this) : reported.positions()).forEach(this::advance);
   }
 
+  private void cutOff(String office, Position cutoff) {
+    displacedPositions.remove(office);
+    advance(office, cutoff);
+  }
+
   /** Only an accepted loss takes a position back, or into another incarnation. */
   private void advance(String office, Position reached) {
     positions.merge(
@@ -531,6 +564,8 @@ public final class LogState {
     if (position(office).map(Position::incarnation).orElse(-1) < loss.incarnation()) {
       losses.add(loss);
       positions.put(office, surviving);
+      displacedPositions.computeIfPresent(
+          office, (_, lodged) -> lodged.incarnation() < loss.incarnation() ? null : lodged);
       runs.failIfCutOff(
           office,
           "A loss at " + office + " was accepted after its cutoff.",

@@ -26,8 +26,10 @@ final class Restoration {
   @JsonProperty("bytes")
   private byte[] bytes = new byte[0];
 
-  static List<Entry.Restore> partsOf(byte[] snapshot, long atMillis) {
-    String digest = Hashes.sha256Hex(snapshot);
+  /** The parts of two snapshots never share a digest, but those from one backup begin alike. */
+  static List<Entry.Restore> partsOf(String backup, byte[] snapshot, long atMillis) {
+    String own = Hashes.sha256Hex(snapshot);
+    String digest = own.equals(backup) ? own : backup + "/" + own;
     List<Entry.Restore> parts = new ArrayList<>();
     for (int offset = 0; offset < snapshot.length; offset += PART_BYTES) {
       byte[] part =
@@ -39,6 +41,10 @@ final class Restoration {
 
   boolean isDone(String digest) {
     return digest.equals(restored);
+  }
+
+  boolean isDoneFrom(String backup) {
+    return restored != null && restored.startsWith(backup);
   }
 
   boolean endsLike(Restoration other) {

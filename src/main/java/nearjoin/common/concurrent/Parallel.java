@@ -107,7 +107,7 @@ public final class Parallel {
   /** Like {@link #map}, but a failure is thrown only once every step has ended. */
   public static <T> List<T> mapToTheEnd(int count, Step<T> step) throws InterruptedException {
     List<T> results = new ArrayList<>();
-    for (Future<T> ended : runUntilQuiet(count, FOREVER, step)) {
+    for (Future<T> ended : runUntilQuiet(count, FOREVER, FOREVER, step)) {
       results.add(await(ended));
     }
     return results;
@@ -126,8 +126,21 @@ public final class Parallel {
    */
   public static <A> Replies<A> askEachUntilQuiet(
       Collection<String> nodes, Duration quiet, Asker<A> asker) throws InterruptedException {
+    return askEach(nodes, quiet, quiet, asker);
+  }
+
+  /** Like {@link #askEachUntilQuiet}, but the first answer is awaited for as long as it takes. */
+  public static <A> Replies<A> askEachUntilAnswered(
+      Collection<String> nodes, Duration quiet, Asker<A> asker) throws InterruptedException {
+    return askEach(nodes, FOREVER, quiet, asker);
+  }
+
+  private static <A> Replies<A> askEach(
+      Collection<String> nodes, Duration untilAnswered, Duration quiet, Asker<A> asker)
+      throws InterruptedException {
     List<String> names = List.copyOf(nodes);
-    List<Future<A>> calls = runUntilQuiet(names.size(), quiet, i -> asker.ask(names.get(i)));
+    List<Future<A>> calls =
+        runUntilQuiet(names.size(), untilAnswered, quiet, i -> asker.ask(names.get(i)));
     Replies<A> replies = new Replies<>(new TreeMap<>(), new TreeMap<>());
     for (int i = 0; i < names.size(); i++) {
       replies.add(names.get(i), calls.get(i));
@@ -135,16 +148,21 @@ public final class Parallel {
     return replies;
   }
 
-  private static <T> List<Future<T>> runUntilQuiet(int count, Duration quiet, Step<T> step)
-      throws InterruptedException {
+  private static <T> List<Future<T>> runUntilQuiet(
+      int count, Duration untilSuccess, Duration quiet, Step<T> step) throws InterruptedException {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     CompletionService<T> ended = new ExecutorCompletionService<>(threads);
     List<Future<T>> steps = start(count, step, ended);
     threads.shutdown();
     try {
-      int open = count;
-      while (open > 0 && ended.poll(NANOSECONDS.convert(quiet), NANOSECONDS) != null) {
-        open--;
+      Duration wait = untilSuccess;
+      for (int open = count; open > 0; open--) {
+        Future<T> next = ended.poll(NANOSECONDS.convert(wait), NANOSECONDS);
+        if (next == null) {
+          break;
+        } else if (next.state() == Future.State.SUCCESS) {
+          wait = quiet;
+        }
       }
     } catch (InterruptedException e) {
       threads.shutdownNow();

@@ -2,9 +2,12 @@ package nearjoin.records.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Comparator;
 
 /** How a {@link Position} moves on. */
 public final class Positions {
+  public static final Comparator<Position> ORDER =
+      Comparator.comparingInt(Position::incarnation).thenComparingLong(Position::sequence);
   static final Position START = new Position(0, 0, 0, 0, 0);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -33,9 +36,7 @@ public final class Positions {
         position.dataBytes());
   }
 
-  static boolean precedes(Position one, Position other) {
-    return one.incarnation() == other.incarnation()
-        ? one.sequence() < other.sequence()
-        : one.incarnation() < other.incarnation();
+  public static boolean precedes(Position one, Position other) {
+    return ORDER.compare(one, other) < 0;
   }
 }

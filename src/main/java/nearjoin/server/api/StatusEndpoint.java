@@ -66,7 +66,7 @@ final class StatusEndpoint {
         .ifPresent(
             offices ->
                 steps.add(
-                    "Not yet told of the last revocation, retirement, change of credentials, or move or recovery of voters: "
+                    "Not yet told of the last revocation, retirement, change of credentials, or move, replacement or recovery of voters: "
                         + offices
                         + ". The leader keeps trying."));
     List<String> releases =

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * down and this its copy. While no observer answers, it takes them only on its {@link HomeMachine}.
  *
  * <p>The office may also be given to another machine while this one hangs or is cut off. So the
- * node asks again when the roster has another address for it, and now and then while it writes.
+ * node asks again when the roster has another address for it, and now and then while it writes or
+ * acts as the only voter.
  */
 final class DuplicateGuard implements AutoCloseable {
   /**
@@ -63,7 +65,8 @@ final class DuplicateGuard implements AutoCloseable {
   /** The office's address as it was at the start, or when an observer last answered. */
   private volatile Optional<String> checkedAddress;
 
-  private volatile Instant askedAt;
+  private Check lastCheck;
+  private volatile String lastObserver = "";
   private volatile CountDownLatch nextAnswer = new CountDownLatch(1);
 
   /**
@@ -73,6 +76,8 @@ final class DuplicateGuard implements AutoCloseable {
   record Claim(
       @JsonProperty("process") long process,
       @JsonProperty("whereabouts") @Nullable String whereabouts) {}
+
+  private record Check(Instant at, long atNanos, CountDownLatch answer) {}
 
   private record Sighting(String whereabouts, long atNanos) {}
 
@@ -87,7 +92,7 @@ final class DuplicateGuard implements AutoCloseable {
     this.context = context;
     this.roster = roster;
     checkedAddress = address();
-    askedAt = context.clock().instant();
+    lastCheck = new Check(context.clock().instant(), System.nanoTime(), new CountDownLatch(0));
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
     OBSERVE.serve(forMembers, this::observe);
     task =
@@ -108,15 +113,25 @@ final class DuplicateGuard implements AutoCloseable {
     var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Comes before a position is lodged, which would count against the real office's records. */
+  /**
+   * Comes before a position is lodged, which would count against the real office's records, and
+   * before an only voter speaks for the cluster.
+   *
+   * @param wait from when the check began, which may have been for another caller
+   */
   void checkAgainIfDue(Duration wait) throws InterruptedException {
+    Check check = beginCheckIfDue();
+    long leftNanos = wait.toNanos() - (System.nanoTime() - check.atNanos());
+    var _ = check.answer().await(leftNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private synchronized Check beginCheckIfDue() {
     Instant now = context.clock().instant();
-    if (Duration.between(askedAt, now).abs().compareTo(context.timing().patience()) > 0) {
-      askedAt = now;
-      CountDownLatch answer = nextAnswer;
+    if (Duration.between(lastCheck.at(), now).abs().compareTo(context.timing().patience()) > 0) {
+      lastCheck = new Check(now, System.nanoTime(), nextAnswer);
       task.wake();
-      var _ = answer.await(wait.toNanos(), TimeUnit.NANOSECONDS);
     }
+    return lastCheck;
   }
 
   /** Gives the check of a new address a moment. */
@@ -240,6 +255,7 @@ final class DuplicateGuard implements AutoCloseable {
     for (String observer : observers()) {
       try {
         ask(observer);
+        lastObserver = observer;
         return;
       } catch (NearjoinException e) {
         failure = e;
@@ -317,6 +333,7 @@ final class DuplicateGuard implements AutoCloseable {
         ? roster.get().members().keySet().stream()
             .filter(member -> !member.equals(context.office()))
             .limit(2)
+            .sorted(Comparator.comparing(member -> !member.equals(lastObserver)))
             .toList()
         : voters;
   }

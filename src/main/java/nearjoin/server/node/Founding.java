@@ -3,9 +3,11 @@ package nearjoin.server.node;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
@@ -27,7 +29,9 @@ final class Founding {
   private final KnownRoster roster;
   private final boolean knownDisk;
   private volatile boolean trusted;
-  private volatile boolean vouchedFor;
+
+  /** The members that have said, since the start, that they know of no other voter. */
+  private final Set<String> vouching = ConcurrentHashMap.newKeySet();
 
   /** A member's roster in which this only voter has been replaced. It outlasts their silence. */
   private volatile @Nullable Roster replacedIn;
@@ -99,23 +103,22 @@ final class Founding {
 
   /**
    * For an only voter with a log, whose whole machine may have gone back to before it handed its
-   * role on. One member's word stops it, and only that of two makes another the voter.
+   * role on. One member's word stops it, and only that of two makes another the voter. Any of them
+   * may have missed the replacement, so each is asked until it has answered.
    *
    * @return whether there is nothing more to ask
    */
   boolean askWhetherReplaced() throws InterruptedException {
     Roster known = roster.get();
     Set<String> members = others(known.members().keySet());
-    if (vouchedFor
-        || trusted
-        || members.isEmpty()
-        || !known.voters().equals(List.of(context.office()))) {
+    members.removeAll(vouching);
+    if (trusted || members.isEmpty() || !known.voters().equals(List.of(context.office()))) {
       return true;
     }
-    Collection<RosterNews> answers =
-        roster.askForNewer(members, context.timing().election().dividedBy(5)).values();
+    Map<String, RosterNews> answers =
+        roster.askForNewer(members, context.timing().election().dividedBy(5));
     List<Roster> without =
-        answers.stream()
+        answers.values().stream()
             .flatMap(news -> Stream.ofNullable(news.roster()))
             .filter(newer -> !newer.hasVoter(context.office()))
             .toList();
@@ -124,8 +127,12 @@ final class Founding {
     } else if (!without.isEmpty()) {
       replacedIn = without.getFirst();
     }
-    vouchedFor = without.isEmpty() && whyReplaced().isEmpty() && !answers.isEmpty();
-    return vouchedFor;
+    if (without.isEmpty() && whyReplaced().isEmpty()) {
+      vouching.addAll(answers.keySet());
+    } else {
+      vouching.clear();
+    }
+    return vouching.containsAll(members);
   }
 
   /** Present while a member says that this only voter has been replaced. */

@@ -86,8 +86,7 @@ final class KnownLosses {
   /** Whether only losses that were accepted lie between the run log's position and the store's. */
   boolean explain(@Nullable Position logged, Position now) {
     Losses losses = known;
-    return logged != null
-        && logged.incarnation() < now.incarnation()
+    return (logged == null ? 0 : logged.incarnation()) < now.incarnation()
         && losses.incarnation() == now.incarnation()
         && losses.all().getLast().survivingSequence() <= now.sequence();
   }

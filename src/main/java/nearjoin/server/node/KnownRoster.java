@@ -159,7 +159,12 @@ final class KnownRoster implements Supplier<Roster> {
   private void refresh(Set<String> likely) throws InterruptedException {
     List<String> others = new ArrayList<>(roster.voters());
     boolean isVoter = others.remove(context.office());
-    if (refreshFrom(others) || (isVoter && (others.isEmpty() || roster.version() == 0))) {
+    // Writes may be waiting, so a paused voter is not. Its answer is still taken if it comes.
+    boolean answered =
+        !Parallel.askEachUntilAnswered(others, context.timing().pause(), this::adoptNewer)
+            .answers()
+            .isEmpty();
+    if (answered || (isVoter && (others.isEmpty() || roster.version() == 0))) {
       search.reset();
     } else {
       Set<String> asked = search.next(roster);
@@ -188,13 +193,13 @@ final class KnownRoster implements Supplier<Roster> {
 
   /** Takes each answer as it comes, and returns whether there was any. */
   boolean refreshFrom(Collection<String> members) throws InterruptedException {
-    Parallel.Asker<RosterNews> adopting =
-        member -> {
-          RosterNews news = askForNewer(member);
-          adopt(news);
-          return news;
-        };
-    return !Parallel.askEach(members, adopting).answers().isEmpty();
+    return !Parallel.askEach(members, this::adoptNewer).answers().isEmpty();
+  }
+
+  private RosterNews adoptNewer(String member) throws InterruptedException {
+    RosterNews news = askForNewer(member);
+    adopt(news);
+    return news;
   }
 
   /** Adopts none of the answers. */

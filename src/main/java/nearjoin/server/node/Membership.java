@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.ClientCall;
@@ -15,6 +16,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.OfficeName;
 import nearjoin.net.transport.Address;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
 
 /** An operator's changes to who belongs. Each can be repeated after a failure at any step. */
 final class Membership {
@@ -64,26 +66,40 @@ final class Membership {
   AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
     requireShort("A reason", reason);
     context.log().readConfirmed(state -> state.roster().member(office));
-    Position logged =
+    List<Position> latestFirst =
         context
             .log()
-            .read(state -> state.position(office))
-            .orElseThrow(
-                () ->
-                    new NearjoinException(
-                        ErrorCode.BAD_INPUT,
-                        "The voters know of no write at " + office + ", so no loss is known."));
-    ClientCall.requireCurrentWanted(context.log());
-    Position left;
-    try {
-      left =
-          NodeCalls.GIVE_UP_ON.ask(
-              context.transport(), office, logged, context.timing().patience());
-    } catch (NearjoinException e) {
-      return acceptedJustNow(office, logged)
-          .filter(_ -> e.code() == ErrorCode.BAD_INPUT)
-          .orElseThrow(() -> e);
+            .read(state -> Stream.of(state.position(office), state.displacedPosition(office)))
+            .flatMap(Optional::stream)
+            .sorted(Positions.ORDER.reversed())
+            .toList();
+    NearjoinException noLoss =
+        new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "The voters know of no write at " + office + ", so no loss is known.");
+    for (Position logged : latestFirst) {
+      try {
+        return giveUpOn(office, logged, reason);
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.BAD_INPUT) {
+          throw e;
+        }
+        noLoss = e;
+      }
     }
+    Optional<AcceptedLoss> repeated =
+        latestFirst.stream().findFirst().flatMap(logged -> acceptedJustNow(office, logged));
+    if (repeated.isEmpty()) {
+      throw noLoss;
+    }
+    return repeated.get();
+  }
+
+  private AcceptedLoss giveUpOn(String office, Position logged, String reason)
+      throws InterruptedException {
+    ClientCall.requireCurrentWanted(context.log());
+    Position left =
+        NodeCalls.GIVE_UP_ON.ask(context.transport(), office, logged, context.timing().patience());
     AcceptedLoss loss =
         new AcceptedLoss(
             office,

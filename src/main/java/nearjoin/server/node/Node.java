@@ -88,7 +88,8 @@ public final class Node implements AutoCloseable {
                 new HomeMachine(context, !knownDisk),
                 strays,
                 new AuthorizingTransport(context.transport(), membersOnly)));
-    Transport guarded = new GuardedTransport(context.transport(), duplicates, roster);
+    Transport guarded =
+        new GuardedTransport(context.transport(), duplicates, roster, context.timing());
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
     try {

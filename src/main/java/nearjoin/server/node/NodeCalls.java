@@ -101,11 +101,13 @@ final class NodeCalls {
   /**
    * What the run log, confirmed by a quorum, says of the office that asks.
    *
+   * @param displaced see {@link nearjoin.cluster.log.LogState#displacedPosition}
    * @param credentials the tag of its share; null from release 0.4.0
    */
   record CheckIn(
       @JsonProperty("member") boolean member,
       @JsonProperty("logged") @Nullable Position logged,
+      @JsonProperty("displaced") @Nullable Position displaced,
       @JsonProperty("news") RosterNews news,
       @JsonProperty("credentials") @Nullable Integer credentials) {
     boolean leavesUnread(@Nullable Long written) {

@@ -67,7 +67,7 @@ final class OfficeRpcHandlers {
   private Cutoff cutoff(CutoffRequest request) {
     meter.mark(request.run());
     credentials.compare(request.credentials());
-    gate.requireHistory(request.logged());
+    gate.requireHistory(request.logged(), request.displaced());
     inputs.sources().requireFresh();
     oldestKept.set(request.oldestKept());
     Position position = memory.give(request, store.position(), gate).orElse(null);
@@ -142,8 +142,10 @@ final class OfficeRpcHandlers {
   }
 
   /** Begins the incarnation after the logged one, with the records that are left. */
-  private Position giveUpOn(Position logged) {
-    if (gate.lossAgainst(logged) == null) {
+  private Position giveUpOn(Position logged) throws InterruptedException {
+    // The request may be late, or come from a log that has yet to be told of the accepted losses.
+    gate.checkIn();
+    if (!gate.hasRefused() || gate.lossAgainst(logged) == null) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           office + " holds every write that the run log knows of, so there is no loss to accept.");

@@ -24,6 +24,10 @@ record PositionReport(Position position, int follows, long rosterVersion) {
 
   private static final int VERSION = 1;
 
+  byte[] sendTo(String voter, NodeContext context) throws InterruptedException {
+    return context.transport().call(voter, ROUTE, encode(), context.timing().briefPatience());
+  }
+
   byte[] encode() {
     return position
         .write(new ByteWriter().oneByte(VERSION))

@@ -119,7 +119,7 @@ final class PositionReporter implements AutoCloseable {
 
   private boolean tryToReport() throws InterruptedException {
     try {
-      if (!gate.isStillOpen(longestWait.dividedBy(3)) || report()) {
+      if (!gate.isStillOpen(longestWait.dividedBy(3)) || (!gate.mayOweLosses() && report())) {
         return true;
       }
       if (gate.obstacle().isEmpty()) {
@@ -137,15 +137,9 @@ final class PositionReporter implements AutoCloseable {
   private boolean report() throws InterruptedException {
     int follows = Entry.ReportPositions.tag(gate.logged());
     PositionReport report = new PositionReport(store.position(), follows, copies.rosterVersion());
-    Duration patience = context.timing().briefPatience();
     ByteReader in =
         new ByteReader(
-            voters.askHedged(
-                voter ->
-                    context
-                        .transport()
-                        .call(voter, PositionReport.ROUTE, report.encode(), patience),
-                longestWait.dividedBy(3)));
+            voters.askHedged(voter -> report.sendTo(voter, context), longestWait.dividedBy(3)));
     answeredNanos = System.nanoTime();
     boolean logged = in.flag();
     voterGathers = in.remaining() == 0;

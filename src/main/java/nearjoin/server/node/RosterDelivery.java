@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
@@ -25,6 +26,8 @@ final class RosterDelivery implements AutoCloseable {
 
   private final VoterContext voter;
   private final BackgroundTask task;
+  private final Set<String> toldSinceStart = ConcurrentHashMap.newKeySet();
+  private volatile boolean tellsAll;
 
   RosterDelivery(VoterContext voter) {
     this.voter = voter;
@@ -38,6 +41,14 @@ final class RosterDelivery implements AutoCloseable {
     failures.forEach(
         (office, e) -> LOG.log(Level.INFO, "{0} is told later: {1}", office, e.getMessage()));
     return failures.keySet();
+  }
+
+  /**
+   * For an only voter that has restarted. Its log may have gone back, and it begins no epoch, which
+   * would have the offices lodge their positions again.
+   */
+  void tellAllOnce() {
+    tellsAll = true;
   }
 
   Set<String> notTold() {
@@ -58,6 +69,7 @@ final class RosterDelivery implements AutoCloseable {
     // This node first, for it needs the address of an office that has just joined.
     Parallel.askEach(List.of(voter.self()), sending);
     Replies<Nothing> replies = Parallel.askEach(offices, sending);
+    toldSinceStart.addAll(replies.answers().keySet());
     Set<String> told = notTold();
     told.retainAll(replies.answers().keySet());
     if (!told.isEmpty()) {
@@ -67,11 +79,23 @@ final class RosterDelivery implements AutoCloseable {
   }
 
   private boolean step() throws InterruptedException {
-    if (voter.log().obstacle().isEmpty() && voter.log().leads() && !notTold().isEmpty()) {
-      // The voter that took the change is telling them, and an absent one needs time.
-      Thread.sleep(voter.timing().briefPatience());
-      send(notTold());
+    if (voter.log().obstacle().isEmpty() && voter.log().leads()) {
+      Set<String> due = due();
+      if (!due.isEmpty() && !send(due).failures().isEmpty()) {
+        // An absent one needs time.
+        Thread.sleep(voter.timing().briefPatience());
+      }
     }
     return false;
+  }
+
+  private Set<String> due() {
+    Set<String> due = notTold();
+    if (tellsAll) {
+      voter.log().read(LogState::roster).members().keySet().stream()
+          .filter(office -> !toldSinceStart.contains(office))
+          .forEach(due::add);
+    }
+    return due;
   }
 }

@@ -92,6 +92,10 @@ final class Voter implements AutoCloseable {
     return membership;
   }
 
+  RosterDelivery delivery() {
+    return delivery;
+  }
+
   VoterReplacement replacement() {
     return replacement;
   }

@@ -200,6 +200,7 @@ final class VoterLifecycle implements AutoCloseable {
   }
 
   private void start() {
+    boolean hadLog = !hasNoLog();
     // Any voter's copy of the log will do, so the stamp names no office.
     new FolderStamp(Disk.REAL, parts.runLogFolder()).claim(new Stamp(parts.cluster(), "a voter"));
     openedWith = roster.get().voters();
@@ -214,7 +215,11 @@ final class VoterLifecycle implements AutoCloseable {
             roster.isSaved());
     RunLog log = new RatisRunLog(setup, amongVoters, roster);
     VoterContext context = new VoterContext(amongVoters, log, meter, parts.timing(), parts.clock());
-    voter = new Voter(parts, context, joins);
+    Voter started = new Voter(parts, context, joins);
+    if (hadLog && !setup.replicated()) {
+      started.delivery().tellAllOnce();
+    }
+    voter = started;
     new VoterRpcHandlers(context, strays).serve(forMembers, forAnyone);
   }
 

@@ -68,6 +68,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                     new CheckIn(
                         state.roster().hasMember(office),
                         state.position(office).orElse(null),
+                        state.displacedPosition(office).orElse(null),
                         KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
                         Standing.credentialsOf(state, office)));
     if (!answer.member() && answer.leavesUnread(hello.written())) {

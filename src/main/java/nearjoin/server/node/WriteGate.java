@@ -5,7 +5,9 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
@@ -120,6 +122,11 @@ final class WriteGate implements AutoCloseable {
     return lastLogged;
   }
 
+  /** A position that was logged before them would make the run log ignore the losses. */
+  boolean mayOweLosses() {
+    return losses.explain(lastLogged, store.position());
+  }
+
   void noteLogged(Position position) {
     lastLogged = position;
     lastContact = context.clock().instant();
@@ -156,17 +163,21 @@ final class WriteGate implements AutoCloseable {
     return refusal != null;
   }
 
-  /** Closes the gate, and throws, unless the store's history passes through the position. */
-  void requireHistory(@Nullable Position logged) {
-    NearjoinException loss = lossAgainst(logged);
-    if (loss == null) {
+  /** Closes the gate, and throws, unless the store's history passes through the positions. */
+  void requireHistory(@Nullable Position logged, @Nullable Position displaced) {
+    Position lacking = firstLacking(logged, displaced);
+    NearjoinException loss = lossAgainst(lacking);
+    if (loss == null && losses.explain(logged, store.position())) {
+      checkingIn.wake();
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, context.office() + " has yet to log its accepted losses again.");
+    } else if (loss == null) {
       reconsider();
     } else {
-      pending.note(logged);
+      pending.note(lacking);
       refusal = loss;
-      if (losses.explain(logged, store.position())) {
-        checkingIn.wake();
-      }
+      // The office may know more than the run log does.
+      checkingIn.wake();
       throw loss;
     }
   }
@@ -195,22 +206,26 @@ final class WriteGate implements AutoCloseable {
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
     }
-    NearjoinException found = answer.member() ? lossAgainst(answer.logged()) : roster.outsider();
+    Position logged = answer.logged();
+    Position lacking = answer.member() ? firstLacking(logged, answer.displaced()) : null;
+    NearjoinException found = answer.member() ? lossAgainst(lacking) : roster.outsider();
     if (found == null) {
       pending.passed();
     } else if (answer.member()) {
-      pending.note(answer.logged());
+      pending.note(lacking);
     }
     refusal = found;
     stray = !answer.member() && answer.leavesUnread(written);
     lastContact = context.clock().instant();
-    lastLogged = answer.logged();
+    lastLogged = logged;
     unchecked.countDown();
     if (refusal == null && !roster.isSaved()) {
       roster.save();
     }
     if (refusal == null) {
-      losses.learn(answer.logged());
+      losses.learn(logged);
+    } else if (lacking != null && !lacking.equals(logged) && !lacking.equals(answer.displaced())) {
+      lodge(lacking, logged);
     }
   }
 
@@ -244,6 +259,32 @@ final class WriteGate implements AutoCloseable {
     }
     checkIn();
     return true;
+  }
+
+  /** A loss that was found earlier stands, although the run log has gone back to before it. */
+  private @Nullable Position firstLacking(@Nullable Position logged, @Nullable Position displaced) {
+    Optional<Position> forgotten =
+        pending
+            .lacking()
+            .filter(
+                it ->
+                    logged == null
+                        || (logged.incarnation() == it.incarnation()
+                            && logged.sequence() < it.sequence()));
+    return Stream.of(Optional.ofNullable(displaced), Optional.ofNullable(logged), forgotten)
+        .flatMap(Optional::stream)
+        .filter(position -> lossAgainst(position) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Puts a position that the store lacks back into the run log, so that the loss can be accepted.
+   */
+  private void lodge(Position position, @Nullable Position logged) throws InterruptedException {
+    PositionReport report =
+        new PositionReport(position, Entry.ReportPositions.tag(logged), roster.get().version());
+    var _ = voters.askEachOnce(voter -> report.sendTo(voter, context));
   }
 
   private boolean checked() {

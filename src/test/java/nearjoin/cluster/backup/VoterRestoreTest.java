@@ -16,6 +16,7 @@ import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.PowerCuts;
@@ -231,6 +232,21 @@ class VoterRestoreTest {
     assertThat(empty.keptPairs()).isEqualTo(lost.keptPairs());
     assertThat(VerdictFilesTest.reader(empty).all()).hasSize(310);
     assertThat(empty.log.read(LogState::roster).member(moved.office())).isEqualTo(moved);
+  }
+
+  @Test
+  void anAdoptionCanBeRepeatedAfterAnOfficeHasJoined() throws Exception {
+    BackupArchive archive = saveOf(filled());
+    LoneVoter empty = empty();
+    VoterRestore restore = restoreInto(empty, new ClusterId(8));
+    archive.forEachFile(restore::take);
+    restore.finish(archive.state(), true, List.of(), 1);
+    empty.log.submit(new Entry.PutMember(new Member("later", "localhost:2", "", false, true)));
+    Roster roster = empty.log.read(LogState::roster);
+
+    restore.finish(archive.state(), true, List.of(), 2);
+
+    assertThat(empty.log.read(LogState::roster)).isEqualTo(roster);
   }
 
   @Test

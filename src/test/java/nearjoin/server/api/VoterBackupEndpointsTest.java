@@ -1,6 +1,7 @@
 package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -62,7 +63,10 @@ class VoterBackupEndpointsTest {
             return MemoryNetwork.Verdict.DELIVER;
           });
       try {
-        assertThat(restore.awaitCopies(Duration.ofSeconds(1))).isFalse();
+        boolean copied =
+            assertTimeoutPreemptively(
+                Duration.ofMinutes(1), () -> restore.awaitCopies(Duration.ofSeconds(1)));
+        assertThat(copied).isFalse();
       } finally {
         link.release();
       }

@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import nearjoin.cluster.log.Release;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.Timing;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +107,66 @@ class FormerVotersTest {
     await("a knows", () -> votersKnownTo("a").equals(List.of("b")));
   }
 
+  @Test
+  void alsoIfAnOfficeThatMissedTheReplacementHasAnsweredFirst() throws Exception {
+    found(3, 1);
+    cluster.stop("a");
+    cluster.stop("c");
+    Path old = cluster.copy("a");
+    cluster.start("a");
+    operator.awaitReady(List.of("a"));
+    handOn("a", "b");
+    cluster.stop("a");
+    cluster.stop("b");
+    cluster.putBack("a", old);
+    Folders.delete(cluster.keyFolder("a"));
+    cluster.start("c");
+    cluster.start("a");
+    operator.members("a");
+    cluster.network.cut("b", "c");
+    cluster.network.cut("c", "b");
+
+    cluster.start("b");
+
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("its role on to b"));
+  }
+
+  @Test
+  void everyMemberIsToldOfAReplacementWithoutARun() throws Exception {
+    found(3, 1);
+    await(
+        "all have checked in",
+        () ->
+            cluster.node("a").peering().roster().get().clusterVersion() == Release.THIS.version());
+
+    handOn("a", "b");
+
+    await("c knows", () -> votersKnownTo("c").equals(List.of("b")));
+  }
+
+  /** A request then waits for the check for 20 seconds, however busy the machine is. */
+  @Test
+  void aMovedOnlyVotersFormerMachineAnswersNothingOnceItWakes() throws Exception {
+    Timing patient = Timing.of(Duration.ofSeconds(1), Duration.ofMinutes(5));
+    cluster = new TestCluster(folder, 2, 1).withTiming(patient).up();
+    DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("a"), (_, _) -> false);
+
+    cluster.shiftClock(Duration.ofMinutes(10));
+
+    assertFails(ErrorCode.NOT_READY, "Another process", () -> cluster.control("a").revocations());
+  }
+
+  @ExpectedToFail(bug = 334)
+  @Test
+  void andDeniesNoRunWhileItReachesNoMember() throws Exception {
+    rollBackToBeforeTheReplacement(3);
+    cluster.isolate("a");
+
+    cluster.start("a");
+
+    assertDeniesNoRun("a");
+  }
+
   private void rollBackToBeforeTheReplacement(int offices) throws Exception {
     found(offices, 1);
     cluster.stop("a");
@@ -158,6 +223,28 @@ class FormerVotersTest {
     assertThat(cluster.parts("a").runLogFolder()).doesNotExist();
     cluster.control("a").trustThisVoter();
     await("a goes on", () -> cluster.node("a").runLog().isPresent());
+  }
+
+  @ExpectedToFail(bug = 335)
+  @Test
+  void andDenyNoRunWhileNoMemberAnswers() throws Exception {
+    replaceAndWipeFounders();
+    SUCCESSORS.forEach(cluster::stop);
+    for (String founder : FOUNDERS) {
+      Folders.delete(cluster.keyFolder(founder));
+    }
+
+    FOUNDERS.forEach(cluster::start);
+
+    assertDeniesNoRun("a");
+  }
+
+  private void assertDeniesNoRun(String office) throws Exception {
+    try {
+      assertThat(persistently(() -> cluster.control(office).latestComplete())).isPresent();
+    } catch (NearjoinException e) {
+      assertThat(e.code()).isEqualTo(ErrorCode.NOT_READY);
+    }
   }
 
   private void replaceAndWipeFounders() throws Exception {

@@ -148,21 +148,31 @@ class LodgedPositionsTest {
 
   @Test
   void norDoesAVoters() throws Exception {
+    CompletableFuture<Void> over = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(folder, 3, 3).withTiming(PATIENT).up()) {
-      cluster.network.intercept(
-          (caller, callee, route) ->
-              !caller.equals(callee)
+      try {
+        cluster.network.intercept(
+            (caller, callee, route) -> {
+              if (caller.equals("b") && route.equals(NodeCalls.CHECK_IN.route())) {
+                // One that fails would ask for the roster too, but later than a write waits.
+                over.join();
+              }
+              return !caller.equals(callee)
                       && (callee.equals("b")
                           || (caller.equals("b") && route.phase().equals("run-log")))
                   ? MemoryNetwork.Verdict.LOSE_REQUEST
-                  : MemoryNetwork.Verdict.DELIVER);
-      TestCluster.persistently(
-          () -> {
-            cluster.control("a").putMember(new Member("b", "localhost:2", "", true, true));
-            return null;
-          });
+                  : MemoryNetwork.Verdict.DELIVER;
+            });
+        TestCluster.persistently(
+            () -> {
+              cluster.control("a").putMember(new Member("b", "localhost:2", "", true, true));
+              return null;
+            });
 
-      assertWriteIsNeitherLodgedNorAcknowledged(cluster);
+        assertWriteIsNeitherLodgedNorAcknowledged(cluster);
+      } finally {
+        over.complete(null);
+      }
     }
   }
 
@@ -307,6 +317,37 @@ class LodgedPositionsTest {
   }
 
   @Test
+  void aPausedVoterDoesNotHoldUpTheReportOfOneWhoseRosterIsOld() throws Exception {
+    CompletableFuture<Void> asked = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(folder, 3, 3).up()) {
+      try {
+        cluster.network.intercept(
+            (caller, callee, route) -> {
+              if (caller.equals("b")
+                  && callee.equals("c")
+                  && route.equals(NodeCalls.NEWER_ROSTER.route())) {
+                asked.complete(null);
+                resumed.join();
+              }
+              boolean bringsNews =
+                  route.phase().equals("run-log") || route.equals(OfficeCalls.ROSTER.route());
+              return (caller.equals("b") || callee.equals("b")) && bringsNews && !asked.isDone()
+                  ? MemoryNetwork.Verdict.LOSE_REQUEST
+                  : MemoryNetwork.Verdict.DELIVER;
+            });
+        TestCluster.persistently(() -> cluster.control("a").revoke("abc"));
+
+        cluster.write("b", "1", 1);
+
+        awaitLodged(cluster, "b");
+      } finally {
+        resumed.complete(null);
+      }
+    }
+  }
+
+  @Test
   void anOfficeThatDoesNotWriteSendsNothing() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       cluster.write("b", "1", 1);
@@ -353,7 +394,7 @@ class LodgedPositionsTest {
   }
 
   /** Asks as the office does at a start. */
-  private static void awaitLodged(TestCluster cluster, String office) throws Exception {
+  static void awaitLodged(TestCluster cluster, String office) throws Exception {
     NodeCalls.Hello hello = new NodeCalls.Hello(0, Release.THIS, null);
     NodeContext parts = cluster.parts(office);
     await(
@@ -364,8 +405,10 @@ class LodgedPositionsTest {
                 .store()
                 .position()
                 .equals(
-                    NodeCalls.CHECK_IN
-                        .ask(parts.transport(), "a", hello, Duration.ofMinutes(1))
+                    TestCluster.persistently(
+                            () ->
+                                NodeCalls.CHECK_IN.ask(
+                                    parts.transport(), "a", hello, Duration.ofMinutes(1)))
                         .logged()));
   }
 }

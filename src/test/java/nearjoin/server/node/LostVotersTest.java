@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
@@ -19,10 +21,13 @@ import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.Dials;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.sources.PassUnderWay;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The runbook's procedures for lost voters, on clusters that have a past. */
 @SideBySide
@@ -162,6 +167,38 @@ class LostVotersTest {
 
     assertThat(operator.runAtMostTwice("a").facts().losses()).hasSize(2).isEqualTo(losses);
     cluster.write("c", "more", 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfTheBackupKnowsOfNoWriteAtTheOffice(boolean cutoffComesFirst) throws Exception {
+    cluster = new TestCluster(folder, 2, 1).up();
+    operator = new Operator(cluster, folder.resolve("voters.zip"));
+    operator.backUp("a");
+    cluster.write("b", "1", 1);
+    cluster.completeRun("a");
+    operator.loseRecords("a", "b");
+    cluster.write("b", "again", 1);
+    List<AcceptedLoss> losses = cluster.completeRun("a").facts().losses();
+    NodeContext parts = cluster.parts("b");
+    await("b has saved it", () -> Files.exists(parts.data().resolve("accepted-losses")));
+    cluster.stop("b");
+    operator.swapDataDisks(List.of("a"));
+    operator.restore("a");
+    AtomicInteger cutoffs = new AtomicInteger(cutoffComesFirst ? 0 : 2);
+    cluster.network.intercept(
+        (caller, callee, route) -> {
+          if (callee.equals("b") && route.equals(OfficeCalls.CUTOFF.route())) {
+            cutoffs.incrementAndGet();
+          }
+          return caller.equals("b") && route.equals(NodeCalls.CHECK_IN.route()) && cutoffs.get() < 2
+              ? MemoryNetwork.Verdict.LOSE_REQUEST
+              : MemoryNetwork.Verdict.DELIVER;
+        });
+
+    cluster.start("b");
+
+    assertThat(operator.runAtMostTwice("a").facts().losses()).hasSize(1).isEqualTo(losses);
   }
 
   @Test
