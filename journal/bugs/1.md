@@ -12,6 +12,6 @@
 
 **Cost.** The first run after the upgrade starts from nothing. Each run logs one more entry, each barrier has about 50 more bytes, and each other entry costs a hash of the state. Until every node is upgraded, voters that 0.4.0 has split stay so.
 
-**Test.** `SnapshotEquivalenceTest`, `AgeingClusterTest`, `ReconciliationTest`, and `SpoiltClusterTest` on two clusters that 0.4.0 spoilt. `history_restart_makes_voters_drop_newest_rerun` and `history_one_restart_splits_voters_and_loses_verdicts` exit 0.
+**Test.** `SnapshotEquivalenceTest`, `AgeingClusterTest`, `ReconciliationTest`, and `SpoiltClusterTest` on two clusters that 0.4.0 spoilt. The first two fail with the set of reruns declared as in 0.4.0. `history_restart_makes_voters_drop_newest_rerun` and `history_one_restart_splits_voters_and_loses_verdicts` exit 0.
 
 Status: fixed

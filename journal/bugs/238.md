@@ -16,6 +16,6 @@ Where 0.4.0's snapshot has the wrong eviction already, run 15 is still served as
 
 **Cost.** One run from nothing, which the upgrade needs anyway.
 
-**Test.** `SpoiltClusterTest.statusNamesALatestResultThatIsGoneUntilARunHasTakenItsPlace`. The tester's script holds.
+**Test.** `SpoiltClusterTest.statusNamesALatestResultThatIsGoneUntilARunHasTakenItsPlace`, which fails with the request taken out. The tester's script holds.
 
 Status: fixed

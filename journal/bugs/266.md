@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `RetentionTest.aNightThatWaitsWhileTheStartIsMovedStaysANight`.
+**Test.** `RetentionTest.aNightThatWaitsWhileTheStartIsMovedStaysANight`, which fails with the fix taken out.
 
 Status: fixed

@@ -19,6 +19,7 @@ public final class Coordinator implements AutoCloseable {
   private final Joins joins;
   private final Deadlines deadlines;
   private final RunPacing pacing;
+  private final NightlyRequest nights = new NightlyRequest(System::nanoTime);
   private final BackgroundTask task;
   private volatile @Nullable Driving driving;
 
@@ -101,7 +102,7 @@ public final class Coordinator implements AutoCloseable {
             .log()
             .read(
                 state ->
-                    NightlyRequest.dueAt(now, state)
+                    nights.dueAt(now, state)
                         .or(() -> lost.flatMap(run -> NightlyRequest.replacing(run, now, state))));
     if (request.isPresent()) {
       context.log().append(request.get());

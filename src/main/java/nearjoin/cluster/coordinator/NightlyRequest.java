@@ -1,5 +1,6 @@
 package nearjoin.cluster.coordinator;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZonedDateTime;
@@ -14,9 +15,21 @@ final class NightlyRequest {
   /** Two leaders whose clocks differ by less than this do not both run the same night. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofHours(1);
 
-  private NightlyRequest() {}
+  /**
+   * A claim within the next day is what a slow clock sees too, as after a boot in local time. So it
+   * is taken back only once this leader's clock has had time to be put right.
+   */
+  private static final Duration DOUBT = Duration.ofMinutes(30);
 
-  static Optional<Entry> dueAt(Instant now, LogState state) {
+  private final LongSupplier nanoTime;
+  private long doubtedClaim = -1;
+  private long doubtedSinceNanos;
+
+  NightlyRequest(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
+
+  Optional<Entry> dueAt(Instant now, LogState state) {
     Settings settings = state.settings();
     if (settings.nightly() == null) {
       return Optional.empty();
@@ -25,7 +38,7 @@ final class NightlyRequest {
     long startMillis = start.toInstant().toEpochMilli();
     long covered = state.coveredUntilMillis();
     // A wrong clock claimed nights that are yet to come.
-    boolean coversFuture = covered > now.plus(CLOCK_TOLERANCE).toEpochMilli();
+    boolean coversFuture = isWrong(covered, now);
     if (startMillis <= covered && !coversFuture) {
       return Optional.empty();
     }
@@ -34,6 +47,18 @@ final class NightlyRequest {
     String night = "night " + start + " at ";
     String key = state.runs().keyStartingWith(night).filter(_ -> coversFuture).orElse(night + now);
     return Optional.of(new Entry.RequestNight(startMillis, request(key, now, settings)));
+  }
+
+  private boolean isWrong(long claim, Instant now) {
+    Duration ahead = Duration.ofMillis(claim - now.toEpochMilli());
+    if (!ahead.isPositive()) {
+      doubtedClaim = -1;
+    } else if (claim != doubtedClaim && ahead.compareTo(CLOCK_TOLERANCE) > 0) {
+      doubtedClaim = claim;
+      doubtedSinceNanos = nanoTime.getAsLong();
+    }
+    return ahead.toDays() > 0
+        || (claim == doubtedClaim && nanoTime.getAsLong() - doubtedSinceNanos >= DOUBT.toNanos());
   }
 
   /**
