@@ -13,6 +13,6 @@ Refusals are kept only where a kept night has lost a rerun, since only there can
 
 **Cost.** One log entry for each such pair.
 
-**Test.** `SpoiltClusterTest.verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice` and `VerdictRescuerTest`. With the rescue taken out, `SpoiltClusterTest.aClusterWhoseRunsWentWrongIsExactAgainAndKeepsEveryVerdict` fails, and the first of these does not. The tester's script, which takes the voters back to 0.4.0, holds.
+**Test.** `SpoiltClusterTest.verdictsThatTheReplayRefusesDoNotWaitForTheLastOffice` and `VerdictRescuerTest`. The first passed with the rescue taken out, since it only counted events. It now waits until none is displaced, and fails without it. The tester's script, which takes the voters back to 0.4.0, holds.
 
 Status: fixed

@@ -55,7 +55,13 @@ class SpoiltClusterTest extends StoredCluster {
       await(
           voter.office() + " holds all three verdicts",
           () ->
-              voter.runLog().orElseThrow().read(state -> state.verdictLog().head().serial()) >= 3);
+              voter
+                  .runLog()
+                  .orElseThrow()
+                  .read(
+                      state ->
+                          state.verdictLog().head().serial() >= 3
+                              && state.displacedVerdicts().all().isEmpty()));
     }
     assertThat(nodes.getFirst().control().status().clusterVersion()).isOne();
   }

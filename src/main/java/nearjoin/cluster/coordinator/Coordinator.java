@@ -102,7 +102,8 @@ public final class Coordinator implements AutoCloseable {
             .log()
             .read(
                 state ->
-                    nights.dueAt(now, state)
+                    nights
+                        .dueAt(now, state)
                         .or(() -> lost.flatMap(run -> NightlyRequest.replacing(run, now, state))));
     if (request.isPresent()) {
       context.log().append(request.get());

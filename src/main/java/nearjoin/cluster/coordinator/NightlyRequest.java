@@ -1,10 +1,10 @@
 package nearjoin.cluster.coordinator;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Settings;

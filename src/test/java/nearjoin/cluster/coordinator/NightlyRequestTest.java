@@ -1,6 +1,5 @@
 package nearjoin.cluster.coordinator;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,6 +10,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
 import nearjoin.records.tokens.MatchSettings;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -35,7 +35,10 @@ record Preparation(SignatureContext node, ManifestFolder files, Plan plan, Prepa
     long settings = SampleRequest.digestOf(plan.settings());
     if (old != null && old.lineage().settings() == settings && old.lineage().leadsTo(request)) {
       try {
-        return advance(old.rebased(request.baseRun(), files));
+        OfficeState kept = old.rebased(request.baseRun(), files);
+        // Owners may ask about any of these cuts. Restored voters can name one that is dropped.
+        kept.lineage().entries().forEach(it -> node.snapshots().at(it.cut().position()));
+        return advance(kept);
       } catch (NearjoinException e) {
         if (!SPOILT.contains(e.code())) {
           throw e;
