@@ -54,6 +54,9 @@ final class FileLoad {
   private final List<String> notes = new ArrayList<>();
   private Totals acknowledged = Totals.NOTHING;
 
+  /** The last write that the file may overwrite, once it has begun. */
+  private long after;
+
   FileLoad(OfficeClient office, FileCheck.CheckedFile file, Loader.Mode mode) {
     this.office = office;
     this.file = file;
@@ -152,21 +155,24 @@ final class FileLoad {
   }
 
   /**
+   * Has the office note from when on its versions are newer than the file, unless it knows that.
+   *
+   * @param seen its sequence number as the load began
+   */
+  void begin(long seen) throws InterruptedException {
+    boolean forced = mode == Loader.Mode.FORCED;
+    long asOf = forced ? seen : history.asOf().orElse(seen);
+    history.noteAsOf(asOf);
+    after = forced ? BEYOND_ANY_SEQUENCE : Math.min(seen, asOf);
+  }
+
+  /**
    * Saves the file's changes, but for those to records that are newer than it.
    *
-   * @param seen the office before the check, with the mark of the last write since
+   * @param seen the office as the load began, with the mark of the last write since
    */
   Sent send(Size seen, LongConsumer onAcknowledged) throws IOException, InterruptedException {
-    boolean forced = mode == Loader.Mode.FORCED;
-    OptionalLong earlier = forced ? OptionalLong.empty() : history.asOf();
     long start = office.size().sequence();
-    if (earlier.isEmpty()) {
-      history.noteAsOf(seen.sequence());
-    }
-    long after =
-        forced
-            ? BEYOND_ANY_SEQUENCE
-            : Math.min(seen.sequence(), earlier.orElse(BEYOND_ANY_SEQUENCE));
     Guard guard = Guard.after(new Size(after, seen.records(), seen.mark()));
     try (Uploader uploader = new Uploader(office.under(guard), onAcknowledged)) {
       try {

@@ -8,23 +8,26 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.client.OfficeClient;
 import nearjoin.records.sources.LoadedFiles;
 
 /**
- * What an office remembers of one file, under two digests. That of its content is noted once all is
- * saved, and outlasts packing, sorting or saving it again. That of its bytes is noted before
- * anything is sent, and outlasts other options and a load that broke off.
+ * What an office remembers of one file. The digest of its content outlasts packing, sorting or
+ * saving it again, and that of its bytes outlasts other options. Both are noted before anything is
+ * sent, and the first also once all is saved.
  */
 final class LoadHistory {
   private final OfficeClient office;
   private final String content;
+  private final String sentContent;
   private final String bytes;
 
   LoadHistory(OfficeClient office, FileCheck.CheckedFile checked) {
     this.office = office;
     content = "c" + HexFormat.of().toHexDigits(checked.contentDigest());
+    sentContent = "s" + content.substring(1);
     // Under other ids, the same bytes are about other records.
     IdRule ids = checked.input().options().rows().id();
     String keys = checked.input().records() == null ? "" : ids.keys().toString();
@@ -59,11 +62,14 @@ final class LoadHistory {
 
   /** The sequence number after which any version is newer than this file, if it was sent before. */
   OptionalLong asOf() throws InterruptedException {
-    return office.loaded(bytes).stream().mapToLong(LoadedFiles::sequence).findAny();
+    Optional<LoadedFiles> sent = office.loaded(bytes);
+    return (sent.isPresent() ? sent : office.loaded(sentContent))
+        .stream().mapToLong(LoadedFiles::sequence).findAny();
   }
 
   void noteAsOf(long sequence) throws InterruptedException {
     office.noteLoaded(new LoadedFiles(bytes, 0, sequence));
+    office.noteLoaded(new LoadedFiles(sentContent, 0, sequence));
   }
 
   void noteContentLoaded(long sequence) throws InterruptedException {

@@ -162,6 +162,10 @@ public final class Loader {
       throws InterruptedException {
     List<FileLoad.Sent> sent = new ArrayList<>();
     try {
+      // Both files first, since the load may break off before the second has its turn.
+      for (FileLoad load : loads) {
+        load.begin(seen.sequence());
+      }
       for (FileLoad load : loads) {
         String mark = sent.isEmpty() ? seen.mark() : sent.getLast().mark();
         sent.add(load.send(new Size(seen.sequence(), seen.records(), mark), saved::add));

@@ -9,7 +9,7 @@ import nearjoin.records.sources.RecordHistory;
 
 /**
  * Picks the changes by which a file would undo later ones if release 0.4.0 had loaded it, and looks
- * for a sign that it did not. That release saved every row of a file, and noted only where the load
+ * for a sign that it did not. That release saved every row of a file but its footers, and noted only where the load
  * ended, so a version from before that end may still be a correction that was made meanwhile.
  */
 final class OlderLoadCheck implements ReplacementCheck.Filter {
@@ -17,9 +17,10 @@ final class OlderLoadCheck implements ReplacementCheck.Filter {
   private final LaterDeletions deleted;
   private final long mostDeletions;
   private boolean compacted;
-  private boolean hasNeverHeldId;
   private boolean changesOriginal;
+  private long neverHeld;
   private long additions;
+  private long possibleFooters;
 
   /** Of the versions that have stood since the first load, those that the file really changes. */
   private long oldVersionsChanged;
@@ -35,7 +36,7 @@ final class OlderLoadCheck implements ReplacementCheck.Filter {
   @Override
   public List<Change> select(List<Change> changes, RecordHistory history) {
     compacted |= history.compacted();
-    hasNeverHeldId |= history.neverHeld() > 0;
+    neverHeld += history.neverHeld();
     changes.forEach(change -> note(change, history));
     return changes.stream().filter(change -> mayUndo(change, history)).toList();
   }
@@ -46,9 +47,10 @@ final class OlderLoadCheck implements ReplacementCheck.Filter {
   }
 
   boolean showsNewRecords(long rows) {
+    long leftOut = Math.min(possibleFooters, Novelty.MAX_FOOTERS);
     return showsNewDeletions(rows)
-        || hasNeverHeldId
-        || additions > mostDeletions
+        || neverHeld > leftOut
+        || additions > mostDeletions + leftOut
         || (compacted && needsMoreWritesThanTheLoadEndedAt(rows));
   }
 
@@ -65,6 +67,7 @@ final class OlderLoadCheck implements ReplacementCheck.Filter {
   private void note(Change change, RecordHistory history) {
     if (change.kind() == Kind.ADDITION) {
       additions++;
+      possibleFooters += change.beyondOptions() ? 0 : 1;
     } else if (change.beyondOptions()) {
       long version = history.sequenceOf(change.id());
       boolean old = version <= loads.first();

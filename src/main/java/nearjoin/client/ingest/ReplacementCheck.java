@@ -28,7 +28,7 @@ final class ReplacementCheck implements ChangeSink {
   /**
    * A record that the file would add, replace or delete.
    *
-   * @param beyondOptions whether it ends a version that the same file cannot give under any options
+   * @param beyondOptions whether no other reading of the same row explains it
    */
   record Change(String id, Kind kind, boolean beyondOptions) {
     enum Kind {
@@ -160,8 +160,9 @@ final class ReplacementCheck implements ChangeSink {
             changes.add(new Change(held.id(), Kind.REPLACEMENT, beyondOptions));
             replacements.add(tables.compare(held, next));
           }
-        } else if (token == JsonToken.VALUE_STRING && batch.get(parser.getText()) != null) {
-          changes.add(new Change(parser.getText(), Kind.ADDITION, false));
+        } else if (token == JsonToken.VALUE_STRING
+            && batch.get(parser.getText()) instanceof ValidRecord added) {
+          changes.add(new Change(added.id(), Kind.ADDITION, !Novelty.mayHaveBeenAFooter(added)));
         }
       }
     }

@@ -25,7 +25,9 @@ public final class SourceRegister {
   public static final FileFormat FORMAT = new FileFormat("sources", 1);
 
   private static final int MAX_SOURCES = 100;
-  private static final int REMEMBERED_LOADS = 10_000;
+
+  /** Three for each file. */
+  private static final int REMEMBERED_LOADS = 15_000;
 
   /**
    * The file.

@@ -23,6 +23,7 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
@@ -74,9 +75,9 @@ class LoadGuardsTest {
     Path file = write(3_000, id -> "owner," + LoneOffice.filler(id));
     var checked = FileCheck.of(new OfficeFiles(file, null).pin(DEFAULT), new LongAdder());
 
-    FileLoad.Sent sent =
-        new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED)
-            .send(north.size(), _ -> correct("7", "2999"));
+    FileLoad load = new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED);
+    load.begin(0);
+    FileLoad.Sent sent = load.send(north.size(), _ -> correct("7", "2999"));
 
     assertThat(sent.leftIds()).containsExactly("2999");
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
@@ -94,6 +95,7 @@ class LoadGuardsTest {
     change("1", fate);
 
     FileLoad load = new FileLoad(north, checked.files().getFirst(), Loader.Mode.GUARDED);
+    load.begin(seen.sequence());
     assertThat(load.send(seen, _ -> {}).leftIds()).containsExactly("1");
     assertThat(office.records()).containsOnlyKeys("0");
   }
@@ -112,6 +114,41 @@ class LoadGuardsTest {
     assertThat(again.error()).isEqualTo(ErrorCode.OVER_LIMIT);
     assertThat(again.messages().getLast()).contains("'7', '8'");
     assertThat(office.records()).hasSize(4_999).containsEntry("7", CORRECTED);
+  }
+
+  @Test
+  void aFileWhoseLoadBrokeOffIsKnownInAnotherOrder() throws Exception {
+    Path file = write(2, id -> "owner" + id + ",x");
+    breakOffALoad();
+    correct("1");
+
+    Files.writeString(file, "id,owner,note\n1,owner1,x\n0,owner0,x\n");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(load(without("note")).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsKey("0").containsEntry("1", CORRECTED);
+  }
+
+  @Test
+  void deletionsThatABrokenLoadNeverReachedSpareALaterWrite() throws Exception {
+    write(1, _ -> "Ann,x");
+    Files.writeString(folder.resolve("north.deletes"), "lot\n");
+    breakOffALoad();
+    correct("lot");
+
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsOnlyKeys("0", "lot");
+  }
+
+  private void breakOffALoad() throws Exception {
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/records")) {
+            throw new NearjoinException(ErrorCode.DISK_FAILED, "The load breaks off.");
+          }
+        });
+    assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.DISK_FAILED);
+    office.beforeEachCall(_ -> {});
   }
 
   @Test
@@ -278,6 +315,8 @@ class LoadGuardsTest {
     "true, '1,Bob,x', true",
     "true, '3,Di,x¶4,Ed,x', true",
     "true, '3,Di,x', false",
+    "false, 'SUM,Di,x', false",
+    "false, 'SUM,Di,x¶3,Ed,x', true",
     "false, '1,Bo,', false",
     "false, '1,Bo,x', false"
   })
