@@ -9,8 +9,9 @@ import nearjoin.records.sources.RecordHistory;
 
 /**
  * Picks the changes by which a file would undo later ones if release 0.4.0 had loaded it, and looks
- * for a sign that it did not. That release saved every row of a file but its footers, and noted only where the load
- * ended, so a version from before that end may still be a correction that was made meanwhile.
+ * for a sign that it did not. That release saved every row of a file but its footers, and noted
+ * only where the load ended, so a version from before that end may still be a correction that was
+ * made meanwhile.
  */
 final class OlderLoadCheck implements ReplacementCheck.Filter {
   private final OlderLoads loads;

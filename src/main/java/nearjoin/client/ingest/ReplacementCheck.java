@@ -160,9 +160,11 @@ final class ReplacementCheck implements ChangeSink {
             changes.add(new Change(held.id(), Kind.REPLACEMENT, beyondOptions));
             replacements.add(tables.compare(held, next));
           }
-        } else if (token == JsonToken.VALUE_STRING
-            && batch.get(parser.getText()) instanceof ValidRecord added) {
-          changes.add(new Change(added.id(), Kind.ADDITION, !Novelty.mayHaveBeenAFooter(added)));
+        } else if (token == JsonToken.VALUE_STRING) {
+          ValidRecord added = batch.get(parser.getText());
+          if (added != null) {
+            changes.add(new Change(added.id(), Kind.ADDITION, !Novelty.mayHaveBeenAFooter(added)));
+          }
         }
       }
     }

@@ -75,10 +75,12 @@ final class Commit {
     }
   }
 
-  /** For a record that has no version. */
+  /** For a record that has no version. Beyond what retention has kept, any may have been. */
   private boolean wasDeletedAfter(String id, long sequence) {
     return sequence < position.sequence()
-        && (unsaved.containsKey(id) || saved.wasEndedAfter(id, sequence));
+        && (sequence < saved.index().horizon().sequence()
+            || unsaved.containsKey(id)
+            || saved.wasEndedAfter(id, sequence));
   }
 
   private void append(Change change, Optional<Version> old, long source) {

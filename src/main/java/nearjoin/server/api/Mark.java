@@ -25,7 +25,12 @@ final class Mark {
     try {
       store.requireHistory(seen);
     } catch (NearjoinException e) {
-      if (e.code() != ErrorCode.RECORDS_LOST) {
+      if (e.code() == ErrorCode.STATE_LOST) {
+        throw new NearjoinException(
+            ErrorCode.RECORDS_LOST,
+            "The office no longer keeps its history from when this began. Start again.",
+            e);
+      } else if (e.code() != ErrorCode.RECORDS_LOST) {
         throw e;
       }
       throw new NearjoinException(

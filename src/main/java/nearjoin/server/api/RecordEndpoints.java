@@ -209,7 +209,7 @@ final class RecordEndpoints {
     if (receipt.left()) {
       throw new NearjoinException(
           ErrorCode.SUPERSEDED,
-          "The record is left as it is: write %d is newer, or another source's."
+          "The record is left as it is: it may have changed since, by write %d, or is another source's."
               .formatted(receipt.sequence()));
     }
     return Response.json(

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -180,11 +180,21 @@ class LateWriteTest {
 
   @Test
   void aSecondStallDoesNotHideTheFirst() throws Exception {
-    StallWatch watch = new StallWatch(InputStream.nullInputStream());
+    StallWatch watch = new StallWatch(new ByteArrayInputStream(new byte[1]));
+    assertThat(watch.read()).isZero();
     Thread.sleep(StallWatch.STALL.plusMillis(1));
     long first = watch.progress().orElseThrow();
     Thread.sleep(StallWatch.STALL.plusMillis(1));
     assertThat(watch.progress()).hasValue(first);
+  }
+
+  @Test
+  void theWaitForTheFirstRowIsNoStall() throws Exception {
+    StallWatch watch = new StallWatch(new ByteArrayInputStream(new byte[1]));
+    Thread.sleep(StallWatch.STALL.plusMillis(1));
+    long firstRow = System.nanoTime();
+    assertThat(watch.read()).isZero();
+    assertThat(watch.progress().orElse(firstRow) - firstRow).isNotNegative();
   }
 
   @Test
@@ -275,6 +285,21 @@ class LateWriteTest {
           .hasMessageContaining("gone back");
       assertThat(restored.records()).hasSize(2);
     }
+  }
+
+  @Test
+  void aGuardFromBeforeACompactionBringsNoRecordBack() throws Exception {
+    office.write(lines(2, "old"));
+    OfficeClient.Size seen = office.size();
+    office.delete(List.of("0"));
+    assertThat(north.store().retainFrom(north.store().position())).isTrue();
+
+    assertThatThrownBy(() -> office.under(Guard.after(seen)).write(lines(2, "new")))
+        .hasMessageContaining("no longer keeps its history");
+    Target withoutMark = Target.of("offices", "north", "records").with("after", seen.sequence());
+    assertThat(office.connection().send("POST", withoutMark, lines(2, "new")).path("left").asInt())
+        .isEqualTo(1);
+    assertThat(north.records()).containsOnly(Map.entry("1", "{\"text\":\"new\"}"));
   }
 
   @Test
