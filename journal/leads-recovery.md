@@ -9,7 +9,7 @@
 | A voter's office reported its position only to itself, also while it could log nothing | Fixed. It turns to the other voters after a second. `LodgedPositionsTest` |
 | `accept-loss` just after `voter restore` may reuse an incarnation | [A bug](bugs/332.md). A number can still come again if the office has lost its note of the earlier loss too. The log that knew it is then gone with all its runs and verdicts, and the running hash tells the histories apart |
 | A logged position from before the store's last compaction counts as no loss | Rightly. A store compacts only at a cutoff that it has passed, so voters had checked its history beyond that position. Refusing would declare intact offices damaged after a restore from an older backup. It misses only a history that was checked against no earlier position: one that `--replace --adopt` brought in, or that forked and was compacted under emptied voters. `RestoredPositionsTest.aPositionFromBeforeTheLastCompactionIsNoLoss` |
-| The office's step of `accept-loss` has no check against a late request | No loss. After the acceptance it changed nothing, and is now refused (`RestoredPositionsTest.aLateRequestToGiveRecordsUpChangesNothing`). Before it, it is a command that broke off: the office deletes nothing, takes no write and gives no cutoff until the command is repeated or its records are restored |
+| The office's step of `accept-loss` has no check against a late request | No loss. After the acceptance it changed nothing, and is now refused (`RestoredPositionsTest.aLateRequestToGiveRecordsUpChangesNothing`). Before it, it is a command that broke off: the office deletes nothing, takes no write and gives no cutoff until the command is repeated. A plain `restore` then changes nothing, since the copies have diverged, so it takes `--replace` |
 | `voter replace` in a cluster of two releases is not recorded in `formerRoles` | True, and it cannot be: voters must apply that entry as 0.4.0 does. An erasure asks every member all the same, and passes over such a voter only while it is away. No promise is broken: 0.4.0 listed all former voters' files among what stays, and the manual still lists these |
 | `FirstLeaderTest` failed once in CI | The test cut the first leader off before the third voter had heard it, and that one rightly waited. It now holds the election back until all may vote |
 | Eight of 200 simulated seeds ran out of time, at a load of about 200 on 32 cores | No wrong result or lost write. Seven were under way together. In the one that was read through, followers took a second to answer, against an election timeout of 300 ms. All eight passed when they were run again |

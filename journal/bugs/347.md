@@ -10,6 +10,6 @@
 
 **Cost.** Every 30 s, an only voter's requests wait for a call to a member: about half a second by the code, and 2 s if none answers. It then goes on, so a former machine that is cut off, or whose successor is down, still answers.
 
-**Test.** `FormerVotersTest.aMovedOnlyVotersFormerMachineAnswersNothingOnceItWakes` failed before the fix. SCRIPT
+**Test.** `FormerVotersTest.aMovedOnlyVotersFormerMachineAnswersNothingOnceItWakes` failed before the fix. The script exits 0.
 
 Status: fixed

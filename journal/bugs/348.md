@@ -10,6 +10,6 @@
 
 **Cost.** An only voter calls an absent member every 10 s after its own start. A replacement sends every member the roster. Until a member that knows has answered, it is [334](334.md).
 
-**Test.** `FormerVotersTest.alsoIfAnOfficeThatMissedTheReplacementHasAnsweredFirst` and the test after it failed before the fix. SCRIPT
+**Test.** `FormerVotersTest.alsoIfAnOfficeThatMissedTheReplacementHasAnsweredFirst` and the test after it failed before the fix. The script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Voters that begin empty, with no backup, state the offices' earlier losses too.
 
-**Test.** `LostVotersTest.alsoIfTheBackupKnowsOfNoWriteAtTheOffice` failed before the fix. SCRIPT
+**Test.** `LostVotersTest.alsoIfTheBackupKnowsOfNoWriteAtTheOffice` failed before the fix. The script exits 0.
 
 Status: fixed
