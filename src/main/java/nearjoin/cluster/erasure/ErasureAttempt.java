@@ -267,7 +267,7 @@ final class ErasureAttempt {
                     context.timing().briefPatience()));
     replies.answers().forEach(this::note);
     Set<String> known = new TreeSet<>(context.voters());
-    known.addAll(context.log().read(state -> state.members().formerRoles()));
+    known.addAll(context.log().read(LogState::possibleFormerRoles));
     replies
         .failures()
         .forEach(
@@ -375,7 +375,7 @@ final class ErasureAttempt {
     Set<String> nodes = new TreeSet<>(Owners.among(members, state.roster()));
     nodes.addAll(state.runs().joinState().owners());
     nodes.addAll(state.roster().voters());
-    nodes.addAll(state.members().formerRoles());
+    nodes.addAll(state.possibleFormerRoles());
     nodes.retainAll(members);
     return nodes;
   }

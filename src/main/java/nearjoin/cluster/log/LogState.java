@@ -328,6 +328,14 @@ public final class LogState {
     return restoration.isDoneFrom(backup);
   }
 
+  /**
+   * The offices that may have files from a time as a voter or owner. After a restore that is all,
+   * since no log shows who had a role between the backup and the loss.
+   */
+  public Set<String> possibleFormerRoles() {
+    return restoration.hasHappened() ? roster.members().keySet() : members.formerRoles();
+  }
+
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */
   public boolean isUnbrokenSince(LogState earlier) {
     return lastEndedEpoch() == earlier.lastEndedEpoch()

@@ -47,6 +47,10 @@ final class Restoration {
     return restored != null && restored.startsWith(backup);
   }
 
+  boolean hasHappened() {
+    return restored != null;
+  }
+
   boolean endsLike(Restoration other) {
     return Objects.equals(restored, other.restored);
   }

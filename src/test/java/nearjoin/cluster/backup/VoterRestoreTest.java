@@ -82,6 +82,29 @@ class VoterRestoreTest {
   }
 
   @Test
+  void anErasureNamesAnAbsentOfficeThatMayHaveVotedAfterTheBackup() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 3).up()) {
+      BackupArchive archive = save(TestCluster.persistently(cluster.control("a")::backUpVoters));
+      // Neither the backup nor the new log can tell whether d has voted since.
+      cluster.stop("d");
+      VOTERS.forEach(cluster::stop);
+      for (String voter : VOTERS) {
+        cluster.wipe(voter);
+        cluster.start(voter);
+      }
+      TestCluster.await(
+          "the voters begin anew",
+          () -> VOTERS.stream().allMatch(it -> cluster.node(it).isReady()));
+      TestCluster.persistently(() -> restore(archive, cluster.control("a").restoreVoters()));
+
+      assertThat(
+              TestCluster.persistently(() -> cluster.control("a").eraser().erase("a", "1", "ada"))
+                  .notReached())
+          .containsKey("d");
+    }
+  }
+
+  @Test
   void aRestoreThatLosesPowerAtAnyStepShowsNothingAndCanBeRepeated() throws Exception {
     LoneVoter lost = filled();
     BackupArchive archive = saveOf(lost);
