@@ -10,6 +10,6 @@
 
 **Cost.** Each start reads both copies, in the background.
 
-**Test.** `AuditTrailTest` has the failed start and the copies of one size. The tester's script holds.
+**Test.** `AuditTrailTest` has the failed start and the copies of one size. Each test fails with its part of the fix taken out. The tester's script holds.
 
 Status: fixed

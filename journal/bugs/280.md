@@ -10,6 +10,6 @@
 
 **Cost.** `trail` exits 5 until then. Retirements under 0.4.0 have no date, and are not named.
 
-**Test.** `EnrolmentTest.aTokenEndsWithALaterActAgainstItsOfficeOrItsMaker`.
+**Test.** `EnrolmentTest.aTokenEndsWithALaterActAgainstItsOfficeOrItsMaker`. The test fails with the fix taken out.
 
 Status: fixed

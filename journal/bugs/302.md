@@ -10,6 +10,6 @@
 
 **Cost.** One more pass over the verdicts. A note on the newer record still goes if its run is not complete when the erasure comes to it, or if the same pair has an older note that was not yet erased.
 
-**Test.** Two in `WaitingErasureTest`. That of the pairs failed without the fix. The tester's script exits 0.
+**Test.** Two in `WaitingErasureTest`. That of the pairs failed without the fix, and that of the notes fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

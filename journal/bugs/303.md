@@ -10,6 +10,6 @@
 
 **Cost.** Once retention has dropped that version, the office cannot tell, and such a repeat would erase the later record's notes.
 
-**Test.** `WaitingErasureTest.aRepeatSparesALaterRecordThatWasDeleted`. The tester's script exits 0.
+**Test.** `WaitingErasureTest.aRepeatSparesALaterRecordThatWasDeleted`. The test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** A used token returns if one disk goes back and the other's copy is damaged.
 
-**Test.** `EnrolmentTest.oneIntactCopyOfAnInvitationIsEnough`. The tester's script exits 0.
+**Test.** `EnrolmentTest.oneIntactCopyOfAnInvitationIsEnough`. The test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

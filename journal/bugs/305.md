@@ -8,8 +8,8 @@
 
 **Fix.** Every day is tried, and a failure is the node's problem in `status`.
 
-**Cost.** None.
+**Cost.** `status --check` fails for as long as a day cannot be copied, and the node keeps trying it in the background.
 
-**Test.** `AuditTrailTest.aDayThatCannotBeCopiedHoldsUpNoOther`.
+**Test.** `AuditTrailTest.aDayThatCannotBeCopiedHoldsUpNoOther`, and `TrailKeeperTest` for `status`. Each test fails with its part of the fix taken out.
 
 Status: fixed

@@ -10,6 +10,6 @@
 
 **Cost.** Every erasure exits 5 while an office that is no voter runs 0.4.0, and must be repeated after its upgrade.
 
-**Test.** `EraserTest.aMemberThatIsThereButCannotSayWhatItKeepsIsNamed`. The tester's script exits 0.
+**Test.** `EraserTest.aMemberThatIsThereButCannotSayWhatItKeepsIsNamed`. The test fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

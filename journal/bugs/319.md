@@ -8,8 +8,8 @@
 
 **Fix.** An erasure deletes the closed files that lie before a gap and within the snapshot. Ratis purges oldest first, so it cannot be about to delete one of them itself.
 
-**Cost.** None. Without an erasure, such a file stays.
+**Cost.** An erasure lists the log's folder once more at each try. Without an erasure, such a file stays.
 
-**Test.** `EraserTest.aFileOfEntriesThatRatisHasForgottenGoesToo` plants the file; the race itself is not played.
+**Test.** `EraserTest.aFileOfEntriesThatRatisHasForgottenGoesToo` plants the file; the race itself is not played. The test fails with the fix taken out.
 
 Status: fixed

@@ -8,8 +8,8 @@
 
 **Fix.** It looks at all that are held.
 
-**Cost.** None.
+**Cost.** Such an erasure rewrites one more result, as a quick one does.
 
-**Test.** `WaitingErasureTest.theNightBeforeTheKeptRunsIsRewrittenHoweverLongTheRestWaits`.
+**Test.** `WaitingErasureTest.theNightBeforeTheKeptRunsIsRewrittenHoweverLongTheRestWaits`. The test fails with the fix taken out.
 
 Status: fixed
