@@ -164,11 +164,10 @@ class LateWriteTest {
   @Test
   void aLongStreamThatHasStalledDoesNotLandOnAWriteFromMeanwhile() throws Exception {
     try (Socket upload = connect()) {
-      CountDownLatch headIsRead = new CountDownLatch(1);
-      north.beforeEachCall(_ -> headIsRead.countDown());
-      String lines = new String(lines(5_000, "export"), UTF_8);
+      // More than the sockets hold, so the node has begun to read once it is sent.
+      upload.setSendBufferSize(1 << 16);
+      String lines = new String(lines(50_000, "export"), UTF_8);
       upload.getOutputStream().write(bytes(chunked("records") + chunk(lines)));
-      headIsRead.await();
       Thread.sleep(StallWatch.STALL);
       office.put("7", bytes("{\"text\":\"clerk\"}"));
       Thread.sleep(StallWatch.STALL);
