@@ -64,6 +64,10 @@ final class Aftermath {
     return parted.containsKey(run);
   }
 
+  boolean tellsOfAnyRun() {
+    return !parted.isEmpty();
+  }
+
   BitSet partedIn(long run) {
     Fact.Parted fact = parted.get(run);
     return fact == null ? new BitSet() : fact.places();

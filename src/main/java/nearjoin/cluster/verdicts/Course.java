@@ -14,16 +14,18 @@ import nearjoin.cluster.verdicts.Word.Fit;
 final class Course {
   private final Dossier dossier;
   private final Word word;
+  private final ReadableResults results;
 
   /** Oldest first. */
   private final List<RunSubjects> kept;
 
   private final Map<Integer, List<Sighting>> sightings = new HashMap<>();
 
-  Course(Dossier dossier, Word word, List<RunSubjects> kept) {
+  Course(Dossier dossier, Word word, ReadableResults results) {
     this.dossier = dossier;
     this.word = word;
-    this.kept = kept;
+    this.results = results;
+    kept = results.kept();
   }
 
   /** True of a verdict on an interim result. */
@@ -51,7 +53,9 @@ final class Course {
     }
     long lastHeld = since > 0 && has(since - 1, Fit.HOLDS) ? kept.get(since - 1).number() : 0;
     if (word.lapse().isPresent() && !word.hasLapsedBy(lastHeld)) {
-      return IntStream.range(1, kept.size())
+      return word.unexaminedLapse().isPresent()
+          ? partingUnderTheLastRelease(Math.max(lastHeld, word.heldSince()))
+          : IntStream.range(1, kept.size())
           .boxed()
           .flatMap(at -> laterParting(at).stream())
           .findFirst();
@@ -70,7 +74,7 @@ final class Course {
   }
 
   /** Has the offices tell who was corrected in the very night in which new terms parted it. */
-  void findCorrected(JudgedTokens tokens, ReadableResults results) {
+  void findCorrected(JudgedTokens tokens) {
     for (int at = 0; at < kept.size(); at++) {
       RunSubjects run = kept.get(at);
       if (word.aftermath().isOpenIn(run.number())) {
@@ -116,17 +120,50 @@ final class Course {
       }
     }
     long before = at > 0 ? kept.get(at - 1).number() : Math.min(triedRun, kept.getFirst().number());
-    Collection<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
     boolean disturbed =
-        mayEndPairs(Math.max(before, word.run()), at)
-            || judged.stream().anyMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()))
-            || matches.offices().anyMatch(it -> !run.report().cutoffs().containsKey(it));
+        matches.mayBeParted(Math.max(before, word.run()), run, it -> hasLost(it, run));
     if (disturbed || (at > 0 && !run.hasTheTermsOf(kept.get(at - 1)))) {
       BitSet matching = matches.matchedIn(run);
       facts.add(
           new Fact.Parted(disturbed ? without(hadAFinding, matching) : new BitSet(), matching));
     }
     return facts;
+  }
+
+  /** Whether an office has accepted a loss since the judged result. */
+  private boolean hasLost(String office, RunSubjects run) {
+    return word.basis()
+        .map(
+            basis ->
+                basis.shares().stream()
+                    .anyMatch(
+                        it -> it.office().equals(office) && run.hasLeftOrLost(office, it.cutoff())))
+        .orElseGet(() -> results.hasLostBetween(word.run(), run, office));
+  }
+
+  /**
+   * Release 0.4.0 did not log whom new terms parted, and the results that would tell are gone. So
+   * all who match nothing in the oldest that is left count as parted, if any may have been.
+   *
+   * @param held a run in which the word is known to have held
+   */
+  private Optional<VerdictEvent> partingUnderTheLastRelease(long held) {
+    Matches matches = new Matches(dossier, word);
+    return kept.stream()
+        .filter(run -> word.hasLapsedBy(run.number()))
+        .findFirst()
+        .map(
+            run -> {
+              BitSet matching = matches.matchedIn(run);
+              BitSet parted =
+                  matches.mayBeParted(held, run, it -> hasLost(it, run))
+                      ? without(matches.all(), matching)
+                      : new BitSet();
+              return word.noting(
+                  word.unexaminedLapse().orElseThrow().run(),
+                  new Fact.Parted(parted, matching),
+                  new Fact.Corrected(new BitSet()));
+            });
   }
 
   /** A withdrawal on a subject where this verdict was only pending has not replaced it. */
@@ -163,7 +200,7 @@ final class Course {
       return Optional.empty();
     }
     boolean disturbed =
-        mayEndPairs(before.number(), at)
+        dossier.view().succession().mayEndPairs(word.event(), before.number(), run.number())
             || matches
                 .offices()
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
@@ -177,10 +214,6 @@ final class Course {
     BitSet rest = (BitSet) places.clone();
     rest.andNot(others);
     return rest;
-  }
-
-  private boolean mayEndPairs(long from, int at) {
-    return dossier.view().succession().mayEndPairs(word.event(), from, kept.get(at).number());
   }
 
   private boolean has(int at, Fit fit) {

@@ -109,12 +109,15 @@ final class Matches {
   }
 
   /**
-   * For each of those places the run that parted it, and 0 for the others. A lapse of 0.4.0 does
-   * not say, so there it is all or none.
+   * For each of those places the run that parted it, and 0 for the others. Until the leader has
+   * examined a lapse of 0.4.0, it is all or none, and any loss at their offices counts.
    */
   IntToLongFunction partedSince(RunSubjects run) {
     long all =
-        word.bareLapse().map(VerdictEvent::run).filter(it -> mayHavePartedAll(it, run)).orElse(0L);
+        word.unexaminedLapse()
+            .filter(_ -> mayBeParted(word.heldSince(), run, it -> run.incarnation(it) != 0))
+            .map(VerdictEvent::run)
+            .orElse(0L);
     Aftermath aftermath = word.aftermath();
     return at -> {
       long parted = Math.max(all, aftermath.lastParted(at, run.number()));
@@ -169,10 +172,14 @@ final class Matches {
         .filter(it -> !it.office().equals(office));
   }
 
-  private boolean mayHavePartedAll(long lapsed, RunSubjects run) {
-    RuleSuccession rules = dossier.view().succession();
-    return rules.mayEndPairs(word.event(), rules.completeBefore(lapsed), lapsed)
-        || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it));
+  /**
+   * Whether records that matched in one run may not match in a later one, though nobody fixed them.
+   *
+   * @param hasLost whether an office has accepted a loss between the two
+   */
+  boolean mayBeParted(long from, RunSubjects run, Predicate<String> hasLost) {
+    return dossier.view().succession().mayEndPairs(word.event(), from, run.number())
+        || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it) || hasLost.test(it));
   }
 
   private IntUnaryOperator partners(Result result, int[] present, Partners.PairTest counts) {

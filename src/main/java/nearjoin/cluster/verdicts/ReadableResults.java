@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts;
 
+import nearjoin.cluster.log.AcceptedLoss;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -32,6 +33,20 @@ record ReadableResults(RunLog log, List<RunSubjects> kept, Optional<RunSubjects>
   /** Those of any run whose report is remembered. */
   Optional<MatchSettings> settingsOf(long run) {
     return log.read(state -> state.runs().find(run)).map(RunReport::settings);
+  }
+
+  /**
+   * Whether an office has accepted a loss between two runs. Any loss counts if the first did not
+   * complete, or is forgotten.
+   */
+  boolean hasLostBetween(long from, RunSubjects run, String office) {
+    List<AcceptedLoss> before =
+        log.read(state -> state.runs().find(from))
+            .map(RunReport::published)
+            .map(RunReport.Published::losses)
+            .orElse(List.of());
+    return run.report().facts().losses().stream()
+        .anyMatch(it -> it.office().equals(office) && !before.contains(it));
   }
 
   /** Oldest first. */

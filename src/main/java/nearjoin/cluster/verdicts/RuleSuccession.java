@@ -142,9 +142,12 @@ final class RuleSuccession {
         || scopeOf(word.rule(), word.runOnShow()).includes(earlier);
   }
 
-  /** Whether a change of settings between two runs can have ended a pair that a word is about. */
+  /**
+   * Whether a change of settings between two runs can have ended a pair that a word is about. It
+   * can if the settings of the first are forgotten.
+   */
   boolean mayEndPairs(VerdictEvent word, long from, long to) {
-    return termsFor(word, from)
+    return periodOf(from) < 0 || termsFor(word, from)
         .anyMatch(before -> termsFor(word, to).noneMatch(after -> after.keepsThePairsOf(before)));
   }
 

@@ -47,7 +47,7 @@ final class UncarriedVerdicts {
             it.verdict() != null
                 && (it.lapse().isEmpty()
                     || (before == null
-                        ? Course.mayMatchAgainUnseen(it)
+                        ? Course.mayMatchAgainUnseen(it) || it.unexaminedLapse().isPresent()
                         : !comparable && it.confirms()));
     return LongStream.concat(
             Arrays.stream(present),

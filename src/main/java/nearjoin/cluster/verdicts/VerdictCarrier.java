@@ -128,10 +128,10 @@ final class VerdictCarrier {
     List<VerdictEvent> events = new ArrayList<>();
     for (Word word : dossier.standing()) {
       if (word.verdict() != null) {
-        Course course = new Course(dossier, word, readable.kept());
+        Course course = new Course(dossier, word, readable);
         // Who is excused is told by places among all members, so those come first.
         course.next(triedRun).filter(_ -> !tokens.locate(word)).ifPresent(events::add);
-        course.findCorrected(tokens, readable);
+        course.findCorrected(tokens);
         if (course.awaitsALaterRun() || Course.mayMatchAgainUnseen(word)) {
           watched.add(dossier.anchor());
         }

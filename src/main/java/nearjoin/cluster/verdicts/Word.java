@@ -113,6 +113,11 @@ final class Word {
     return lapse().map(VerdictHistory.Numbered::event).filter(it -> it.facts().isEmpty());
   }
 
+  /** That of a confirmation, until the leader has logged whom new terms may have parted since. */
+  Optional<VerdictEvent> unexaminedLapse() {
+    return bareLapse().filter(_ -> confirms() && !aftermath.tellsOfAnyRun());
+  }
+
   boolean hasLapsedBy(long run) {
     return lapse != null && lapse.event().run() <= run;
   }
@@ -246,9 +251,13 @@ final class Word {
     }
   }
 
-  /** An event that only records a fact about this word. */
-  VerdictEvent noting(long run, Fact fact) {
-    return VerdictEvent.noting(event.key(), event.versions(), run, fact, new Fact.About(run()));
+  /** An event that only records facts about this word. */
+  VerdictEvent noting(long run, Fact... facts) {
+    return VerdictEvent.noting(
+        event.key(),
+        event.versions(),
+        run,
+        Stream.concat(Stream.of(facts), Stream.of(new Fact.About(run()))).toArray(Fact[]::new));
   }
 
   VerdictEvent carriedTo(Sighting now) {

@@ -41,11 +41,11 @@ public final class StoredWords {
                 List.of())));
   }
 
-  /** Logs a confirmation of a pair in run 1, and its lapse in run 2, as 0.4.0 did. */
-  public static void addLapsed(VerdictStore store, Subject.Name a, Subject.Name b)
+  /** Logs a confirmation of a pair in a run, and its lapse in the next, as 0.4.0 did. */
+  public static void addLapsed(VerdictStore store, long run, Subject.Name a, Subject.Name b)
       throws InterruptedException {
     Subject.Key key = Subject.keyOf(Rule.NONE, a, b);
-    Verdict verdict = new Verdict(Verdict.Finding.DUPLICATE, "", "ada", Instant.EPOCH, 1, null);
+    Verdict verdict = new Verdict(Verdict.Finding.DUPLICATE, "", "ada", Instant.EPOCH, run, null);
     store.appendOwn(
         store.view(),
         List.of(
@@ -56,7 +56,7 @@ public final class StoredWords {
                 0,
                 2,
                 List.of(a, b),
-                1,
+                run,
                 "ada",
                 Instant.EPOCH,
                 verdict,
@@ -69,7 +69,7 @@ public final class StoredWords {
                 1,
                 2,
                 List.of(),
-                2,
+                run + 1,
                 "",
                 Instant.EPOCH,
                 null,
@@ -84,6 +84,14 @@ public final class StoredWords {
         .changedAfter(0)
         .flatMap(it -> it.standing().stream())
         .allMatch(it -> it.isErased() || it.byField().isPresent());
+  }
+
+  public static boolean areAllExamined(VerdictStore store) throws InterruptedException {
+    return store
+        .view()
+        .changedAfter(0)
+        .flatMap(it -> it.standing().stream())
+        .allMatch(it -> it.unexaminedLapse().isEmpty());
   }
 
   public static boolean knowsAllPartners(VerdictStore store) throws InterruptedException {

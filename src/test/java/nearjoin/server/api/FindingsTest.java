@@ -2,6 +2,7 @@ package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import nearjoin.cluster.verdicts.VerdictStore;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
@@ -282,17 +283,48 @@ class FindingsTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 316)
   void aPairThatWasReopenedAndThenPartedBeforeTheUpgradeIsNotFixed() throws Exception {
-    cluster
-        .nodes
-        .control("a")
-        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    keepTwoRuns();
     cluster.nodes.completeRun("a");
     cluster.runUnder("[{'name':'strict','threshold':'1'}]");
     cluster.nodes.completeRun("a");
     addLapsedPair();
 
+    assertThat(fixed()).isEmpty();
+    awaitTheLeadersLook();
+    assertThat(fixed()).isEmpty();
+  }
+
+  @Test
+  void aPairThatWasFixedBeforeTheUpgradeStaysSoUnderLaterSettings() throws Exception {
+    keepTwoRuns();
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+    addLapsedPair();
+    awaitTheLeadersLook();
+    cluster.runUnder("[{'name':'strict','threshold':'1'}]");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d1", "d2");
+  }
+
+  @Test
+  void aLossThatWasAcceptedBeforeTheUpgradeFixesNothing() throws Exception {
+    keepTwoRuns();
+    cluster.nodes.stop("b");
+    Path early = cluster.nodes.copy("b");
+    cluster.nodes.up();
+    cluster.putPairs(1);
+    cluster.nodes.completeRun("a");
+    cluster.nodes.stop("b");
+    cluster.nodes.putBack("b", early);
+    cluster.nodes.start("b");
+    TestCluster.persistently(() -> cluster.nodes.control("a").acceptLoss("b", "fire"));
+    cluster.nodes.up();
+    cluster.nodes.completeRun("a");
+    cluster.nodes.completeRun("a");
+    StoredWords.addLapsed(verdicts(), 2, new Subject.Name("a", "p0"), new Subject.Name("b", "p0"));
+    assertThat(fixed()).isEmpty();
+    awaitTheLeadersLook();
     assertThat(fixed()).isEmpty();
   }
 
@@ -349,10 +381,7 @@ class FindingsTest {
 
   @Test
   void anErasureCorrectsTheGonePairsOfTheOldestKeptRun() throws Exception {
-    cluster
-        .nodes
-        .control("a")
-        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+    keepTwoRuns();
     cluster.delete("b", "d2");
     cluster.nodes.completeRun("a");
     cluster.nodes.completeRun("a");
@@ -389,10 +418,22 @@ class FindingsTest {
   }
 
   private void addLapsedPair() throws InterruptedException {
-    StoredWords.addLapsed(
-        cluster.nodes.control("a").verdicts(),
-        new Subject.Name("a", "d1"),
-        new Subject.Name("b", "d2"));
+    StoredWords.addLapsed(verdicts(), 1, new Subject.Name("a", "d1"), new Subject.Name("b", "d2"));
+  }
+
+  private void awaitTheLeadersLook() throws Exception {
+    TestCluster.await("the lapses are examined", () -> StoredWords.areAllExamined(verdicts()));
+  }
+
+  private void keepTwoRuns() throws InterruptedException {
+    cluster
+        .nodes
+        .control("a")
+        .changeSettings(it -> new Settings(it.match(), null, 2, it.deadlineSeconds()));
+  }
+
+  private VerdictStore verdicts() {
+    return cluster.nodes.control("a").verdicts();
   }
 
   private String progress(String office) throws Exception {
