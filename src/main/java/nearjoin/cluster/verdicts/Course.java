@@ -2,7 +2,6 @@ package nearjoin.cluster.verdicts;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,9 +55,9 @@ final class Course {
       return word.unexaminedLapse().isPresent()
           ? partingUnderTheLastRelease(Math.max(lastHeld, word.heldSince()))
           : IntStream.range(1, kept.size())
-          .boxed()
-          .flatMap(at -> laterParting(at).stream())
-          .findFirst();
+              .boxed()
+              .flatMap(at -> laterParting(at).stream())
+              .findFirst();
     }
     return has(kept.size() - 1, Fit.UNKNOWN)
         ? Optional.empty()

@@ -1,9 +1,9 @@
 package nearjoin.cluster.verdicts;
 
-import nearjoin.cluster.log.AcceptedLoss;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.InterimReport;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;

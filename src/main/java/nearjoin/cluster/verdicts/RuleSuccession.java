@@ -147,8 +147,10 @@ final class RuleSuccession {
    * can if the settings of the first are forgotten.
    */
   boolean mayEndPairs(VerdictEvent word, long from, long to) {
-    return periodOf(from) < 0 || termsFor(word, from)
-        .anyMatch(before -> termsFor(word, to).noneMatch(after -> after.keepsThePairsOf(before)));
+    return periodOf(from) < 0
+        || termsFor(word, from)
+            .anyMatch(
+                before -> termsFor(word, to).noneMatch(after -> after.keepsThePairsOf(before)));
   }
 
   /** The last complete run before this one has the settings of the run that is returned. */

@@ -74,13 +74,7 @@ final class VerdictCarrier {
     if (now.equals(seen) && backlog.isEmpty() && head.carriedRun() >= now.latest()) {
       return Set.of();
     }
-    ReadableResults readable = ReadableResults.open(log, results);
-    if (readable.latest().map(RunSubjects::number).orElse(0L) < now.latest()) {
-      throw new NearjoinException(ErrorCode.NOT_READY, "No voter has run " + now.latest() + ".");
-    }
-    VerdictView view = store.view();
-    backlog.add(ComputePool.apart(() -> due(now, readable, view)));
-    seen = now;
+    ReadableResults readable = catchUp(now);
     Set<String> absent =
         backlog.work(
             readable, (dossier, tokens) -> next(dossier, tokens, readable, head.triedRun()));
@@ -88,6 +82,28 @@ final class VerdictCarrier {
       log.append(new Entry.CarriedVerdicts(now.latest(), now.serial(), absent.isEmpty()));
     }
     return absent;
+  }
+
+  /** The same, for a follower: it only settles fits, and leaves the rest to its leader. */
+  Set<String> compare() throws InterruptedException {
+    Moment now = store.context().log().read(Moment::of);
+    if (now.equals(seen) && backlog.isEmpty()) {
+      return Set.of();
+    }
+    ReadableResults readable = catchUp(now);
+    return backlog.work(readable, (dossier, tokens) -> settle(dossier, tokens, readable));
+  }
+
+  /** Adds to the backlog what has become due by a moment, and returns the results to work on. */
+  private ReadableResults catchUp(Moment now) throws InterruptedException {
+    ReadableResults readable = ReadableResults.open(store.context().log(), results);
+    if (readable.latest().map(RunSubjects::number).orElse(0L) < now.latest()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "No voter has run " + now.latest() + ".");
+    }
+    VerdictView view = store.view();
+    backlog.add(ComputePool.apart(() -> due(now, readable, view)));
+    seen = now;
+    return readable;
   }
 
   private LongStream due(Moment now, ReadableResults readable, VerdictView view) {
@@ -117,12 +133,7 @@ final class VerdictCarrier {
 
   private List<VerdictEvent> next(
       Dossier dossier, JudgedTokens tokens, ReadableResults readable, long triedRun) {
-    for (RunSubjects run : readable.all()) {
-      for (String rule : run.result().rules()) {
-        run.find(rule, dossier).ifPresent(it -> settle(dossier, it, tokens));
-      }
-    }
-    if (!tokens.learnt().isEmpty()) {
+    if (!settle(dossier, tokens, readable).isEmpty()) {
       return tokens.learnt();
     }
     List<VerdictEvent> events = new ArrayList<>();
@@ -139,6 +150,16 @@ final class VerdictCarrier {
     }
     events.addAll(tokens.learnt());
     return events;
+  }
+
+  private static List<VerdictEvent> settle(
+      Dossier dossier, JudgedTokens tokens, ReadableResults readable) {
+    for (RunSubjects run : readable.all()) {
+      for (String rule : run.result().rules()) {
+        run.find(rule, dossier).ifPresent(it -> settle(dossier, it, tokens));
+      }
+    }
+    return tokens.learnt();
   }
 
   private static void settle(Dossier dossier, Sighting sighting, JudgedTokens tokens) {

@@ -3,8 +3,10 @@ package nearjoin.cluster.verdicts;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's background work on verdicts. Every voter keeps its files in step with the run log. The
- * leader also files new events, carries verdicts to each new result, and records their digests.
+ * leader also files new events, carries verdicts to each new result, and records their digests. A
+ * leader of 0.4.0 does not log which tokens differ, so its upgraded followers do.
  */
 public final class VerdictKeeper implements AutoCloseable {
   private final VerdictStore store;
@@ -32,8 +35,9 @@ public final class VerdictKeeper implements AutoCloseable {
   private long filedSerial = -1;
 
   private long importedRun;
-  private final WhileLeading<VerdictCarrier> carrier;
-  private final WhileLeading<DigestRecorder> recorder;
+  private final InRole<VerdictCarrier> carrier;
+  private final InRole<VerdictCarrier> comparer;
+  private final InRole<DigestRecorder> recorder;
 
   public VerdictKeeper(VerdictStore store, ResultStore results) {
     this.store = store;
@@ -47,8 +51,10 @@ public final class VerdictKeeper implements AutoCloseable {
     recording =
         new BackgroundTask(
             context.self() + " records what was judged", context.timing(), this::record);
-    carrier = new WhileLeading<>(log, () -> new VerdictCarrier(store, results));
-    recorder = new WhileLeading<>(log, () -> new DigestRecorder(store, results));
+    carrier = new InRole<>(log, log::leads, () -> new VerdictCarrier(store, results));
+    comparer =
+        new InRole<>(log, this::followsTheLastRelease, () -> new VerdictCarrier(store, results));
+    recorder = new InRole<>(log, log::leads, () -> new DigestRecorder(store, results));
     indexer = new VerdictIndexer(store, results);
     filing.start();
     carrying.start();
@@ -110,7 +116,26 @@ public final class VerdictKeeper implements AutoCloseable {
       importOldVerdicts();
       requireNone(own.get().carry(), "Some verdicts wait for ");
     }
+    Optional<VerdictCarrier> standIn = comparer.get();
+    if (standIn.isPresent()) {
+      requireNone(standIn.get().compare(), "Some verdicts wait for ");
+    }
     return false;
+  }
+
+  private boolean followsTheLastRelease() {
+    if (log.leads() || !log.knowsALeader()) {
+      return false;
+    }
+    String leader = log.requireLeader();
+    return log.read(
+        state ->
+            state.roster().clusterVersion() < Release.SECOND_VERSION
+                && state
+                    .members()
+                    .release(leader)
+                    .filter(it -> it.version() >= Release.SECOND_VERSION)
+                    .isEmpty());
   }
 
   private boolean record() throws InterruptedException {
@@ -142,21 +167,25 @@ public final class VerdictKeeper implements AutoCloseable {
     }
   }
 
-  /** A worker that remembers how far it has come. It begins anew if this voter's lead does. */
-  private static final class WhileLeading<T> {
+  /** A worker that remembers how far it has come. It begins anew if this voter's role does. */
+  private static final class InRole<T> {
     private final RunLog log;
+    private final BooleanSupplier hasRole;
     private final Supplier<T> maker;
     private @Nullable T worker;
     private List<Long> begunUnder = List.of();
 
-    WhileLeading(RunLog log, Supplier<T> maker) {
+    InRole(RunLog log, BooleanSupplier hasRole, Supplier<T> maker) {
       this.log = log;
+      this.hasRole = hasRole;
       this.maker = maker;
     }
 
     /** Empty also while there is no verdict. */
     Optional<T> get() {
-      if (log.obstacle().isPresent() || !log.leads() || !log.read(VerdictStore::hasVerdicts)) {
+      if (log.obstacle().isPresent()
+          || !hasRole.getAsBoolean()
+          || !log.read(VerdictStore::hasVerdicts)) {
         worker = null;
         return Optional.empty();
       }

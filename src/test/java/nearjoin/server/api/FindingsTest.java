@@ -2,7 +2,6 @@ package nearjoin.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import nearjoin.cluster.verdicts.VerdictStore;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,9 +9,9 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.Subject;
+import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
@@ -326,17 +325,6 @@ class FindingsTest {
     assertThat(fixed()).isEmpty();
     awaitTheLeadersLook();
     assertThat(fixed()).isEmpty();
-  }
-
-  /** An absent office stands in for a leader of 0.4.0, which compares no tokens either. */
-  @Test
-  @ExpectedToFail(bug = 317)
-  void aLapseThatTheLastReleaseLoggedNeedsNoComparison() throws Exception {
-    cluster.nodes.completeRun("a");
-    cluster.nodes.stop("b");
-    addLapsedPair();
-
-    assertThat(cluster.get("verdicts?run=2&" + D1_D2).path("pending").asBoolean()).isFalse();
   }
 
   @Test
