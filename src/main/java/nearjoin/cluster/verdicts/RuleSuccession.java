@@ -9,7 +9,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +26,8 @@ import nearjoin.results.NumberColumn;
  *
  * <p>Rules that ran side by side keep their words apart. Where the words of several pass to one
  * rule, {@link Words} lets none of them replace another.
+ *
+ * <p>A rule that was left out for a while returns under its name, or with its settings.
  *
  * <p>A run that did not complete may have had an interim result. Its rules see the words of those
  * that they would have replaced, and hand back what was said there.
@@ -41,11 +45,13 @@ final class RuleSuccession {
    *
    * @param others for each other rule, the run before which its words were given
    * @param kin by the first run of each period, how the rules of that period stand to this one
+   * @param alike those of the others that have had all the settings of this one
    */
   record Scope(
       String rule,
       SortedMap<String, Long> others,
-      NavigableMap<Long, SortedMap<String, Kinship>> kin) {
+      NavigableMap<Long, SortedMap<String, Kinship>> kin,
+      SortedSet<String> alike) {
     boolean includes(VerdictEvent word) {
       return word.rule().equals(rule)
           || (word.runOnShow() < others.getOrDefault(word.rule(), 0L)
@@ -84,12 +90,24 @@ final class RuleSuccession {
       period.rules().forEach(it -> terms.put(it.name(), it));
       Map<String, Map<String, Long>> next = new HashMap<>(line);
       for (String added : without(names, current)) {
-        Set<String> sources =
-            new RuleChange(without(lately, names), without(names, current), terms).sourcesOf(added);
-        // A name may also return beside the rule that took its place.
+        RuleChange change = new RuleChange(without(lately, names), without(names, current), terms);
+        Set<String> sources = change.sourcesOf(added);
+        Set<String> formerNames = new HashSet<>(Set.of(added));
+        for (String gone : without(without(droppedAt.keySet(), current), names)) {
+          // A name that returns has been called otherwise only by its heirs.
+          if (change.areAlike(added, gone)
+              && (!droppedAt.containsKey(added) || bound(line, gone, added) > 0)
+              && !livesOn(gone, current, line, change)) {
+            formerNames.add(gone);
+            sources.add(gone);
+          }
+        }
+        // A rule may also return beside the one that took its place.
         for (String other : current) {
-          if (bound(line, other, added) >= droppedAt.getOrDefault(added, Long.MAX_VALUE)) {
-            sources.add(other);
+          for (String name : formerNames) {
+            if (bound(line, other, name) >= droppedAt.getOrDefault(name, Long.MAX_VALUE)) {
+              sources.add(other);
+            }
           }
         }
         for (String source : sources) {
@@ -181,7 +199,32 @@ final class RuleSuccession {
       }
     }
     others.remove(place.rule());
-    return new Scope(place.rule(), others, others.isEmpty() ? new TreeMap<>() : kinOf(place));
+    return new Scope(
+        place.rule(),
+        others,
+        others.isEmpty() ? new TreeMap<>() : kinOf(place),
+        others.keySet().stream()
+            .filter(it -> wereAlike(it, place.rule()))
+            .collect(Collectors.toCollection(TreeSet::new)));
+  }
+
+  private boolean wereAlike(String rule, String other) {
+    Set<Terms> own = allTermsOf(rule);
+    return allTermsOf(other).stream()
+        .anyMatch(it -> own.contains(new Terms(rule, it.threshold(), it.others())));
+  }
+
+  private Set<Terms> allTermsOf(String rule) {
+    return periods.stream()
+        .flatMap(period -> period.rules().stream())
+        .filter(it -> it.name().equals(rule))
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether a name that has gone was only exchanged for one of these. */
+  private static boolean livesOn(
+      String gone, Set<String> names, Map<String, Map<String, Long>> line, RuleChange change) {
+    return names.stream().anyMatch(it -> bound(line, it, gone) > 0 && change.areAlike(it, gone));
   }
 
   /** It leaves out the rule's own, and each period that is like the one before. */

@@ -88,6 +88,7 @@ public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects ru
       run.reading(rule).write(out.text(rule));
       RuleSuccession.Scope scope = view.succession().scopeOf(rule, run.number());
       scope.others().forEach((other, before) -> out.text(other).number(before));
+      scope.alike().forEach(out::text);
       scope.kin().forEach((from, kin) -> out.number(from).text(kin.toString()));
     }
     return Hashes.digest(out.toBytes());

@@ -74,8 +74,8 @@ public final class Words {
     }
     last = preferring(last, it -> it.verdict() != null);
     last = preferring(last, it -> it.finding() != null);
-    last = preferring(last, this::isOwn);
-    last = preferring(last, it -> it.event().rule().equals(scope.rule()));
+    int closest = last.stream().mapToInt(this::closeness).max().orElse(0);
+    last = preferring(last, it -> closeness(it) == closest);
     if (last.isEmpty()) {
       return Standing.NONE;
     }
@@ -112,7 +112,7 @@ public final class Words {
         .max(
             Comparator.<Word>comparingLong(
                     it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE)
-                .thenComparing(this::isOwn));
+                .thenComparingInt(this::closeness));
   }
 
   boolean mayHoldOtherwiseAfter(long serial) {
@@ -122,6 +122,17 @@ public final class Words {
   /** A merged rule does not undo what this one's own line had inherited too. */
   private boolean follows(Word word, Word earlier) {
     return succession.follows(word.event(), earlier.event()) && (isOwn(word) || !isOwn(earlier));
+  }
+
+  /** The rule's own line comes first. Within it, its name does, and then its settings. */
+  private int closeness(Word word) {
+    String rule = word.event().rule();
+    if (!isOwn(word)) {
+      return 0;
+    } else if (rule.equals(scope.rule())) {
+      return 3;
+    }
+    return scope.alike().contains(rule) ? 2 : 1;
   }
 
   private boolean isOwn(Word word) {

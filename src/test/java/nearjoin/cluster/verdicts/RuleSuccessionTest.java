@@ -14,7 +14,6 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RuleTimeline;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.common.disk.Disk;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import org.junit.jupiter.api.Test;
@@ -62,9 +61,18 @@ class RuleSuccessionTest {
   }
 
   @Test
-  @ExpectedToFail(bug = 318)
   void aRuleThatReturnsUnderAnotherNameAfterAPauseHasItsWords() {
     assertThat(after("a b", "a", "a2 b2").scopeOf("b2", 3).others()).containsKey("b");
+    assertThat(after("a b", "a", "a b2").scopeOf("b2", 3).others()).containsOnlyKeys("b");
+    assertThat(after("a b", "a", "a b2").scopeOf("b", 1).others()).containsOnlyKeys("b2");
+    assertThat(after("a b", "a", "a b2", "a", "a b").scopeOf("b", 5).others())
+        .containsOnlyKeys("b2");
+    assertThat(after("a", "c", "a2 c").scopeOf("a2", 3).others()).containsOnlyKeys("a", "c");
+  }
+
+  @Test
+  void aNewRuleBesideARenamedOneWithItsSettingsHasNoWords() {
+    assertThat(after("a", "a2", "a2 a3").scopeOf("a3", 3).others()).isEmpty();
   }
 
   @Test
