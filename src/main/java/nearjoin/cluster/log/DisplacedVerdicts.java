@@ -26,9 +26,12 @@ public final class DisplacedVerdicts {
    * One event's bytes.
    *
    * @param refused whether this voter never applied it
+   * @param raced whether it was refused for other events, and not for the result that it judges
    */
   public record Event(
-      @JsonProperty("bytes") byte[] bytes, @JsonProperty("refused") boolean refused) {}
+      @JsonProperty("bytes") byte[] bytes,
+      @JsonProperty("refused") boolean refused,
+      @JsonProperty("raced") boolean raced) {}
 
   /** Oldest first. */
   public List<Event> all() {
@@ -42,8 +45,12 @@ public final class DisplacedVerdicts {
     events.removeIf(gone::contains);
   }
 
-  void add(List<byte[]> dropped, boolean refused) {
-    addAll(dropped.stream().map(bytes -> new Event(bytes, refused)).toList());
+  void add(List<byte[]> dropped) {
+    addAll(dropped.stream().map(bytes -> new Event(bytes, false, false)).toList());
+  }
+
+  void addRefused(List<byte[]> refused, boolean raced) {
+    addAll(refused.stream().map(bytes -> new Event(bytes, true, raced)).toList());
   }
 
   void addAll(List<Event> dropped) {

@@ -165,7 +165,7 @@ public final class LogState {
     if (differed
         || own.mayDifferUnseen()
         || reconciliation.lastAdopted() != own.reconciliation.lastAdopted()) {
-      displacedVerdicts.add(own.verdictLog.head().recent(), false);
+      displacedVerdicts.add(own.verdictLog.head().recent());
     }
   }
 
@@ -394,7 +394,7 @@ public final class LogState {
 
   private void adopt(byte[] snapshot, Entry.Adopt last) {
     DisplacedVerdicts own = displacedVerdicts;
-    own.add(verdictLog.head().recent(), false);
+    own.add(verdictLog.head().recent());
     overwrite(snapshot);
     displacedVerdicts = own;
     reconciliation.finish(last.donor());
@@ -445,7 +445,7 @@ public final class LogState {
     } catch (NearjoinException e) {
       // A leader that keeps other runs, or numbers the events otherwise, has acknowledged them.
       if (mayDifferUnseen() && runs.lacksARerun() && judged != null && judged.wasPublished(runs)) {
-        displacedVerdicts.add(append.events(), true);
+        displacedVerdicts.addRefused(append.events(), e.code() != ErrorCode.NOT_FOUND);
       }
       throw e;
     }
@@ -458,7 +458,7 @@ public final class LogState {
     if (mayDifferUnseen()) {
       // The file holds the leader's events, which may not be these.
       int filed = before.size() - verdictLog.head().recent().size();
-      displacedVerdicts.add(before.subList(0, filed), false);
+      displacedVerdicts.add(before.subList(0, filed));
     }
   }
 

@@ -41,6 +41,7 @@ sealed interface Fact {
       case FewPartners.KIND -> FewPartners.read(in);
       case About.KIND -> new About(in.number());
       case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
+      case Contested.KIND -> new Contested();
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
     };
   }
@@ -133,6 +134,19 @@ sealed interface Fact {
     @Override
     public void write(ByteWriter out) {
       out.number(KIND).text(by).number(at.getEpochSecond());
+    }
+  }
+
+  /**
+   * Voters whose states differed took this word and one with another finding in the same second, so
+   * nobody can tell which is the newer.
+   */
+  record Contested() implements Fact {
+    private static final int KIND = 13;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND);
     }
   }
 

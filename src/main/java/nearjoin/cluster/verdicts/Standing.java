@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param verdict null if there is none, or it is pending
  * @param pending whether a word on other versions may hold, which only the offices can tell, or
- *     those of several former rules differ
+ *     words differ of which none is the newest
  */
 public record Standing(@Nullable Verdict verdict, boolean pending) {
   static final Standing NONE = new Standing(null, false);

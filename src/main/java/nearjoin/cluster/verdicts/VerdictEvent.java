@@ -126,7 +126,7 @@ public record VerdictEvent(
   /** Whether it only gave the subject an assignee, or took that away. */
   public boolean isAnAssignment() {
     return fact(Fact.Assigned.class).isPresent()
-        || (facts.isEmpty() && verdict != null && verdict.finding() == null);
+        || (fact(Fact.Basis.class).isEmpty() && verdict != null && verdict.finding() == null);
   }
 
   /** For an assignment, {@link #by} is the author of the verdict that it repeats. */
@@ -176,6 +176,17 @@ public record VerdictEvent(
             : new Verdict(verdict.finding(), "", by, at, run, verdict.assignee());
     return new VerdictEvent(
         key, kind, versions, detail, size, names, run, by, at, blank, rule, facts);
+  }
+
+  /** With or without the mark of being {@link Fact.Contested}. */
+  VerdictEvent contested(boolean is) {
+    List<Fact> all = new ArrayList<>(facts);
+    all.remove(new Fact.Contested());
+    if (is) {
+      all.add(new Fact.Contested());
+    }
+    return new VerdictEvent(
+        key, kind, versions, detail, size, names, run, by, at, verdict, rule, all);
   }
 
   VerdictEvent withoutDigest() {

@@ -8,11 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import nearjoin.cluster.log.DisplacedVerdicts;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
+import org.jspecify.annotations.Nullable;
 
 /** Puts those of this voter's {@link DisplacedVerdicts} into the common history that it lacks. */
 record VerdictRescuer(VerdictStore store) {
@@ -74,9 +75,19 @@ record VerdictRescuer(VerdictStore store) {
     Set<ByteBuffer> refusedBefore = new HashSet<>();
     for (DisplacedVerdicts.Event one : own) {
       VerdictEvent event = VerdictEvent.decode(one.bytes());
-      if (isLacking(event, one.refused(), refusedBefore, history)
-          && met.add(ByteBuffer.wrap(one.bytes()))) {
-        lacking.add(hasErasedNote(event, history) ? event.withoutNote().withoutDigest() : event);
+      List<VerdictEvent> unordered =
+          known(history)
+              .filter(it -> isAWord(it) && it.doneAt().equals(event.doneAt()))
+              .filter(it -> !(one.refused() && refusedBefore.contains(identity(it))))
+              .toList();
+      // Times have whole seconds, so it has lost its race with any word of the same second.
+      boolean lost = one.raced() && !unordered.isEmpty();
+      if (!lost && isLacking(event, history) && met.add(ByteBuffer.wrap(one.bytes()))) {
+        VerdictEvent saved =
+            isAWord(event) && unordered.stream().anyMatch(it -> findingOf(it) != findingOf(event))
+                ? event.contested(true)
+                : event;
+        lacking.add(hasErasedNote(event, history) ? saved.withoutNote().withoutDigest() : saved);
       }
       if (one.refused()) {
         refusedBefore.add(identity(event));
@@ -85,34 +96,31 @@ record VerdictRescuer(VerdictStore store) {
     return lacking;
   }
 
-  /**
-   * The newest word stands. Times have whole seconds, and an event that was refused in the same
-   * second as another lost a race with it, unless that was refused before it.
-   */
-  private boolean isLacking(
-      VerdictEvent event, boolean refused, Set<ByteBuffer> refusedBefore, VerdictHistory history) {
-    Predicate<VerdictEvent> wonARace =
-        known ->
-            refused
-                && known.doneAt().equals(event.doneAt())
-                && !refusedBefore.contains(identity(known));
-    return history.events().stream()
-        .map(VerdictHistory.Numbered::event)
+  /** The newest word stands. */
+  private boolean isLacking(VerdictEvent event, VerdictHistory history) {
+    return known(history)
         .noneMatch(
             known ->
                 (identity(known).equals(identity(event))
                         && (noteOf(known).equals(noteOf(event)) || hasErasedNote(event, history)))
-                    || (isAWord(known)
-                        && (known.doneAt().isAfter(event.doneAt()) || wonARace.test(known))));
+                    || (isAWord(known) && known.doneAt().isAfter(event.doneAt())));
+  }
+
+  private static Stream<VerdictEvent> known(VerdictHistory history) {
+    return history.events().stream().map(VerdictHistory.Numbered::event);
+  }
+
+  private static Verdict.@Nullable Finding findingOf(VerdictEvent event) {
+    return event.verdict() == null ? null : event.verdict().finding();
   }
 
   private static String noteOf(VerdictEvent event) {
     return event.verdict() == null ? "" : event.verdict().note();
   }
 
-  /** Without what an erasure may have taken. */
+  /** Without what an erasure may have taken, or a rescue added. */
   private static ByteBuffer identity(VerdictEvent event) {
-    return ByteBuffer.wrap(event.withoutNote().withoutDigest().encode());
+    return ByteBuffer.wrap(event.withoutNote().withoutDigest().contested(false).encode());
   }
 
   private static boolean isAWord(VerdictEvent event) {
@@ -121,8 +129,7 @@ record VerdictRescuer(VerdictStore store) {
 
   /** An erasure stays open for as long as any voter has displaced verdicts. */
   private boolean hasErasedNote(VerdictEvent event, VerdictHistory history) {
-    return history.events().stream()
-            .map(VerdictHistory.Numbered::event)
+    return known(history)
             .anyMatch(
                 it -> it.kind() == VerdictEvent.Kind.NOTES_ERASED && !it.at().isBefore(event.at()))
         || store.context().log().read(state -> isBeingErased(event, state));

@@ -78,7 +78,11 @@ final class Word {
   }
 
   boolean confirms() {
-    return finding() == Verdict.Finding.DUPLICATE;
+    return finding() == Verdict.Finding.DUPLICATE && !isContested();
+  }
+
+  boolean isContested() {
+    return event.fact(Fact.Contested.class).isPresent();
   }
 
   long run() {
@@ -246,7 +250,7 @@ final class Word {
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
         case Fact.OfAftermath found -> aftermath.add(later.run(), found);
-        case Fact.Assigned _, Fact.Members _, Fact.About _ -> {}
+        case Fact.Assigned _, Fact.Members _, Fact.About _, Fact.Contested _ -> {}
       }
     }
   }

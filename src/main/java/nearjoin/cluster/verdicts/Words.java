@@ -47,7 +47,9 @@ public final class Words {
     events.sort(Comparator.comparingLong(VerdictHistory.Numbered::serial));
     events.forEach(this::apply);
     // A withdrawal matters only for as long as it may hide something.
-    while (!standing.isEmpty() && standing.getFirst().verdict() == null) {
+    while (!standing.isEmpty()
+        && standing.getFirst().verdict() == null
+        && !standing.getFirst().isContested()) {
       standing.removeFirst();
     }
   }
@@ -69,7 +71,7 @@ public final class Words {
 
   Standing on(Sighting sighting) {
     List<Word> last = lastThatMayHold(sighting);
-    if (last.stream().anyMatch(it -> it.fit(sighting) == Word.Fit.UNKNOWN)) {
+    if (last.stream().anyMatch(it -> it.fit(sighting) == Word.Fit.UNKNOWN || it.isContested())) {
       return Standing.PENDING;
     }
     last = preferring(last, it -> it.verdict() != null);

@@ -14,7 +14,6 @@ import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.MemoryLog;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.results.Deltas;
 import nearjoin.server.node.Review;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,22 +61,55 @@ class VerdictRescuerTest {
     assertThat(savedWords()).isEmpty();
   }
 
-  @ExpectedToFail(bug = 294)
   @Test
-  void aCorrectionThatOtherVotersTookInTheSameSecondStands() throws Exception {
-    MemoryLog odd = voter.log.copy();
-    odd.append(onTheFirstRerun(Review.duplicate("a slip")));
-    Verdict correction = Review.duplicate("mended");
-    voter.log.append(onTheFirstRerun(correction));
+  void wordsThatSplitVotersTookInOneSecondLeaveThePairPendingUntilItIsJudged() throws Exception {
+    takeOnEachSide(Review.duplicate("a slip"), DISTINCT);
+    assertThat(standing()).isEqualTo(Standing.PENDING);
+    assertThat(savedWords()).containsExactly(DISTINCT, Review.duplicate("a slip"));
+
+    new VerdictWriter(voter.verdicts, judged).put(pair, DISTINCT, VerdictWriter.ANY, "ada");
+    assertThat(standing().verdict()).isEqualTo(DISTINCT);
+  }
+
+  @Test
+  void wordsOfOneSecondThatAgreeLeaveNothingPending() throws Exception {
+    takeOnEachSide(Review.duplicate("one"), Review.duplicate("other"));
+    assertThat(standing().finding()).isEqualTo(Verdict.Finding.DUPLICATE);
+  }
+
+  @Test
+  void aWordThatWasRefusedForItsRunHasLostNoRace() throws Exception {
+    voter.log.append(onTheFirstRerun(DISTINCT));
+    publishAgain(2, true);
+    refuseOnTheFirstRerun(Review.duplicate("mended"));
+    upgradeAll();
+    assertThat(standing()).isEqualTo(Standing.PENDING);
+  }
+
+  @Test
+  void aWordThatHasLostARaceStaysRefused() throws Exception {
+    publishAgain(2, true);
+    voter.log.append(onRun(4, DISTINCT));
+    assertThatThrownBy(() -> voter.log.append(onRun(4, Review.duplicate("too late"))))
+        .isInstanceOf(NearjoinException.class);
+    upgradeAll();
+    assertThat(savedWords()).containsExactly(DISTINCT);
+  }
+
+  private void takeOnEachSide(Verdict odd, Verdict common) throws InterruptedException {
+    MemoryLog oddLog = voter.log.copy();
+    oddLog.append(onTheFirstRerun(odd));
+    voter.log.append(onTheFirstRerun(common));
     voter.log.read(
         state -> {
-          state.keepVerdictsOf(odd.read(own -> own), true);
+          state.keepVerdictsOf(oddLog.read(own -> own), true);
           return state;
         });
-
     upgradeAll();
+  }
 
-    assertThat(savedWords()).last().isEqualTo(correction);
+  private Standing standing() throws InterruptedException {
+    return new VerdictReader(voter.verdicts, voter.verdicts.view(), judged).on(pair);
   }
 
   private void upgradeAll() throws InterruptedException {
@@ -99,10 +131,14 @@ class VerdictRescuerTest {
   }
 
   private Entry onTheFirstRerun(Verdict word) {
+    return onRun(2, word);
+  }
+
+  private Entry onRun(long run, Verdict word) {
     VerdictEvent event =
         VerdictEvent.on(judged.sighting(pair), VerdictEvent.Kind.GIVEN, "ada", word.at(), word);
-    JudgedResult result = new JudgedResult(2, judged.result().digest());
-    return new Entry.AppendVerdicts(0, 2, List.of(event.encode()), List.of(), result);
+    JudgedResult result = new JudgedResult(run, judged.result().digest());
+    return new Entry.AppendVerdicts(0, run, List.of(event.encode()), List.of(), result);
   }
 
   private List<Verdict> savedWords() throws InterruptedException {

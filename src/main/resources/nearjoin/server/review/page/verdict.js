@@ -148,7 +148,7 @@ function describe({ verdict, pending }, inFields) {
   if (!verdict) {
     return (
       pending &&
-      "Its verdict is not known yet: an office has still to confirm its records, or former rules gave different ones. "
+      "Its verdict is not known yet: an office has still to confirm its records, or its History has verdicts that differ. "
     );
   }
   const words = inFields ? "" : `: ${verdict.finding}${verdict.note && `, “${verdict.note}”`}`;
