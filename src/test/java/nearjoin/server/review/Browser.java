@@ -13,6 +13,7 @@ import nearjoin.server.node.TestCluster;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -66,6 +67,20 @@ final class Browser implements AutoCloseable {
   WebElement find(String selector) throws Exception {
     TestCluster.await(selector + " appears", () -> !texts(selector).isEmpty());
     return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** As a user does. The page may replace the element before the click, which then never came. */
+  void click(String selector) throws Exception {
+    TestCluster.await(
+        selector + " is clicked",
+        () -> {
+          try {
+            find(selector).click();
+            return true;
+          } catch (StaleElementReferenceException _) {
+            return false;
+          }
+        });
   }
 
   /** Finds and clicks in one step, for a link or button that the page may replace at any time. */

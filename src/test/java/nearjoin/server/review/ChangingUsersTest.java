@@ -64,8 +64,8 @@ class ChangingUsersTest extends PageScenario {
     browser.awaitText("#clusters h2", total("office=b") + " clusters");
 
     browser.activate("#tab-compare");
-    browser.find("#one-office option[value=a]").click();
-    browser.find("#other-office option[value=b]").click();
+    browser.click("#one-office option[value=a]");
+    browser.click("#other-office option[value=b]");
     browser.find("#one-id").sendKeys(" v");
     browser.find("#other-id").sendKeys(" v", Keys.ENTER);
     awaitPair(" v");
@@ -75,7 +75,7 @@ class ChangingUsersTest extends PageScenario {
     String limited = cluster.add(new Credential("dora", Role.AUDITOR, null, List.of("d"), null));
     browser.activate("#tab-charts");
     browser.find(".charts");
-    browser.find("#user button").click();
+    browser.click("#user button");
     browser.find("input[type=password]").sendKeys(limited, Keys.ENTER);
     browser.find("#pair-verdict");
     browser.back();

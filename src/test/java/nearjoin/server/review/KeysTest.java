@@ -95,8 +95,8 @@ class KeysTest extends PageScenario {
   private void aChosenFilterGivesTheKeysBack() throws Exception {
     go("run=1&kind=deed");
     browser.awaitText("thead", "d1");
-    browser.find("#verdict").click();
-    browser.find("#verdict option[value=none]").click();
+    browser.click("#verdict");
+    browser.click("#verdict option[value=none]");
     TestCluster.await("the filter holds", () -> browser.address().contains("none&cluster="));
     assertThat(browser.focused().getTagName()).isNotEqualTo("select");
   }

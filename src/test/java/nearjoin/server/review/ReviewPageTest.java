@@ -52,16 +52,16 @@ class ReviewPageTest {
 
   private void comparesAPairAndGivesAVerdict() throws Exception {
     browser.find("#cluster-verdict > input").sendKeys("half a thought");
-    browser.find(".partners .row:nth-of-type(2)").click();
+    browser.click(".partners .row:nth-of-type(2)");
     browser.awaitText("#fraction", "12 / 14 = 0.8571");
     assertThat(browser.find("#cluster-verdict > input").getDomProperty("value"))
         .isEqualTo("half a thought");
     assertThat(browser.texts("td mark")).containsExactly("Meier", "Meyer");
 
-    browser.find("#cluster-verdict input[value=unsure]").click();
-    browser.find("#cluster-save").click();
+    browser.click("#cluster-verdict input[value=unsure]");
+    browser.click("#cluster-save");
     browser.awaitText("#cluster-verdict", "Saved by ada");
-    browser.find("#pair-verdict input[value=distinct]").click();
+    browser.click("#pair-verdict input[value=distinct]");
     browser.find("#pair-verdict > input").sendKeys("<i>cousins</i>", Keys.ENTER);
     browser.awaitText(".partners .badge", "distinct");
     browser.reload();
@@ -69,7 +69,7 @@ class ReviewPageTest {
     assertThat(browser.find("#pair-verdict > input").getDomProperty("value"))
         .isEqualTo("<i>cousins</i>");
 
-    browser.find("#pair-withdraw").click();
+    browser.click("#pair-withdraw");
     TestCluster.await("the badge goes", () -> browser.texts(".partners .badge").isEmpty());
   }
 
@@ -81,15 +81,15 @@ class ReviewPageTest {
   }
 
   private void filtersChartsAndExports() throws Exception {
-    browser.find("#kind option[value=deed]").click();
+    browser.click("#kind option[value=deed]");
     browser.awaitText("#clusters h2", "1 cluster");
-    browser.find("nav a[href*=charts]").click();
+    browser.click("nav a[href*=charts]");
     browser.awaitText(".charts", "The last nights");
     assertThat(browser.texts(".charts .card:nth-child(2) .bars > span"))
         .containsExactly("a", "3", "b", "2", "c", "2", "d", "1");
 
-    browser.find("nav a[href*=exports]").click();
-    browser.find(".offer:nth-of-type(2) button").click();
+    browser.click("nav a[href*=exports]");
+    browser.click(".offer:nth-of-type(2) button");
     Path file = downloads.resolve("nearjoin-run-1-pairs-deed.csv");
     TestCluster.await("the file arrives", () -> Files.exists(file) && Files.size(file) > 0);
     assertThat(Files.readAllLines(file)).hasSize(1 + 3);
@@ -98,7 +98,7 @@ class ReviewPageTest {
   private void staysOnHerRunAndIsToldOfNewerOnes() throws Exception {
     cluster.put("c", "d3", "deed", "Corrected beyond recognition");
     cluster.nodes.completeRun("a");
-    browser.find("nav a[href*=clusters]").click();
+    browser.click("nav a[href*=clusters]");
     browser.awaitText("thead", "d3");
 
     cluster.nodes.stop("c");
@@ -115,7 +115,7 @@ class ReviewPageTest {
     browser.awaitText(".comparison .notice", "c is down or cut off");
     assertThat(browser.texts("tbody td")).contains(AuditedCluster.DEED + "Meier");
 
-    browser.find(".news a[href*=run]").click();
+    browser.click(".news a[href*=run]");
     browser.awaitText(".fact", "Run2");
     TestCluster.await("no run is newer", () -> browser.texts(".news a[href*=run]").isEmpty());
     control.cancelRun(waiting);

@@ -50,17 +50,18 @@ class RulesPageTest {
     assertThat(browser.texts("#clusters .badge.rule"))
         .containsExactlyInAnyOrder("deeds", "spelling", "spelling");
 
-    browser.find("#rule option[value=deeds]").click();
+    browser.click("#rule option[value=deeds]");
     browser.awaitText("#clusters h2", "1 cluster");
     browser.awaitText(".other-rules", "Under spelling: a pair, at 1.0000.");
     assertThat(browser.texts(".partners .row")).hasSize(2);
   }
 
   private void judgesAPairUnderOneRuleAlone() throws Exception {
-    browser.find(".partners .row:nth-of-type(2)").click();
+    // The same cluster was on show before the filter, with links that lack it.
+    browser.click(".partners .row:nth-of-type(2)[href*='rule=deeds']");
     browser.awaitText("#fraction", "11 / 13");
-    browser.find("#pair-verdict input[value=duplicate]").click();
-    browser.find("#pair-save").click();
+    browser.click("#pair-verdict input[value=duplicate]");
+    browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
 
     String pair = "verdicts?run=1&office_a=a&id_a=d1&office_b=b&id_b=d2&rule=";
@@ -69,8 +70,8 @@ class RulesPageTest {
   }
 
   private void exportsNameTheRule() throws Exception {
-    browser.find("nav a[href*=exports]").click();
-    browser.find(".offer:nth-of-type(3) .export:last-child button").click();
+    browser.click("nav a[href*=exports]");
+    browser.click(".offer:nth-of-type(3) .export:last-child button");
     Path file = downloads.resolve("nearjoin-run-1-worklist-deeds.jsonl");
     TestCluster.await("the file arrives", () -> Files.exists(file) && Files.size(file) > 0);
     JsonNode row = Json.MAPPER.readTree(Files.readAllLines(file).getFirst());
@@ -94,7 +95,7 @@ class RulesPageTest {
             + "/review#run=2&view=compare&one_office=a&one_id=d1&other_office=b&other_id=d2");
     browser.awaitText(
         ".comparison", "They were a pair under deeds in run 1. Since then, their rule was changed");
-    browser.find(".other-rules a").click();
+    browser.click(".other-rules a");
     browser.awaitText(
         ".comparison", "No pair under deeds. They score 0.8462, and the threshold is 0.9.");
     assertThat(browser.texts("td mark")).containsExactly("Meier", "Meyer");

@@ -35,26 +35,26 @@ class TwoAuditorsTest extends PageScenario {
   private void noRepeatedClickOrKeyPassesARefusal() throws Exception {
     awaitPair("e");
     cluster.call(colleague, "PUT " + pair("e"), TWINS);
-    browser.find("#pair-distinct").click();
-    browser.find("#pair-save").click();
+    browser.click("#pair-distinct");
+    browser.click("#pair-save");
     browser.awaitText("#unsaved", "bo has marked it duplicate meanwhile: “twins”");
 
     browser.doubleClickSlowly("#pair-save");
     browser.find("#pair-note").sendKeys(Keys.ENTER, Keys.ENTER, Keys.ESCAPE);
     browser.press("xu");
-    browser.find("#pair-withdraw").click();
+    browser.click("#pair-withdraw");
     assertThat(link.writes()).isOne();
 
     // The tick is for the verdict that was on show, and not for a later one.
-    browser.find("#pair-replace").click();
+    browser.click("#pair-replace");
     cluster.call(colleague, "PUT " + pair("e"), "{'finding':'duplicate','note':'triplets'}");
-    browser.find("#pair-save").click();
+    browser.click("#pair-save");
     browser.awaitText("#unsaved", "“triplets”");
-    browser.find("#pair-save").click();
+    browser.click("#pair-save");
     assertThat(link.writes()).isEqualTo(2);
 
-    browser.find("#pair-replace").click();
-    browser.find("#pair-save").click();
+    browser.click("#pair-replace");
+    browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
     assertThat(history(pair("e"))).containsExactly("duplicate", "duplicate", "unsure");
   }
@@ -66,7 +66,7 @@ class TwoAuditorsTest extends PageScenario {
     browser.awaitText("#unsaved", "bo has marked it duplicate: “twins”");
     assertThat(history(pair("f"))).containsExactly("duplicate");
 
-    browser.find("#pair-replace").click();
+    browser.click("#pair-replace");
     browser.press("x");
     awaitPair("g");
     JsonNode verdict = cluster.get(pair("f")).path("verdict");
@@ -83,8 +83,8 @@ class TwoAuditorsTest extends PageScenario {
     cluster.call(colleague, "DELETE " + pair("g"), "");
     browser.activate("#cluster-" + numberOf("g"));
     TestCluster.await("the form follows", () -> !browser.find("#pair-replace").isDisplayed());
-    browser.find("#pair-distinct").click();
-    browser.find("#pair-save").click();
+    browser.click("#pair-distinct");
+    browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
   }
 
@@ -100,8 +100,8 @@ class TwoAuditorsTest extends PageScenario {
 
   private void anAssignmentHasItsOwnAuthorAndStopsNoSave() throws Exception {
     cluster.call(colleague, "PUT assignments?run=1&cluster=" + numberOf("i"), "{'assignee':'bo'}");
-    browser.find("#pair-distinct").click();
-    browser.find("#pair-save").click();
+    browser.click("#pair-distinct");
+    browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
     cluster.call(colleague, "PUT assignments?run=1&cluster=" + numberOf("i"), "{}");
     browser.activate("#pair-verdict summary");
@@ -133,10 +133,10 @@ class TwoAuditorsTest extends PageScenario {
     assertThat(total("assignee=ada&verdict=none")).isEqualTo(2);
 
     browser.awaitText("#clusters h2", "2 clusters");
-    browser.find("dialog button").click();
+    browser.click("dialog button");
     judgeAllUnsure();
     browser.awaitText("dialog", "Saved for 2 clusters.");
-    browser.find("dialog button").click();
+    browser.click("dialog button");
   }
 
   private void anErasureStopsAVerdictOnAClustersNumber() throws Exception {
@@ -167,7 +167,7 @@ class TwoAuditorsTest extends PageScenario {
   private void judgeAllUnsure() throws Exception {
     TestCluster.await("no dialog is left", () -> browser.texts("dialog").isEmpty());
     browser.activate("#bulk");
-    browser.find("#bulk-action option[value='finding:unsure']").click();
-    browser.find("dialog .primary").click();
+    browser.click("#bulk-action option[value='finding:unsure']");
+    browser.click("dialog .primary");
   }
 }

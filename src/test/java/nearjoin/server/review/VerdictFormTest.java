@@ -48,7 +48,7 @@ class VerdictFormTest {
 
   private void aDoubleClickOnSaveKeepsTheVerdict() throws Exception {
     open(2);
-    browser.find("#pair-duplicate").click();
+    browser.click("#pair-duplicate");
     browser.doubleClickSlowly("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
     assertThat(history(2)).containsExactly("duplicate");
@@ -57,13 +57,13 @@ class VerdictFormTest {
   private void aStaleFormShowsTheColleaguesVerdictFirst() throws Exception {
     cluster.call(
         colleague, "PUT verdicts?run=1&cluster=2", "{'finding':'distinct','note':'twins'}");
-    browser.find("#pair-withdraw").click();
+    browser.click("#pair-withdraw");
     browser.awaitText("#unsaved", "bo has marked it distinct meanwhile: “twins”");
     assertThat(history(2)).hasSize(2);
 
-    browser.find("#pair-unsure").click();
-    browser.find("#pair-replace").click();
-    browser.find("#pair-save").click();
+    browser.click("#pair-unsure");
+    browser.click("#pair-replace");
+    browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
     assertThat(browser.texts("#unsaved .notice")).isEmpty();
     assertThat(cluster.get("verdicts?run=1&cluster=2").at("/verdict/finding").asText())
@@ -74,23 +74,23 @@ class VerdictFormTest {
     open(3);
     SlowLink link = browser.slowLink();
     link.holdCalls("PUT");
-    browser.find("#pair-distinct").click();
+    browser.click("#pair-distinct");
     browser.find("#pair-note").sendKeys("cousins", Keys.ENTER);
     open(4);
     link.breakOff();
     browser.awaitText("#unsaved", "A verdict may not be saved");
 
-    browser.find("#unsaved a").click();
+    browser.click("#unsaved a");
     browser.awaitText("#pair-verdict", "Not saved yet");
     assertThat(browser.find("#pair-note").getDomProperty("value")).isEqualTo("cousins");
-    browser.find("#pair-save").click();
+    browser.click("#pair-save");
     browser.awaitText("#pair-verdict", "Saved by ada");
   }
 
   private void keysJudgeEveryOpenClusterInTurn() throws Exception {
     browser.open(cluster.url + "/review#run=1&verdict=none&max_size=2");
     browser.awaitText("#clusters", "13 clusters");
-    browser.find("#cluster-4").click();
+    browser.click("#cluster-4");
     String keys = "dxun";
     for (int at = 0; at < keys.length(); at++) {
       awaitOpen(4 + at);
@@ -102,9 +102,9 @@ class VerdictFormTest {
   }
 
   private void oneVerdictCoversTheRestAndReachesTheClerk() throws Exception {
-    browser.find("#bulk").click();
-    browser.find("#bulk-action option[value='finding:duplicate']").click();
-    browser.find("dialog .primary").click();
+    browser.click("#bulk");
+    browser.click("#bulk-action option[value='finding:duplicate']");
+    browser.click("dialog .primary");
     browser.awaitText("dialog", "Saved for 10 clusters");
 
     signInAs(cluster.add(new Credential("cleo", Role.CLERK, "b")));
@@ -117,13 +117,13 @@ class VerdictFormTest {
     cluster.putPairs(15);
     cluster.awaitInterimWithout("d", 19);
     signInAs(cluster.secret);
-    browser.find("#open-interim").click();
+    browser.click("#open-interim");
     browser.awaitText(".incomplete", "Offices that it lacks: d");
     browser.awaitText("#clusters", "17 clusters");
     browser.awaitText("thead", "p14");
     browser.press("u");
     browser.awaitText("#cluster-1 .badge", "unsure");
-    browser.find("#tab-exports").click();
+    browser.click("#tab-exports");
     browser.awaitText(".exports", "All pairs so far");
     assertThat(browser.texts(".offer")).noneMatch(offer -> offer.contains("gone"));
   }
@@ -131,7 +131,7 @@ class VerdictFormTest {
   private void anUnsavedNoteEndsWithTheSession() throws Exception {
     browser.open(cluster.url + "/review#run=1");
     browser.find("#cluster-note").sendKeys("for my eyes only");
-    browser.find("#user button").click();
+    browser.click("#user button");
     browser.find("input[type=password]").sendKeys(colleague, Keys.ENTER);
     browser.awaitText("#user", "bo");
     assertThat(browser.find("#cluster-note").getDomProperty("value")).isEmpty();
@@ -140,7 +140,7 @@ class VerdictFormTest {
   private void aRevokedCredentialLeadsToTheSignInForm() throws Exception {
     awaitOpen(1);
     CredentialFile.revoke(cluster.credentials, "bo");
-    browser.find("#cluster-2").click();
+    browser.click("#cluster-2");
     browser.awaitText(".sign-in", "revoked");
   }
 
@@ -151,7 +151,7 @@ class VerdictFormTest {
   }
 
   private void open(int number) throws Exception {
-    browser.find("#cluster-" + number).click();
+    browser.click("#cluster-" + number);
     awaitOpen(number);
   }
 
