@@ -3,6 +3,7 @@ package nearjoin.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,12 @@ public record ModelRule(String name, List<String> sorts, @Nullable String thresh
   /** What counts under the rule with this name, if it covers the record. */
   static List<String> tokens(String name, Edit edit) {
     return name.startsWith("part") ? edit.part() : edit.tokens();
+  }
+
+  /** All but its name, given the cluster's threshold. */
+  List<Object> settings(BigDecimal usual) {
+    BigDecimal own = threshold == null ? usual : new BigDecimal(threshold);
+    return List.of(name.startsWith("part"), sorts, own.stripTrailingZeros());
   }
 
   boolean covers(Edit edit) {

@@ -135,20 +135,31 @@ final class VerdictChecker {
             || successors(pair.rule(), run -> run <= write.run()).contains(own));
   }
 
-  /** The rules that some complete runs brought in as they dropped this one, or one of those. */
+  /**
+   * The rules that some complete runs brought in as they dropped this one or one of those, or with
+   * the settings that such a rule had when it was left out.
+   */
   private Set<String> successors(String rule, LongPredicate among) {
     List<Long> runs =
         history.completeRuns().stream().map(RunFacts::run).distinct().sorted().toList();
     Set<String> line = new HashSet<>(Set.of(rule));
+    Map<String, List<Object>> lastSettings = new HashMap<>();
     for (int at = 1; at < runs.size(); at++) {
       long before = runs.get(at - 1);
       long run = runs.get(at);
-      if (among.test(run)
-          && line.stream().anyMatch(it -> hasRule(before, it) && !hasRule(run, it))) {
-        history.requests.get(run).rules().stream()
-            .map(it -> it.name())
-            .filter(it -> !hasRule(before, it))
-            .forEach(line::add);
+      History.Request earlier = history.requests.get(before);
+      earlier.rules().forEach(it -> lastSettings.put(it.name(), it.settings(earlier.threshold())));
+      if (among.test(run)) {
+        History.Request now = history.requests.get(run);
+        List<String> absent = line.stream().filter(it -> !hasRule(run, it)).toList();
+        for (ModelRule added : now.rules()) {
+          List<Object> settings = added.settings(now.threshold());
+          if (!hasRule(before, added.name())
+              && absent.stream()
+                  .anyMatch(it -> hasRule(before, it) || settings.equals(lastSettings.get(it)))) {
+            line.add(added.name());
+          }
+        }
       }
     }
     return line;

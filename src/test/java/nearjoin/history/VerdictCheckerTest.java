@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import nearjoin.history.ReviewService.Standing;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,42 @@ class VerdictCheckerTest {
   }
 
   @Test
+  void acceptsASuccessorsNoteInAnOlderRunOnlyOnItsTokensAndUntilANewerIsGiven() {
+    Pair old = JUDGED.under("whole-1");
+    runUnder(4, "whole-1");
+    write("a", 4, "P Q R S U");
+    runUnder(5, "whole-1");
+    runUnder(6, "whole-2");
+    String first = give(old, 5);
+    Optional<String> successors = Optional.of(give(JUDGED.under("whole-2"), 6));
+    read(5, old, new Standing(true, 0, successors, false, List.of(first)));
+    assertThat(kinds()).isEmpty();
+
+    read(4, old, new Standing(true, 0, successors, false, List.of(first)));
+    assertThat(kinds()).containsExactly(WRONG_VERDICT);
+
+    String newest = give(old, 5);
+    read(5, old, new Standing(true, 0, successors, false, List.of(first, newest)));
+    read(5, old, new Standing(true, 0, Optional.empty(), true, List.of(first, newest)));
+    assertThat(kinds()).containsExactly(WRONG_VERDICT, LOST_VERDICT, LOST_VERDICT);
+  }
+
+  @Test
+  void acceptsTheNoteOfARuleThatEndedOnlyUnderOneWithItsSettings() {
+    runUnder(4, "part-1");
+    runUnder(5, "part-1", "whole-1");
+    String ended = give(JUDGED.under("whole-1"), 5);
+    runUnder(6, "part-1");
+    runUnder(7, "part-1", "part-2", "whole-2");
+    Standing showsIt = new Standing(true, 0, Optional.of(ended), false, List.of());
+    read(7, JUDGED.under("whole-2"), showsIt);
+    assertThat(kinds()).isEmpty();
+
+    read(7, JUDGED.under("part-2"), showsIt);
+    assertThat(kinds()).containsExactly(WRONG_VERDICT);
+  }
+
+  @Test
   void letsARunLackARecordOnlyOnceItsErasureIsAskedFor() {
     history.read("a", 3, new Service.Reading(3, List.of()));
     history.erasing("a/1");
@@ -99,10 +136,30 @@ class VerdictCheckerTest {
     read(run, new Standing(true, 0, shown, false, List.of(notes)));
   }
 
+  private void runUnder(long run, String... rules) {
+    history.rulesSet(Stream.of(rules).map(it -> new ModelRule(it, Edit.SORTS, null)).toList());
+    History.Request request = history.asking();
+    history.started(run, request);
+    int pairs =
+        BruteForce.pairs(Map.of("a", history.live("a"), "b", history.live("b")), request).size();
+    history.finished(
+        new RunFacts(run, "", new BigDecimal("0.8"), request.acknowledged(), 2, pairs));
+  }
+
+  private String give(Pair pair, long run) {
+    String sent = history.verdicts.sending(pair, run, "");
+    history.verdicts.acknowledged(pair, history.verdicts.known(pair), sent);
+    return sent;
+  }
+
   private void read(long run, Standing standing) {
+    read(run, JUDGED, standing);
+  }
+
+  private void read(long run, Pair pair, Standing standing) {
     VerdictRecord.Read read =
         new VerdictRecord.Read(
-            "a", run, JUDGED, history.verdicts.known(JUDGED), history.erased(), standing);
+            "a", run, pair, history.verdicts.known(pair), history.erased(), standing);
     history.verdicts.read(read);
   }
 

@@ -40,7 +40,7 @@ record RuleChange(Set<String> dropped, Set<String> added, Map<String, Terms> ter
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  boolean areAlike(String one, String other) {
+  private boolean areAlike(String one, String other) {
     return termsOf(one).others() == termsOf(other).others()
         && termsOf(one).threshold().equals(termsOf(other).threshold());
   }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -84,22 +85,24 @@ final class RuleSuccession {
     Set<String> current = Set.of();
     Set<String> lately = new HashSet<>();
     Map<String, Terms> terms = new HashMap<>();
+    // Each rule as its last complete run had it.
+    Map<String, Terms> lastRun = new HashMap<>();
     for (int at = 0; at < periods.size(); at++) {
       Period period = periods.get(at);
       Set<String> names = period.rules().stream().map(Terms::name).collect(Collectors.toSet());
       period.rules().forEach(it -> terms.put(it.name(), it));
       Map<String, Map<String, Long>> next = new HashMap<>(line);
       for (String added : without(names, current)) {
-        RuleChange change = new RuleChange(without(lately, names), without(names, current), terms);
-        Set<String> sources = change.sourcesOf(added);
+        Set<String> sources =
+            new RuleChange(without(lately, names), without(names, current), terms).sourcesOf(added);
         Set<String> formerNames = new HashSet<>(Set.of(added));
-        for (String gone : without(without(droppedAt.keySet(), current), names)) {
+        for (Terms gone : ended(lastRun, current, line)) {
           // A name that returns has been called otherwise only by its heirs.
-          if (change.areAlike(added, gone)
-              && (!droppedAt.containsKey(added) || bound(line, gone, added) > 0)
-              && !livesOn(gone, current, line, change)) {
-            formerNames.add(gone);
-            sources.add(gone);
+          if (!names.contains(gone.name())
+              && gone.equals(named(gone.name(), Objects.requireNonNull(terms.get(added))))
+              && (!droppedAt.containsKey(added) || bound(line, gone.name(), added) > 0)) {
+            formerNames.add(gone.name());
+            sources.add(gone.name());
           }
         }
         // A rule may also return beside the one that took its place.
@@ -120,6 +123,7 @@ final class RuleSuccession {
         without(current, names).forEach(it -> droppedAt.put(it, period.firstRun()));
         line = new HashMap<>(next);
         current = names;
+        period.rules().forEach(it -> lastRun.put(it.name(), it));
         lately.clear();
       } else {
         long end = at + 1 < periods.size() ? periods.get(at + 1).firstRun() : Long.MAX_VALUE;
@@ -210,8 +214,7 @@ final class RuleSuccession {
 
   private boolean wereAlike(String rule, String other) {
     Set<Terms> own = allTermsOf(rule);
-    return allTermsOf(other).stream()
-        .anyMatch(it -> own.contains(new Terms(rule, it.threshold(), it.others())));
+    return allTermsOf(other).stream().anyMatch(it -> own.contains(named(rule, it)));
   }
 
   private Set<Terms> allTermsOf(String rule) {
@@ -221,10 +224,23 @@ final class RuleSuccession {
         .collect(Collectors.toSet());
   }
 
-  /** Whether a name that has gone was only exchanged for one of these. */
-  private static boolean livesOn(
-      String gone, Set<String> names, Map<String, Map<String, Long>> line, RuleChange change) {
-    return names.stream().anyMatch(it -> bound(line, it, gone) > 0 && change.areAlike(it, gone));
+  /** The rules that have been left out, and not just renamed to one of the current ones. */
+  private static List<Terms> ended(
+      Map<String, Terms> lastRun, Set<String> current, Map<String, Map<String, Long>> line) {
+    return lastRun.values().stream()
+        .filter(it -> !current.contains(it.name()))
+        .filter(
+            gone ->
+                current.stream()
+                    .noneMatch(
+                        it ->
+                            bound(line, it, gone.name()) > 0
+                                && named(it, gone).equals(lastRun.get(it))))
+        .toList();
+  }
+
+  private static Terms named(String name, Terms terms) {
+    return new Terms(name, terms.threshold(), terms.others());
   }
 
   /** It leaves out the rule's own, and each period that is like the one before. */

@@ -119,6 +119,19 @@ class RuleVerdictsTest {
   }
 
   @Test
+  void aRuleThatReturnsWithItsSettingsAfterAPauseGoesByItsOwnVerdict() throws Exception {
+    judge(1, "deeds", PAIR, "distinct");
+    runUnder(ALL);
+    judge(2, "all", PAIR, "duplicate");
+    runUnder(rule("back", "deed", "0.8"));
+    assertThat(finding(3, "back")).isEqualTo("distinct");
+
+    cluster.delete("b", "d2");
+    cluster.nodes.completeRun("a");
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+  }
+
+  @Test
   void aRenamedRuleKeepsItsVerdictAgainstThatOfOneThatEndsBesideIt() throws Exception {
     judge(1, "all", PAIR, "duplicate");
     judge(1, "deeds", PAIR, "distinct");
