@@ -2,12 +2,18 @@
 
 Found by: the tester of the fixes to verdicts.
 
-How it showed: with one follower upgraded, a pair that had been judged, edited and judged again was pending there, and gave no finding. It ends once an upgraded voter leads.
+How it showed: with one follower upgraded, a pair that had been judged, edited and judged again was pending there, and gave no finding. It ended once an upgraded voter led.
 
-Cause: the fit of a word of 0.4.0 on other versions is unknown until the leader has compared the tokens, which a leader of 0.4.0 never does. Its lapses are not trusted, since some were wrong.
+Cause: the fit of a word on other versions is unknown until someone has compared the tokens. Only the leader did, and one of 0.4.0 never logs that.
 
-Fix: none was tried; it was found minutes before the last changes. Until an upgraded voter has led, a reader could trust those lapses.
+Fix: while such a voter leads, each upgraded follower asks the offices and logs the answers. Lapses and carryings stay the leader's.
 
-Test: `FindingsTest.aLapseThatTheLastReleaseLoggedNeedsNoComparison`, expected to fail.
+Tried or considered: trusting the lapses of 0.4.0. Some were wrong, and *Judge all* would then replace a verdict that holds.
 
-Status: open
+Cost: during an upgrade, two followers may ask an office the same question. The log takes only the first answer.
+
+Test: `VerdictKeeperTest`. It replaces a test that was expected to fail, in which an absent office stood in for the old leader: there, pending is right.
+
+Script: exit 0 on the fix.
+
+Status: fixed

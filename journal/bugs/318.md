@@ -4,10 +4,15 @@ Found by: the tester of the fixes to verdicts.
 
 How it showed: a rule was left out for a run, and returned while another was renamed. Under its old name, a pair that the other had judged meanwhile was pending. Under a new name, its verdicts were gone.
 
-Cause: the other rule's words from the pause ranked as high as its own. And `RuleChange` looks for a rule with the same settings only among those that the same run drops.
+Cause: the other rule's words from the pause ranked as high as its own. And a rule with the same settings was looked for only among those that the same run drops.
 
-Fix: among last words, those under the rule's own name come first. Nothing was tried for a return under a new name.
+Fix: a new rule also takes the words of one that ended earlier with all its settings, unless that one was only renamed and still runs.
+Among last words, those under the rule's own name come first, and then those under its settings. The same order decides which verdict a fixed finding goes by.
 
-Test: `RuleVerdictsTest.aRuleThatReturnsByNameAfterAPauseShowsItsOwnVerdict`, which was not run without the fix; and `RuleSuccessionTest.aRuleThatReturnsUnderAnotherNameAfterAPauseHasItsWords`, expected to fail.
+Cost: each voter indexes its verdicts anew once, where a rule has had another name. `VerdictChecker` now follows such a return too.
 
-Status: open, for a rule that ended without a successor and returns under a new name. Its verdicts return with the old name.
+Test: `RuleSuccessionTest.aRuleThatReturnsUnderAnotherNameAfterAPauseHasItsWords`, and the two tests of a pause in `RuleVerdictsTest`.
+
+Script: exit 0 on the fix.
+
+Status: fixed
