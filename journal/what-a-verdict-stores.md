@@ -39,7 +39,7 @@ Most cases need no office. A version's name lasts only while its tokens do. So i
 
 ## What is left
 
-- A record that is corrected in the very night in which an office of its pair retires or accepts a loss does not count as fixed.
+- A record that is edited in the very night in which the offices of all its partners retire or accept a loss does not count as fixed.
 - If an office is away from the verdict until it has forgotten that cutoff, and the record was rewritten, the pair stays pending until someone judges it.
 - Release 0.4.0 stored neither members nor digests. They are fetched if a kept run still shows the verdict. Otherwise a large cluster's findings reach only its first 16 records, and an erasure [names its note](bugs/119.md).
 - Who is parted by new settings is found from the results before and after them. If the first is gone before a leader of this release has looked, the records of a verdict that had lapsed earlier may be listed as fixed. Only [lapses of 0.4.0](bugs/316.md) are guarded against that.

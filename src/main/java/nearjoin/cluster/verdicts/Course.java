@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.cluster.verdicts.Word.Fit;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 
 /** How one verdict fares through the kept runs, and what its history has yet to say about that. */
 final class Course {
@@ -54,9 +57,9 @@ final class Course {
     if (word.lapse().isPresent() && !word.hasLapsedBy(lastHeld)) {
       return word.unexaminedLapse().isPresent()
           ? partingUnderTheLastRelease(Math.max(lastHeld, word.heldSince()))
-          : IntStream.range(1, kept.size())
+          : IntStream.range(0, kept.size())
               .boxed()
-              .flatMap(at -> laterParting(at).stream())
+              .flatMap(at -> returnOfTerms(kept.get(at)).or(() -> laterParting(at)).stream())
               .findFirst();
     }
     return has(kept.size() - 1, Fit.UNKNOWN)
@@ -82,15 +85,30 @@ final class Course {
             Math.max(
                 word.run(),
                 at > 0 ? kept.get(at - 1).number() : rules.completeBefore(run.number()));
+        boolean follows = at > 0 && kept.get(at - 1).number() == before;
         tokens.findCorrected(
             word,
             run,
-            results.settingsOf(before).stream()
-                .flatMap(it -> it.byRule().stream())
-                .filter(it -> rules.scopeOf(it.rule(), before).includes(word.event()))
-                .toList());
+            new Corrections.Before(
+                rulesIn(before), follows ? kept.get(at - 1).report().cutoffs() : judgedCutoffs()),
+            rulesIn(word.run()));
       }
     }
+  }
+
+  /** Those for which the word counts. There are none if the run is forgotten. */
+  private List<MatchSettings> rulesIn(long run) {
+    RuleSuccession rules = dossier.view().succession();
+    return results.settingsOf(run).stream()
+        .flatMap(it -> it.byRule().stream())
+        .filter(it -> rules.scopeOf(it.rule(), run).includes(word.event()))
+        .toList();
+  }
+
+  private Map<String, Position> judgedCutoffs() {
+    return word.basis().stream()
+        .flatMap(it -> it.shares().stream())
+        .collect(Collectors.toMap(Fact.Share::office, Fact.Share::cutoff));
   }
 
   /** The first fact is always there, which tells such a lapse from one of 0.4.0. */
@@ -120,7 +138,8 @@ final class Course {
     }
     long before = at > 0 ? kept.get(at - 1).number() : Math.min(triedRun, kept.getFirst().number());
     boolean disturbed =
-        matches.mayBeParted(Math.max(before, word.run()), run, it -> hasLost(it, run));
+        matches.mayBeParted(Math.max(before, word.run()), run, it -> hasLost(it, run))
+            && !keepsTheJudgedPairs(run, matches);
     if (disturbed || (at > 0 && !run.hasTheTermsOf(kept.get(at - 1)))) {
       BitSet matching = matches.matchedIn(run);
       facts.add(
@@ -129,15 +148,16 @@ final class Course {
     return facts;
   }
 
+  /** Whether the judged records would all still match in a run, had nobody touched them. */
+  private boolean keepsTheJudgedPairs(RunSubjects run, Matches matches) {
+    return !matches.mayBeParted(word.run(), run, it -> hasLost(it, run));
+  }
+
   /** Whether an office has accepted a loss since the judged result. */
   private boolean hasLost(String office, RunSubjects run) {
-    return word.basis()
-        .map(
-            basis ->
-                basis.shares().stream()
-                    .anyMatch(
-                        it -> it.office().equals(office) && run.hasLeftOrLost(office, it.cutoff())))
-        .orElseGet(() -> results.hasLostBetween(word.run(), run, office));
+    return word.basis().isPresent()
+        ? run.hasLeftOrLost(office, judgedCutoffs().get(office))
+        : results.hasLostBetween(word.run(), run, office);
   }
 
   /**
@@ -180,11 +200,30 @@ final class Course {
         .anyMatch(it -> it.serial() > word.serial() && it.finding() == null);
   }
 
+  /** Once the judged terms are back, a parted record that still has no match has been fixed. */
+  private Optional<VerdictEvent> returnOfTerms(RunSubjects run) {
+    if (!word.aftermath().hasEverParted() || word.aftermath().tellsOf(run.number())) {
+      return Optional.empty();
+    }
+    Matches matches = new Matches(dossier, word);
+    BitSet parted = matches.partedAsOf(run);
+    if (parted.isEmpty() || !keepsTheJudgedPairs(run, matches)) {
+      return Optional.empty();
+    }
+    BitSet matching = matches.matchedIn(run);
+    BitSet fixed = without(parted, matching);
+    return Optional.of(
+        word.noting(run.number(), new Fact.Parted(fixed, matching), new Fact.Corrected(fixed)));
+  }
+
   /**
    * Records that still matched after the lapse may be parted by later terms, and parted ones may
    * match again.
    */
   private Optional<VerdictEvent> laterParting(int at) {
+    if (at == 0) {
+      return Optional.empty();
+    }
     RunSubjects before = kept.get(at - 1);
     RunSubjects run = kept.get(at);
     if (!word.confirms()
@@ -204,7 +243,10 @@ final class Course {
                 .offices()
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
     BitSet matching = matches.matchedIn(run);
-    BitSet parted = disturbed ? without(matches.matchedIn(before), matching) : new BitSet();
+    BitSet parted =
+        disturbed && !keepsTheJudgedPairs(run, matches)
+            ? without(matches.matchedIn(before), matching)
+            : new BitSet();
     return Optional.of(word.noting(run.number(), new Fact.Parted(parted, matching)))
         .filter(_ -> !parted.isEmpty() || matching.intersects(watched));
   }

@@ -232,7 +232,7 @@ sealed interface Fact {
     }
   }
 
-  /** Those that the event's run has {@link Parted}, and that the former terms would have too. */
+  /** Those that the event's run has {@link Parted}, and that earlier terms would have too. */
   record Corrected(BitSet places) implements OfAftermath {
     private static final int KIND = 9;
 

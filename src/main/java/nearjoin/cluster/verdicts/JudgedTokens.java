@@ -122,19 +122,34 @@ final class JudgedTokens {
   }
 
   /**
-   * Learns which of the records that a run has parted would have matched nothing under the former
-   * rules either. Nearly all are as they were judged, which the digests show in far fewer bytes.
+   * Learns which of the records that a run has parted were fixed all the same. Nearly all are as
+   * they were judged, which the digests show in far fewer bytes.
    */
-  void findCorrected(Word word, RunSubjects run, List<MatchSettings> formerRules) {
+  void findCorrected(
+      Word word, RunSubjects run, Corrections.Before before, List<MatchSettings> judgedRules) {
     List<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
-    Map<String, Position> cutoffs = run.report().cutoffs();
     if (judged.isEmpty()
-        || formerRules.isEmpty()
+        || before.rules().isEmpty()
         || names().size() < dossier.size()
-        || !answers.allAreUpgraded()
-        || judged.stream().anyMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()))) {
+        || !answers.allAreUpgraded()) {
       return;
     }
+    boolean whole = judged.stream().noneMatch(it -> run.hasLeftOrLost(it.office(), it.cutoff()));
+    Optional<BitSet> corrected =
+        (whole ? isAsJudged(word, judged, run) : Optional.of(false))
+            .flatMap(
+                unchanged ->
+                    unchanged
+                        ? Optional.of(new BitSet())
+                        : new Corrections(answers, new Matches(dossier, word), run, before)
+                            .among(word.aftermath(), whole ? judgedRules : List.of()));
+    waits |= corrected.isEmpty();
+    corrected.ifPresent(it -> learnt.add(word.noting(run.number(), new Fact.Corrected(it))));
+  }
+
+  /** Empty until the offices have answered, and false if they cannot tell. */
+  private Optional<Boolean> isAsJudged(Word word, List<Fact.Share> judged, RunSubjects run) {
+    Map<String, Position> cutoffs = run.report().cutoffs();
     List<Fact.Share> now =
         judged.stream()
             .map(
@@ -142,20 +157,9 @@ final class JudgedTokens {
                     new Fact.Share(
                         it.office(), Objects.requireNonNull(cutoffs.get(it.office())), 0))
             .toList();
-    Optional<Fact.ByField> fields = word.byField();
-    Optional<Boolean> unchanged =
-        fields.isEmpty()
-            ? Optional.of(false)
-            : digests.byField(names(), now, fields.get().reading()).map(fields.get()::equals);
-    Optional<BitSet> corrected =
-        unchanged.flatMap(
-            it ->
-                it
-                    ? Optional.of(new BitSet())
-                    : new Corrections(answers, new Matches(dossier, word), cutoffs)
-                        .among(word.aftermath().partedIn(run.number()), formerRules));
-    waits |= corrected.isEmpty();
-    corrected.ifPresent(it -> learnt.add(word.noting(run.number(), new Fact.Corrected(it))));
+    return word.byField()
+        .map(fields -> digests.byField(names(), now, fields.reading()).map(fields::equals))
+        .orElse(Optional.of(false));
   }
 
   /**

@@ -41,13 +41,15 @@ final class UncarriedVerdicts {
     Segments earlier = (before != null && comparable ? before.result() : Result.EMPTY).segments();
     long[] present = search.inNewClusters(earlier);
     Stream<Dossier> gone = run.isComplete() ? search.withoutSubject(earlier) : Stream.empty();
-    // Under other terms, a confirmation that has lapsed may lose its last matches.
+    // Under other terms, a confirmation that has lapsed may lose its last matches. And the run
+    // that parted one may have made way for a rerun under the former terms.
     Predicate<Word> concerned =
         it ->
             it.verdict() != null
                 && (it.lapse().isEmpty()
+                    || it.aftermath().hasEverParted()
                     || (before == null
-                        ? Course.mayMatchAgainUnseen(it) || it.unexaminedLapse().isPresent()
+                        ? it.unexaminedLapse().isPresent()
                         : !comparable && it.confirms()));
     return LongStream.concat(
             Arrays.stream(present),

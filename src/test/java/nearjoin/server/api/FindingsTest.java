@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SideBySide
 class FindingsTest {
@@ -36,6 +38,10 @@ class FindingsTest {
   }
 
   private static final String DUPLICATE = "{'finding':'duplicate'}";
+
+  /** It scores 8 of 11 with the first record of {@link AuditedCluster#putPairs}. */
+  private static final String NEARLY = "w0x0 w1x0 w2x0 w3x0 w4x0 w5x0 w6x0 one two";
+
   private static final String D1_D2 = "office_a=a&id_a=d1&office_b=b&id_b=d2";
   private static final String D1_D3 = "office_a=a&id_a=d1&office_b=c&id_b=d3";
 
@@ -196,6 +202,52 @@ class FindingsTest {
     cluster.runUnder("[{'name':'strict','threshold':'1'}]");
 
     assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.8", "0.85"})
+  void aFixOutlastsALooserThresholdThatIsOnlyTried(String afterwards) throws Exception {
+    confirmOnePair();
+    cluster.put("b", "p0", "parcel", NEARLY);
+    cluster.nodes.completeRun("a");
+    runAt("0.6");
+    assertThat(fixed()).isEmpty();
+    runAt(afterwards);
+    assertThat(fixed()).containsExactly("p0", "p0");
+    runAt("0.95");
+    assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.6", "0.95"})
+  void aCorrectionAfterAThresholdWasTriedIsAFix(String tried) throws Exception {
+    confirmOnePair();
+    runAt(tried);
+    assertThat(fixed()).isEmpty();
+    cluster.put("b", "p0", "parcel", NEARLY);
+    runAt("0.8");
+    assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @Test
+  void aRetirementFixesOnlyTheRecordsThatWereCorrectedInItsNight() throws Exception {
+    for (String office : List.of("a", "b", "c", "d")) {
+      cluster.put(office, "four" + office, "copy", "one and the same text");
+    }
+    for (String id : List.of("untouched", "deleted", "deserted")) {
+      cluster.put("a", id, "copy", id + " " + id + "2 " + id + "3");
+      cluster.put("d", id, "copy", id + " " + id + "2 " + id + "3");
+    }
+    cluster.put("b", "deserter", "copy", "deserted deserted2 deserted3");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=copy", DUPLICATE);
+    cluster.put("b", "fourb", "copy", "Corrected");
+    cluster.delete("a", "deleted");
+    cluster.delete("b", "deserter");
+    cluster.nodes.control("a").retire("d");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactlyInAnyOrder("fourb", "deleted", "deserter");
   }
 
   @Test
@@ -403,6 +455,16 @@ class FindingsTest {
             log.read(
                 it -> it.verdictLog().head().carriedRun() == it.runs().kept().getLast().run()));
     return cluster.get("findings?state=fixed").findValuesAsText("id");
+  }
+
+  private void confirmOnePair() throws Exception {
+    cluster.putPairs(1);
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=parcel", DUPLICATE);
+  }
+
+  private void runAt(String threshold) throws Exception {
+    cluster.runUnder("[{'name':'all','threshold':'" + threshold + "'}]");
   }
 
   private void addLapsedPair() throws InterruptedException {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Verdicts and findings as docs/review.md tells them, on whole texts and by brute force. It has one
@@ -73,7 +74,7 @@ final class VerdictModel {
 
   /** A verdict, or with an empty finding a withdrawal. */
   record Word(
-      Map<String, Text> texts, String finding, String note, boolean withRemark, List<Word> hidden) {
+      Map<String, Text> texts, String finding, String note, Night judged, List<Word> hidden) {
     boolean isAbout(Set<String> subject, Night night) {
       return texts.keySet().equals(subject)
           && subject.stream()
@@ -102,10 +103,10 @@ final class VerdictModel {
             });
     List<Word> hidden =
         shown.stream()
-            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.withRemark())
+            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.judged().withRemark())
             .toList();
     words.removeIf(it -> it.texts().equals(texts) || (shown.contains(it) && !hidden.contains(it)));
-    words.add(new Word(texts, finding, note, night.withRemark(), hidden));
+    words.add(new Word(texts, finding, note, night, hidden));
   }
 
   /** The finding and the note, or nothing. */
@@ -154,6 +155,33 @@ final class VerdictModel {
     return words.stream()
         .filter(it -> it.finding().equals("duplicate") && it.texts().containsKey(name))
         .count();
+  }
+
+  /** Whether two records would match now under the settings of each confirmation of the first. */
+  boolean matchAsConfirmed(String name, String other, Night now) {
+    return about(name)
+        .filter(it -> it.finding().equals("duplicate"))
+        .map(Word::judged)
+        .allMatch(it -> new Night(now.texts(), it.withRemark(), it.percent()).match(name, other));
+  }
+
+  /** The records that were only ever confirmed, under settings no looser than a night's. */
+  Set<String> onlyConfirmedWithin(Night now) {
+    return words.stream()
+        .flatMap(it -> it.texts().keySet().stream())
+        .filter(
+            name ->
+                about(name)
+                    .allMatch(
+                        it ->
+                            it.finding().equals("duplicate")
+                                && it.judged().withRemark() == now.withRemark()
+                                && it.judged().percent() >= now.percent()))
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Word> about(String name) {
+    return words.stream().filter(it -> it.texts().containsKey(name));
   }
 
   private Optional<Word> word(Set<String> subject, Night night) {

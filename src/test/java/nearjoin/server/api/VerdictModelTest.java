@@ -56,6 +56,7 @@ class VerdictModelTest {
   private Random random;
   private boolean withRemark;
   private int percent = 80;
+  private int lastChange = Integer.MAX_VALUE;
 
   /** A result, and how a request names it. */
   private record Shown(String source, Night night) {}
@@ -160,7 +161,9 @@ class VerdictModelTest {
 
   private void changeSettings() throws Exception {
     List<Rule> rules = cluster.nodes.control("a").settings().match().rules();
-    switch (random.nextInt(9)) {
+    // A change of the last night is often taken back.
+    lastChange = lastChange < 2 && random.nextBoolean() ? lastChange : random.nextInt(9);
+    switch (lastChange) {
       case 0 -> withRemark = !withRemark;
       case 1 -> percent = percent == 80 ? 95 : 80;
       case 2, 3 -> rules = pick(List.of(List.of(), List.of(rule("one")), List.of(rule("two"))));
@@ -296,6 +299,12 @@ class VerdictModelTest {
             wereFixed.stream()
                 .filter(it -> now.partners(it).isEmpty() && !judged.contains(it))
                 .toList());
+    assertThat(fixed)
+        .as("under the confirmed settings, whatever was tried meanwhile")
+        .containsAll(
+            model.onlyConfirmedWithin(now).stream()
+                .filter(it -> now.partners(it).isEmpty())
+                .toList());
     Night asBefore = new Night(now.texts(), before.withRemark(), before.percent());
     wereConfirmed.forEach(
         (name, partners) -> {
@@ -312,7 +321,8 @@ class VerdictModelTest {
             }
           } else if (asBefore.partners(name).isEmpty() && now.partners(name).isEmpty()) {
             assertThat(fixed).contains(name);
-          } else if (partners.stream().anyMatch(it -> asBefore.match(name, it))) {
+          } else if (partners.stream()
+              .anyMatch(it -> asBefore.match(name, it) && model.matchAsConfirmed(name, it, now))) {
             assertThat(fixed).as("only the settings parted %s", name).doesNotContain(name);
           }
         });
