@@ -12,4 +12,7 @@
 - `MetricsEndpoints.ofRuns` is [a bug](bugs/293.md).
 - An interim result that has a record in two versions lists a finding for each, with its own partner. The complete run has one.
 - By reading, not tried: an interim cluster may have one record of an office only in an outdated version, beside a newer record of that office. Its verdict is then taken to be about the first one's new text too, since a verdict has one cutoff for each office.
-- `VerdictChecker` against that of 0.4.0: it is stricter on hidden verdicts and on which rules may hand over. It accepts two things that the old one did not, both because a rule's names now share their words: a newer note from the other name, also as the cause of a pending pair, and a successor's note in an older run. A third excuse, for runs before the judged one, is gone with its cause.
+- `VerdictModelTest` differed in 1 of 24 seeds (17) once it took settings back. The test was wrong: an edit was undone, so an earlier *unsure* held again on a confirmed pair, and the record was fixed by another pair as it had been before the edit.
+- `VerdictChecker` accepts two things that the one of 0.4.0 did not. Both are right, since docs/rules.md promises that the newest word under either of a rule's names counts, and a product that met the old check would lose corrections at a renaming.
+  One is a note from the other name in place of the rule's own, also as the cause of a pending pair. That is accepted only if it had not been acknowledged when the own one was sent, and so may be the newer.
+  The other is a successor's note in an older run, which is accepted only on that run's tokens. `VerdictCheckerTest` holds both bounds.

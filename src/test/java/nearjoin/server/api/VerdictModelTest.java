@@ -311,7 +311,12 @@ class VerdictModelTest {
           if (judged.contains(name) || confirmed.contains(name)) {
             return;
           } else if (partners.stream().anyMatch(it -> now.match(name, it))) {
-            assertThat(fixed).as("%s still matches", name).doesNotContain(name);
+            // An earlier verdict that returns to a pair overrules it as a later one does.
+            if (partners.stream()
+                .anyMatch(
+                    it -> now.match(name, it) && model.finding(Set.of(name, it), now).isEmpty())) {
+              assertThat(fixed).as("%s still matches", name).doesNotContain(name);
+            }
 
             if (model.isUntouched(now.cluster(name), now)
                 && partners.stream()
