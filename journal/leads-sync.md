@@ -16,3 +16,6 @@
 | Passes that are longer than their cron interval restart each other | Left. A pass restarts only because another has ended well, and gives up after three readings. A restarted pass now counts from its last reading, where it had set the source's time back. `SyncSqliteTest.aPassThatANewerOneOvertook...` fails with that taken out |
 | A chunked write without a token saves nothing until 5 MiB or its end | Meant. Release 0.4.0 promised nothing about lines before the answer. Under a token they are saved as they come |
 | A long bulk write without a token whose client has left | [A bug](bugs/340.md) |
+| Two overlapping passes both get through the last check | [A bug](bugs/367.md) |
+| `--dates` rewrites `10-12-2001` beside `10-12-045A` | [A bug](bugs/368.md) |
+| The `sync` of 0.4.0 ends with a stack trace at a new node | The changelog was wrong, and now says so. It fails at its first call and changes nothing. At a node with no source yet it makes one good pass, and the new `sync` then names that source for `--replaces`. The node cannot tell it from other programs that use the same calls |

@@ -60,6 +60,14 @@ class LoadAmbiguityTest {
           csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5       » --row-numbers  » --delimiter
           csv   » Owner¶Bonn¶Vale, Ann¶Reed, Bo              » --row-numbers  » header of a single column
           csv   » who,2023¶Ann,none                          » --row-numbers  » --columns
+          csv   » Name;¶Ann;¶Bo;deceased¶Cy;                 » --row-numbers  » Line 1 may be the header, or a title
+          csv   » Name;¶Ann;deceased¶Bo;moved                » --row-numbers --delimiter ; » Line 1 may be the header, or a title
+          csv   » At;¶The Mill;sold¶1 Elm St;¶2 Oak St;      » --row-numbers  » Line 1 may be the header, or a title
+          csv   » Name,¶Ann,5¶Bo,6                           » --row-numbers  » Line 1 may be the header, or a title
+          csv   » ,Name¶a,Ann¶b,Bo                           » --row-numbers  » Line 1 may be the header, or a title
+          csv   » 'Name'¶'1','Ann'¶'2','Bo'                  » --row-numbers  » Line 1 may be the header, or a title
+          csv   » id,pin¶1,10-12-2001¶2,10-12-045A           » --dates dmy    » --date-columns
+          csv   » id,pin¶1,10-12-2001¶2,10-12-2001.5         » --dates dmy    » --date-columns
           csv   » P1;Vale, Ann;12,5¶P2;Reed, Bo;9,0          » --columns id,a,b » --delimiter
           csv   » id,pin¶1,10-12-2001¶2,10-12-0045           » --dates dmy    » --date-columns
           csv   » id,on¶1,3/4/2019¶2,12/25/2019              » --dates dmy --date-columns on » Check the order
@@ -98,6 +106,11 @@ class LoadAmbiguityTest {
           csv   » id,state¶7,ID                        »                » 7={'state':'ID'} » §§
           csv   » May,¶id,a¶1,x¶May,¶ID,A¶2,y          »                » 1={'a':'x'}, 2={'a':'y'} » above the header
           csv   » ,who,at¶0,Ann,Ely                    » --row-numbers  » 1={'column 1':'0','who':'Ann','at':'Ely'} » §§
+          csv   » ,Name¶0,Ann¶1,Bo                     » --row-numbers  » 1={'column 1':'0','Name':'Ann'}, 2={'column 1':'1','Name':'Bo'} » §§
+          csv   » '','Name'¶'1','Ann'                  » --row-numbers  » 1={'column 1':'1','Name':'Ann'} » §§
+          csv   » Sales,¶who,at¶Ann,1 Elm St           » --row-numbers  » 1={'who':'Ann','at':'1 Elm St'} » above the header
+          csv   » sep=;¶who;at¶Ann;Ely                 » --row-numbers  » 1={'who':'Ann','at':'Ely'} » §§
+          csv   » id,on¶1,3/4/2019¶2,03-APR-2019       » --dates dmy    » 1={'on':'2019-04-03'}, 2={'on':'03-APR-2019'} » §§
           csv   » Owner¶Bonn¶Vale, Ann                 » --row-numbers --delimiter ; » 1={'Owner':'Bonn'}, 2={'Owner':'Vale, Ann'} » §§
           csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --delimiter , » 1={'who':'Ann','at':'Ely'} » above the header
           csv   » who,2023¶Ann,none                    » --row-numbers --columns who,2023 » 1={'who':'Ann','2023':'none'} » §§

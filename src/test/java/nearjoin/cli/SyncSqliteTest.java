@@ -13,7 +13,10 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -22,6 +25,7 @@ import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SyncSqliteTest extends SyncContract {
@@ -198,8 +202,47 @@ class SyncSqliteTest extends SyncContract {
     assertThat(office.records()).isEmpty();
   }
 
+  @Test
+  void aStrayDateInANamedColumnIsNamedAndStaysAsWritten() throws Exception {
+    execute(
+        "INSERT INTO deeds VALUES ('1', '04/13/2019'), ('2', '13/04/2019'), ('3', '14/04/2019')");
+    assertThat(syncDeeds("--dates", "dmy", "--date-columns", "owner").succeeded().err())
+        .contains("04/13/2019 in the row '1'");
+    assertThat(office.records())
+        .containsEntry("1", "{\"owner\":\"04/13/2019\"}")
+        .containsEntry("2", "{\"owner\":\"2019-04-13\"}");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"/sources", "/fencing-tokens"})
+  @CsvSource({"1, 13/04/2019, 1", "1, 2019-04-13, 50", "1, 03/04/2019, 50", "11, 13/04/2019, 100"})
+  void aNamedColumnWhoseOrderIsInDoubtChangesNothing(int strays, String date, int dates)
+      throws Exception {
+    execute("INSERT INTO deeds VALUES ('either', '05/04/2019')");
+    execute(
+        IntStream.range(0, strays + dates)
+            .mapToObj(row -> "('r%d', '%s')".formatted(row, row < strays ? "04/13/2019" : date))
+            .collect(Collectors.joining(", ", "INSERT INTO deeds VALUES ", "")));
+    Cli.Outcome outcome = syncDeeds("--dates", "dmy", "--date-columns", "owner");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("04/13/2019 in the row 'r0'", "Check the order");
+    assertThat(office.records()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"file:%s", "file://%s?mode=ro", "file://localhost%s#top"})
+  void followsAUriWithEscapes(String form) throws Exception {
+    execute("PRAGMA journal_mode = WAL");
+    Path folder = Files.createDirectory(home.resolve("land registry+50%"));
+    Files.move(file(), folder.resolve("a#b.db"));
+    String uri = form.formatted(home + "/land%20registry+50%/a%23b.db");
+    atOffice("sync", "--office", "north", "--database", "jdbc:sqlite:" + uri, "--table", "deeds")
+        .succeeded();
+    assertThat(office.records()).hasSize(3);
+    assertThat(folder).isDirectoryNotContaining("glob:**.db-*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".*/sources", ".*/fencing-tokens", ".*/sources/[^/]+"})
   void aPassThatANewerOneOvertookLeavesNoOldRow(String pausedAt) throws Exception {
     syncDeeds().succeeded();
     execute("INSERT INTO deeds VALUES ('9', 'Gone again')");
@@ -209,7 +252,7 @@ class SyncSqliteTest extends SyncContract {
         call -> {
           if (call.endsWith("/digests")) {
             listed.set(true);
-          } else if (listed.get() && call.endsWith(pausedAt)) {
+          } else if (listed.get() && call.matches(pausedAt)) {
             office.beforeEachCall(_ -> {});
             assertDoesNotThrow(() -> execute("DELETE FROM deeds WHERE id = '9'"));
             assertDoesNotThrow(() -> syncDeeds().succeeded());
@@ -223,18 +266,41 @@ class SyncSqliteTest extends SyncContract {
         .isGreaterThanOrEqualTo(overtakenAtMillis.get());
   }
 
+  @Test
+  void ofTwoPassesThatEndTogetherTheSecondToBeNotedStartsAgain() throws Exception {
+    syncDeeds().succeeded();
+    AtomicBoolean listed = new AtomicBoolean();
+    office.beforeEachCall(
+        call -> {
+          listed.compareAndSet(false, call.endsWith("/digests"));
+          if (listed.get() && call.matches(".*/sources/[^/]+")) {
+            office.beforeEachCall(_ -> {});
+            // The other pass has the older rows, and writes after this one has compared.
+            assertDoesNotThrow(() -> execute("INSERT INTO deeds VALUES ('9', 'Gone again')"));
+            assertDoesNotThrow(() -> syncDeeds().succeeded());
+            assertDoesNotThrow(() -> execute("DELETE FROM deeds WHERE id = '9'"));
+          }
+        });
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8");
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion(boolean replacing) throws Exception {
+  @CsvSource({"false, /records", "false, /deletions", "true, /records", "true, /deletions"})
+  void aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion(boolean replacing, String brokenAt)
+      throws Exception {
     upgradeFrom("[0, 4]");
     Object[] source =
         replacing
             ? List.of("--query", "SELECT * FROM deeds").toArray()
             : List.of("--table", "deeds").toArray();
     Object[] replaces = {"--replaces", office.sources.sources().getFirst().name()};
+    AtomicInteger announcements = new AtomicInteger();
     office.beforeEachCall(
         call -> {
-          if (call.endsWith("/deletions")) {
+          if (call.endsWith("/passes")) {
+            announcements.incrementAndGet();
+          } else if (announcements.get() == 2 && call.endsWith(brokenAt)) {
             throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
           }
         });
@@ -246,8 +312,10 @@ class SyncSqliteTest extends SyncContract {
         .isEqualTo(ExitCode.DISK_FAILED);
 
     office.beforeEachCall(_ -> {});
+    execute("DELETE FROM deeds WHERE id <> '007'");
     sync(source).succeeded();
-    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "by hand");
+    assertThat(office.records()).containsOnlyKeys("007", "by hand");
+    assertThat(office.sources.sources()).hasSize(1);
   }
 
   @Test

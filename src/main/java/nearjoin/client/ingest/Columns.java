@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
@@ -124,6 +125,25 @@ public final class Columns {
       }
     }
     return ValidRecord.parse(id, Json.bytes(record));
+  }
+
+  /** Shows the row's texts that {@code --dates} applies to, as written, each with its field. */
+  public void forEachDateCell(
+      List<? extends @Nullable Object> row, BiConsumer<String, String> viewer) {
+    for (Field field : fields) {
+      Object value = row.get(field.column);
+      if (field.rules.dates() == null || value == null || value instanceof Numbers) {
+        continue;
+      }
+      JsonText.withStrings(
+          value,
+          cell -> {
+            if (!field.rules.nulls().contains(cell)) {
+              viewer.accept(field.name, cell);
+            }
+            return cell;
+          });
+    }
   }
 
   /** The name itself, or if that is taken, {@code name (2)} and so on. */

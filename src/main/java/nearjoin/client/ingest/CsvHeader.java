@@ -38,6 +38,9 @@ record CsvHeader(char delimiter, long line, List<String> names) {
         readTop(top, delimiter, rows).ifPresent(refusals::add);
       }
     }
+    if (stated.lookingAt()) {
+      rows.removeIf(row -> row.line == 1);
+    }
     if (rows.isEmpty() && refusals.isEmpty()) {
       return Optional.empty();
     }

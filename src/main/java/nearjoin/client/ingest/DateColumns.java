@@ -14,8 +14,11 @@ import nearjoin.records.tokens.ValidRecord;
  * hold numbers such as a parcel's, or dates in the other order, so the rewritten ones are wrong.
  */
 public final class DateColumns {
-  private static final Pattern THREE_NUMBERS =
-      Pattern.compile("[0-9]+([-/.])[0-9]+\\1[0-9]+([ T][0-9]{1,2}:.*)?");
+  /** Three numbers, which may have letters or a fourth part, as in {@code 10-12-045A}. */
+  private static final Pattern LIKE_A_DATE =
+      Pattern.compile(
+          "[0-9]\\p{Alnum}*+([-/.])[0-9]\\p{Alnum}*+\\1\\p{Alnum}+([-/.]\\p{Alnum}+)?([ T][0-9]{1,2}:.*)?");
+
   private static final Pattern YEAR_FIRST =
       Pattern.compile("(1[5-9]|2[01])[0-9]{2}([-/.])[0-9]{1,2}\\2[0-9]{1,2}([ T].*)?");
 
@@ -45,7 +48,7 @@ public final class DateColumns {
   }
 
   private Optional<String> add(String field, Seen seen) {
-    if (!THREE_NUMBERS.matcher(seen.value).matches() || rules.in(field).dates() == null) {
+    if (!LIKE_A_DATE.matcher(seen.value).matches() || rules.in(field).dates() == null) {
       return Optional.empty();
     }
     boolean isDate = YEAR_FIRST.matcher(seen.value).matches();
@@ -58,11 +61,15 @@ public final class DateColumns {
     if (!isNew || date == null || other == null) {
       return Optional.empty();
     }
+    String otherwise =
+        rules.dateColumns().isEmpty()
+            ? "name the columns that hold dates with --date-columns"
+            : "correct that date";
     return Optional.of(
         """
         --dates takes '%s' on %s %d for a date, but %.40s on %2$s %d is none in that order. \
-        Check the order, or name the columns that hold dates with --date-columns."""
-            .formatted(field, unit, date.line, other.value, other.line));
+        Check the order, or %s."""
+            .formatted(field, unit, date.line, other.value, other.line, otherwise));
   }
 
   private static boolean isDateInEitherOrder(String value) {

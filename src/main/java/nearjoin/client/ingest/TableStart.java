@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
@@ -48,7 +49,7 @@ final class TableStart {
   Optional<CsvHeader> ofNumberedRows() {
     List<CsvHeader> candidates =
         readings.values().stream()
-            .flatMap(rows -> rows.stream().filter(row -> row.filled() > 1).limit(1))
+            .flatMap(rows -> rows.stream().filter(this::hasSeveralColumns).limit(1))
             .sorted(comparingLong(CsvHeader::line).thenComparingLong(row -> -rowsFitting(row)))
             .toList();
     if (candidates.isEmpty()) {
@@ -61,9 +62,24 @@ final class TableStart {
       }
     }
     requireSeveralColumns(header);
+    requireOnlyTitlesAbove(header);
     requireNoTitle(header);
     requireRecordFirst(header);
     return Optional.of(header);
+  }
+
+  /** A data frame of one column has one name, after the empty one of its rows' numbers. */
+  private boolean hasSeveralColumns(CsvHeader row) {
+    List<CsvHeader> below = below(row);
+    return row.filled() > 1
+        || (row.names().size() == 2
+            && !below.isEmpty()
+            && below.stream().allMatch(it -> isIndexed(it, row)));
+  }
+
+  /** Data frames write each row's number in a first column without a name. */
+  private static boolean isIndexed(CsvHeader row, CsvHeader header) {
+    return header.names().getFirst().isEmpty() && Decoration.isFigure(row.names().getFirst());
   }
 
   private boolean isRival(CsvHeader other, CsvHeader header) {
@@ -96,20 +112,44 @@ final class TableStart {
         });
   }
 
+  /**
+   * A padded title looks like a header that names only one of its columns. A bare one looks like a
+   * header without the column of the rows' numbers, as R writes it.
+   */
+  private void requireOnlyTitlesAbove(CsvHeader header) {
+    for (CsvHeader row : readings.getOrDefault(header.delimiter(), List.of())) {
+      if (row.line() < header.line()
+          && (row.names().size() == header.names().size()
+              ? !standsOut(header)
+              : Decoration.isFigure(header.names().getFirst()))) {
+        throw headerOrTitle(row, header);
+      }
+    }
+  }
+
+  /** Whether it has no figure, nor a digit in some column in which most rows below have one. */
+  private boolean standsOut(CsvHeader header) {
+    List<CsvHeader> below = below(header);
+    List<String> names = header.names();
+    List<List<String>> records =
+        below.stream()
+            .filter(row -> row.filled() > 1 && row.names().size() == names.size())
+            .map(CsvHeader::names)
+            .toList();
+    return !hasFigure(header)
+        && (below.isEmpty()
+            || IntStream.range(0, names.size())
+                .filter(at -> !hasDigit(names.get(at)))
+                .mapToLong(at -> records.stream().filter(row -> hasDigit(row.get(at))).count())
+                .anyMatch(withDigit -> 2 * withDigit > below.size()));
+  }
+
   private void requireNoTitle(CsvHeader header) {
     List<CsvHeader> below = below(header);
     for (CsvHeader row : below) {
-      // Data frames write each row's number in a first column without a name.
-      boolean indexed =
-          header.names().getFirst().isEmpty() && Decoration.isFigure(row.names().getFirst());
-      if (row.filled() > header.filled() + (indexed ? 1 : 0)
+      if (row.filled() > header.filled() + (isIndexed(row, header) ? 1 : 0)
           || (row.equals(below.getFirst()) && hasFigure(header) && !hasFigure(row))) {
-        throw new NearjoinException(
-            ErrorCode.BAD_INPUT,
-            """
-            Line %d may be the header, or a title above line %d. If it is a title, remove it; \
-            if it is the header, give each of its columns a name, or repeat its names with --columns."""
-                .formatted(header.line(), row.line()));
+        throw headerOrTitle(header, row);
       }
     }
   }
@@ -160,6 +200,15 @@ final class TableStart {
 
   private static boolean hasFigure(CsvHeader row) {
     return row.names().stream().anyMatch(Decoration::isFigure);
+  }
+
+  private static NearjoinException headerOrTitle(CsvHeader upper, CsvHeader lower) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        """
+        Line %d may be the header, or a title above line %d. If it is a title, remove it; \
+        if it is the header, give each of its columns a name, or repeat its names with --columns."""
+            .formatted(upper.line(), lower.line()));
   }
 
   private static NearjoinException twoDelimiters(CsvHeader one, CsvHeader other) {

@@ -56,11 +56,11 @@ final class Differences implements AutoCloseable {
     scratch.setAutoCommit(false);
     try (Statement setup = scratch.createStatement()) {
       setup.execute(
-          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner TEXT, seen INT, by_range INT) WITHOUT ROWID");
+          "CREATE TABLE ids (id TEXT PRIMARY KEY, digest INT, owner TEXT, seen INT) WITHOUT ROWID");
       setup.execute("CREATE TABLE writes (json BLOB)");
       setup.execute("CREATE TABLE bad_rows (id TEXT)");
     }
-    addHeld = scratch.prepareStatement("INSERT INTO ids VALUES (?, ?, ?, FALSE, ?)");
+    addHeld = scratch.prepareStatement("INSERT INTO ids VALUES (?, ?, ?, FALSE)");
     find = scratch.prepareStatement("SELECT digest, owner, seen FROM ids WHERE id = ?");
     markSeen =
         scratch.prepareStatement(
@@ -74,7 +74,6 @@ final class Differences implements AutoCloseable {
       addHeld.setString(1, record.id());
       addHeld.setLong(2, record.digest());
       addHeld.setString(3, owner);
-      addHeld.setBoolean(4, record.sourceTag() == 0 && !owner.equals(Ownership.NOBODY));
       addHeld.executeUpdate();
       shares.merge(owner, new Share(1, 0), Share::plus);
     } catch (SQLException e) {
@@ -148,23 +147,14 @@ final class Differences implements AutoCloseable {
         uploader.putJson(writes.getBytes(1));
       }
     }
-    // A record that is taken over while its row is bad is claimed with the content that it has.
-    claim("bad_rows JOIN ids USING (id) WHERE", uploader, office);
+    claimRecordsOfBadRows(uploader, office);
   }
 
-  /**
-   * Has the office log that the records to be deleted are this source's, where only a note of
-   * release 0.4.0 says so. That note would not outlast a pass that breaks off.
-   */
-  void claimNotedRecords(Uploader uploader, OfficeClient office)
-      throws SQLException, InterruptedException {
-    claim("ids WHERE by_range AND NOT seen AND", uploader, office);
-  }
-
-  private void claim(String among, Uploader uploader, OfficeClient office)
+  /** A record that is taken over while its row is bad is claimed with the content that it has. */
+  private void claimRecordsOfBadRows(Uploader uploader, OfficeClient office)
       throws SQLException, InterruptedException {
     try (PreparedStatement own =
-        scratch.prepareStatement("SELECT id FROM " + among + " owner = ?")) {
+        scratch.prepareStatement("SELECT id FROM bad_rows JOIN ids USING (id) WHERE owner = ?")) {
       own.setString(1, self);
       for (ResultSet kept = own.executeQuery(); kept.next(); ) {
         Optional<byte[]> record = office.get(kept.getString(1));

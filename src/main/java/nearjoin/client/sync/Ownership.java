@@ -53,16 +53,14 @@ final class Ownership {
     return self.filter(known -> known.stage() == Source.Stage.READ).isPresent();
   }
 
-  /** Whether the source has had a good pass between this list of sources and a later one. */
-  boolean hasPassedSince(List<Source> later) {
-    return !lastPassIn(later).equals(lastPassIn(sources));
+  /** When the source's last good pass began, or 0. */
+  long lastPassMillis() {
+    return Source.lastPassMillis(sources, name);
   }
 
-  private Optional<Long> lastPassIn(List<Source> list) {
-    return list.stream()
-        .filter(source -> source.name().equals(name) && source.stage() == Source.Stage.READ)
-        .map(Source::readAtMillis)
-        .findAny();
+  /** Whether the source has had a good pass between this list of sources and a later one. */
+  boolean hasPassedSince(List<Source> later) {
+    return Source.lastPassMillis(later, name) != lastPassMillis();
   }
 
   String ownerOf(Listed record) {
@@ -107,17 +105,30 @@ final class Ownership {
     for (String other : replaced) {
       differences.reassign(other);
     }
-    // Release 0.4.0 could give two tables one name, and these may be the other one's records.
-    Differences.Share former = differences.shareOf(FORMER_SELF);
-    if (2 * former.withRow() >= former.records()) {
-      differences.reassign(FORMER_SELF);
-    } else {
-      differences.reassign(FORMER_SELF, NOBODY);
-    }
+    takeOverFormerSelf(differences);
     if (adopt) {
       differences.reassign(NOBODY);
     }
     return List.copyOf(replaced);
+  }
+
+  /**
+   * Release 0.4.0 could give two tables one name, so these may be the other one's records. The
+   * first pass decides, and the office remembers it as a replacement: the few records that a broken
+   * pass leaves would say little.
+   */
+  private void takeOverFormerSelf(Differences differences) throws SQLException {
+    Differences.Share former = differences.shareOf(FORMER_SELF);
+    if (former.records() == 0) {
+      return;
+    }
+    if (table.formerName().filter(replaced::contains).isPresent()
+        || 2 * former.withRow() >= former.records()) {
+      differences.reassign(FORMER_SELF);
+      table.formerName().ifPresent(replaced::add);
+    } else {
+      differences.reassign(FORMER_SELF, NOBODY);
+    }
   }
 
   /** A database that has moved looks like another one at the same URL. */

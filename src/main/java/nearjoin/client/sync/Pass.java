@@ -157,9 +157,6 @@ public final class Pass {
       throw plan.tooDrastic();
     }
     long spared = send(differences, guard, replaced);
-    if (ownership.hasPassedSince(register.list())) {
-      return Optional.empty();
-    }
     if (guard.left() > 0) {
       messages.add(
           "%d records were written by others during the pass, and are left as they are, such as '%s'."
@@ -167,10 +164,17 @@ public final class Pass {
     }
     long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     List<String> mistakes = ownership.mistakes(mode.followed);
-    register.passed(
-        source.name(),
-        new GoodPass(source.idPrefix(), millis, maxAgeSeconds(), mistakes, guard.mark()));
-    return Optional.of(plan.sparing(spared));
+    GoodPass pass =
+        new GoodPass(
+            source.idPrefix(),
+            millis,
+            maxAgeSeconds(),
+            mistakes,
+            guard.mark(),
+            ownership.lastPassMillis());
+    return register.passed(source.name(), pass)
+        ? Optional.of(plan.sparing(spared))
+        : Optional.empty();
   }
 
   /**
@@ -180,7 +184,6 @@ public final class Pass {
   private long send(Differences differences, Guard guard, List<String> replaced)
       throws SQLException, InterruptedException {
     try (Uploader uploader = new Uploader(office.under(guard), saved::add)) {
-      differences.claimNotedRecords(uploader, office);
       announce(true, replaced);
       differences.sendRows(uploader, office);
       long rowsLeft = guard.left();

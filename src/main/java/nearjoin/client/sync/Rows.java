@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import nearjoin.client.ingest.Columns;
 import nearjoin.client.sync.Dialect.Getter;
 import nearjoin.client.sync.Dialect.Unreadable;
@@ -83,6 +84,10 @@ final class Rows implements AutoCloseable {
           "Its '%s' is not UTF-8 text, nor can it be made so.".formatted(names.get(bad)));
     }
     return columns.toRecord(id, row);
+  }
+
+  void forEachDateCell(BiConsumer<String, String> viewer) {
+    columns.forEachDateCell(row, viewer);
   }
 
   @Override

@@ -28,8 +28,12 @@ public record SourceClient(String office, Connection connection) {
     connection.send("POST", Target.of("offices", office, "sources", name, "passes"), pass);
   }
 
-  void passed(String name, GoodPass pass) throws InterruptedException {
-    connection.send("PUT", Target.of("offices", office, "sources", name), pass);
+  /** False if another pass of the source was noted first. */
+  boolean passed(String name, GoodPass pass) throws InterruptedException {
+    return !connection
+        .send("PUT", Target.of("offices", office, "sources", name), pass)
+        .path("overtaken")
+        .asBoolean();
   }
 
   void failed(String name) throws InterruptedException {

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.concurrent.atomic.LongAdder;
+import nearjoin.client.ingest.CellRules;
 import nearjoin.client.ingest.DateColumns;
+import nearjoin.client.ingest.DateOrderCheck;
 import nearjoin.client.ingest.Findings;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.SourceTag;
 import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all rows of a source once, in one transaction, and compares each with the office's. */
 final class SourceReader {
@@ -22,6 +25,12 @@ final class SourceReader {
   private final Differences differences;
   private final LongAdder rowsRead;
   private final DateColumns dates;
+
+  /**
+   * In place of the other check where the columns are named, so that a typing error stops nothing.
+   */
+  private final @Nullable DateOrderCheck namedDates;
+
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
   private final Findings badRows = new Findings();
   private final List<String> notes = new ArrayList<>();
@@ -30,7 +39,12 @@ final class SourceReader {
     this.source = source;
     this.differences = differences;
     this.rowsRead = rowsRead;
-    dates = new DateColumns(source.rows().cells(), "row");
+    CellRules rules = source.rows().cells();
+    dates = new DateColumns(rules, "row");
+    namedDates =
+        rules.dates() == null || rules.dateColumns().isEmpty()
+            ? null
+            : new DateOrderCheck(rules.dates());
   }
 
   /**
@@ -88,6 +102,9 @@ final class SourceReader {
         }
       }
     }
+    if (namedDates != null) {
+      notes.addAll(namedDates.finish());
+    }
   }
 
   private void compare(Rows rows) {
@@ -101,13 +118,21 @@ final class SourceReader {
       badRows.add(name + " is skipped. " + e.getMessage());
     }
     if (record != null) {
-      Optional<String> doubt = dates.add(record, rowsRead.sum()).findFirst();
-      if (doubt.isPresent()) {
-        throw new NearjoinException(ErrorCode.BAD_INPUT, doubt.get() + " Nothing was changed.");
-      }
+      checkDates(rows, record);
     }
     if (id != null) {
       differences.sourceHas(id, record);
+    }
+  }
+
+  private void checkDates(Rows rows, ValidRecord record) {
+    if (namedDates != null) {
+      rows.forEachDateCell((field, cell) -> namedDates.add(record.id(), field, cell));
+      return;
+    }
+    Optional<String> doubt = dates.add(record, rowsRead.sum()).findFirst();
+    if (doubt.isPresent()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, doubt.get() + " Nothing was changed.");
     }
   }
 }

@@ -1,7 +1,10 @@
 package nearjoin.client.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -101,9 +104,11 @@ record SqliteDialect(String url) implements Dialect {
     return DriverManager.getConnection(url, readOnly.toProperties());
   }
 
+  /** A source's name follows from it, so it stays as written, escapes included. */
   @Override
   public String address() {
-    return SCHEME + file();
+    String name = url.substring(SCHEME.length()).replaceFirst("^file:", "");
+    return SCHEME + absolute(name.replaceFirst("\\?.*", ""));
   }
 
   /**
@@ -136,9 +141,21 @@ record SqliteDialect(String url) implements Dialect {
     };
   }
 
+  /**
+   * SQLite takes URIs that {@link java.net.URI} refuses, as with a space or a lone percent sign.
+   */
   private Path file() {
-    String name =
-        url.substring(SCHEME.length()).replaceFirst("^file:", "").replaceFirst("\\?.*", "");
+    String name = url.substring(SCHEME.length()).replaceFirst("\\?.*", "");
+    if (!name.startsWith("file:")) {
+      return absolute(name);
+    }
+    String path = name.replaceFirst("^file:(//localhost(?=/))?", "").replaceFirst("#.*", "");
+    return absolute(
+        URLDecoder.decode(
+            path.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8));
+  }
+
+  private static Path absolute(String name) {
     return Path.of(name).toAbsolutePath().normalize();
   }
 

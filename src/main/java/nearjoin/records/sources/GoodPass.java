@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxAgeSeconds null leaves the source's limit as it is
  * @param replaces sources to forget
  * @param mark the office's position after the pass's last write
+ * @param followsMillis the pass counts only if the source's last good pass is still the one that
+ *     began then, or with 0 if it has had none; null asks for no check
  */
 @JsonIgnoreProperties("owned")
 public record GoodPass(
@@ -18,4 +20,5 @@ public record GoodPass(
     long durationMillis,
     @Nullable Long maxAgeSeconds,
     List<String> replaces,
-    @Nullable String mark) {}
+    @Nullable String mark,
+    @Nullable Long followsMillis) {}

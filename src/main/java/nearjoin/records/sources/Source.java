@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param readAtMillis when its last good pass began, or else its first try
  * @param maxAgeSeconds how old that pass may be, or null if the source states no limit
  * @param failing whether a pass has failed since
- * @param replaces the forgotten sources whose records are its own, should a broken pass have left
- *     any or a restore bring any back
+ * @param replaces the former sources whose records are its own, should a broken pass have left any
+ *     or a restore bring any back
  * @param owned the writes that release 0.4.0 noted as its own, until its next good pass
  */
 public record Source(
@@ -52,6 +52,15 @@ public record Source(
   /** Whether release 0.4.0 noted this version as the source's. */
   public boolean hasInRanges(String id, long version) {
     return owned != null && id.startsWith(idPrefix) && owned.contains(version);
+  }
+
+  /** When the last good pass of the source of that name began, or 0 if it has had none. */
+  public static long lastPassMillis(List<Source> sources, String name) {
+    return sources.stream()
+        .filter(source -> source.name.equals(name) && source.stage == Stage.READ)
+        .mapToLong(Source::readAtMillis)
+        .findAny()
+        .orElse(0);
   }
 
   static Source untried(String name, String idPrefix, long nowMillis) {

@@ -112,7 +112,10 @@ public final class SourceRegister {
     return times;
   }
 
-  /** Notes a source from its first try on. One that release 0.4.0 knew takes its new name. */
+  /**
+   * Notes a source from its first try on. One that release 0.4.0 knew takes its new name. One of
+   * that release that is replaced stays until the good pass, as only its ranges tell its records.
+   */
   public synchronized void underWay(String name, PassUnderWay pass) {
     List<String> gone = new ArrayList<>(pass.replaced());
     Source before =
@@ -121,26 +124,38 @@ public final class SourceRegister {
             .orElseGet(() -> Source.untried(name, pass.idPrefix(), clock.millis()));
     gone.addFirst(before.name());
     Source after = before.underWay(name, pass, limitOf(pass.maxAgeSeconds(), gone));
+    gone.removeIf(
+        other -> !other.equals(before.name()) && named(other).map(Source::owned).isPresent());
     if (!sources().contains(after)) {
       replace(after, gone);
     }
   }
 
-  public void passed(String name, GoodPass pass) {
-    notePass(name, pass);
-    afterImport.run();
+  /** False, and nothing is noted, if another pass has overtaken it. */
+  public boolean passed(String name, GoodPass pass) {
+    boolean noted = notePass(name, pass);
+    if (noted) {
+      afterImport.run();
+    }
+    return noted;
   }
 
-  private synchronized void notePass(String name, GoodPass pass) {
+  private synchronized boolean notePass(String name, GoodPass pass) {
+    Long follows = pass.followsMillis();
+    if (follows != null && follows != Source.lastPassMillis(sources(), name)) {
+      return false;
+    }
+    List<String> replaces = named(name).map(Source::replaces).orElse(List.of());
     List<String> gone = new ArrayList<>(pass.replaces());
     gone.addFirst(name);
+    gone.addAll(replaces);
     long readAtMillis = clock.millis() - Math.max(0, pass.durationMillis());
-    List<String> replaces = named(name).map(Source::replaces).orElse(List.of());
     Long limit = limitOf(pass.maxAgeSeconds(), gone);
     replace(
         new Source(
             name, pass.idPrefix(), readAtMillis, limit, false, Source.Stage.READ, replaces, null),
         gone);
+    return true;
   }
 
   /**

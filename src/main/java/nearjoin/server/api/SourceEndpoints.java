@@ -58,8 +58,8 @@ final class SourceEndpoints {
     if (pass.mark() != null) {
       Mark.requireIn(store.get(), pass.mark());
     }
-    register.passed(name(request.path("source")), pass);
-    return done();
+    boolean noted = register.passed(name(request.path("source")), pass);
+    return noted ? done() : Response.json(Map.of("overtaken", true));
   }
 
   private Response forget(Request request) {

@@ -162,8 +162,13 @@ paths:
                 mark: {type: string, description: "The position after the pass's last write. If the office has lost it, the pass does not count."}
                 owned: {type: array, deprecated: true, description: "Ignored: a write names its source."}
                 replaces: {type: array, items: {type: string}, description: Sources to forget.}
+                follows_millis: {type: [integer, "null"], description: "The source's `read_at_millis` before this pass, or 0 if it had no good pass. If another has been noted since, this one does not count."}
       responses:
-        "200": {description: Saved.}
+        "200":
+          description: Saved, unless it was overtaken.
+          content:
+            application/json:
+              schema: {type: object, properties: {overtaken: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Forget a source, and keep its records

@@ -112,7 +112,7 @@ class SourceRegisterTest {
   }
 
   private static GoodPass pass(@Nullable Long maxAgeSeconds) {
-    return new GoodPass("", 0, maxAgeSeconds, List.of(), null);
+    return new GoodPass("", 0, maxAgeSeconds, List.of(), null, null);
   }
 
   /** Beside a store that has the first so many writes of one history. */

@@ -103,7 +103,7 @@ class OfficeInputsTest {
   }
 
   private static void pass(SourceRegister sources, Duration ago) {
-    sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null));
+    sources.passed("deeds", new GoodPass("", ago.toMillis(), 3_600L, List.of(), null, null));
   }
 
   private static void put(TestCluster cluster, String id, String owner) {
