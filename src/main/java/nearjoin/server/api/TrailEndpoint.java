@@ -3,6 +3,7 @@ package nearjoin.server.api;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.server.trail.AuditTrail;
 import nearjoin.server.trail.TrailEntry;
@@ -28,7 +29,8 @@ final class TrailEndpoint {
     }
     return Response.stream(
         Response.JSON_LINES,
-        out ->
+        out -> {
+          try {
             trail.readSince(
                 since,
                 entry -> {
@@ -39,7 +41,13 @@ final class TrailEndpoint {
                     out.write(Json.bytes(part.get()));
                     out.write('\n');
                   }
-                }));
+                });
+          } catch (NearjoinException e) {
+            // What could be read is still worth having.
+            out.flush();
+            throw e;
+          }
+        });
   }
 
   private static Instant time(String text) {

@@ -46,8 +46,7 @@ public final class AuditTrail {
   private final Lock appending = new ReentrantLock(true);
 
   /**
-   * The days that the copies may hold differently, each with the number of entries that one has
-   * missed. At the start, that is all days.
+   * The days that the copies may hold differently, each with the number of its failures. At the start, that is all days.
    */
   private final ConcurrentMap<String, Long> unequal = new ConcurrentSkipListMap<>();
 
@@ -61,7 +60,7 @@ public final class AuditTrail {
   }
 
   /**
-   * @param onGap is run when a copy has missed an entry
+   * @param onGap is run when a copy has missed an entry, or cannot be read
    */
   public AuditTrail(Path folder, Path mirror, Runnable onGap) {
     this(new TrailCopy(folder), new TrailCopy(mirror), onGap);
@@ -89,9 +88,8 @@ public final class AuditTrail {
     } finally {
       appending.unlock();
     }
-    if (!failures.isEmpty() && unequal.merge(dayOf(entry.at()), 1L, Long::sum) == 1) {
+    if (!failures.isEmpty() && noteGap(dayOf(entry.at()))) {
       LOG.log(Level.WARNING, "A copy of the audit trail cannot be written: " + failures);
-      onGap.run();
     }
     if (failures.size() == 2) {
       throw new NearjoinException(
@@ -104,33 +102,10 @@ public final class AuditTrail {
 
   /**
    * Day by day. A change's answer stands in for the entry that announced it, and changes without an
-   * answer come last.
+   * answer come last. Throws {@code DISK_FAILED} at the end if neither copy gave a day whole.
    */
   public void readSince(Instant since, Reader reader) throws IOException {
-    Map<String, TrailEntry> unanswered = new LinkedHashMap<>();
-    Set<String> answeredEarly = new HashSet<>();
-    TrailCopy.Lines lines =
-        line -> {
-          TrailEntry entry = parse(line);
-          if (entry == null || entry.at().isBefore(since)) {
-            return;
-          } else if (entry.change() != null && entry.status() == null) {
-            unanswered.put(entry.change(), entry);
-          } else {
-            // An announcement that only the second copy has is read after its answer.
-            if (entry.change() != null && unanswered.remove(entry.change()) == null) {
-              answeredEarly.add(entry.change());
-            }
-            reader.accept(entry);
-          }
-        };
-    for (String day : days().tailSet(dayOf(since))) {
-      readBoth(first.soFar(day), lines, second.soFar(day), lines);
-    }
-    unanswered.keySet().removeAll(answeredEarly);
-    for (TrailEntry entry : unanswered.values()) {
-      reader.accept(entry);
-    }
+    new TrailReading(since, reader, this::noteGap).read(first, second);
   }
 
   /**
@@ -157,10 +132,21 @@ public final class AuditTrail {
     return unequal.isEmpty();
   }
 
+  /** Returns whether it is the day's first since its last repair. */
+  private boolean noteGap(String day) {
+    boolean isNew = unequal.merge(day, 1L, Long::sum) == 1;
+    if (isNew) {
+      onGap.run();
+    }
+    return isNew;
+  }
+
   private void listDaysOnce() {
     try {
       if (!listed) {
-        days().forEach(day -> unequal.putIfAbsent(day, 0L));
+        for (TrailCopy copy : List.of(first, second)) {
+          copy.days().forEach(day -> unequal.putIfAbsent(day, 0L));
+        }
         listed = true;
       }
     } catch (IOException e) {
@@ -195,7 +181,7 @@ public final class AuditTrail {
 
   private void copyMissing(Prefix from, Prefix to) throws IOException {
     List<String> missing = new ArrayList<>();
-    readBoth(
+    LineSource.readBoth(
         to,
         _ -> {},
         from,
@@ -220,45 +206,7 @@ public final class AuditTrail {
     }
   }
 
-  /**
-   * Reads all lines of one copy, and then those that only the other has. Equal lines are counted.
-   */
-  private static void readBoth(Prefix one, TrailCopy.Lines all, Prefix other, TrailCopy.Lines rest)
-      throws IOException {
-    LongIntHashMap counts = new LongIntHashMap();
-    one.read(
-        line -> {
-          counts.addTo(hash(line), 1);
-          all.accept(line);
-        });
-    other.read(
-        line -> {
-          if (counts.addTo(hash(line), -1) < 0) {
-            rest.accept(line);
-          }
-        });
-  }
-
-  private SortedSet<String> days() throws IOException {
-    SortedSet<String> days = new TreeSet<>(first.days());
-    days.addAll(second.days());
-    return days;
-  }
-
-  private static long hash(String line) {
-    return Hashing.xxh3_64().hashCharsToLong(line);
-  }
-
-  private static String dayOf(Instant time) {
+  static String dayOf(Instant time) {
     return LocalDate.ofInstant(time, ZoneOffset.UTC).toString();
-  }
-
-  private static @Nullable TrailEntry parse(String line) {
-    try {
-      return Json.MAPPER.readValue(line, TrailEntry.class);
-    } catch (JsonProcessingException e) {
-      LOG.log(Level.WARNING, "The audit trail has a torn line, which is left out.");
-      return null;
-    }
   }
 }

@@ -27,8 +27,9 @@ class TrailCopy {
   }
 
   /** A day's file as far as it went at some time, so without what was appended since. */
-  record Prefix(TrailCopy copy, String day, long bytes) {
-    void read(Lines reader) throws IOException {
+  record Prefix(TrailCopy copy, String day, long bytes) implements LineSource {
+    @Override
+    public void read(Lines reader) throws IOException {
       copy.read(day, bytes, reader);
     }
   }

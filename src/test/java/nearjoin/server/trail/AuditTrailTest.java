@@ -16,6 +16,8 @@ import nearjoin.common.error.NearjoinException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTrailTest {
   @TempDir Path folder;
@@ -130,6 +132,41 @@ class AuditTrailTest {
     assertEachCopyHas("old", "meanwhile");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDayThatOneDiskCannotReadComesFromTheOther(boolean dataFails) throws IOException {
+    List.of(refusal("one"), refusal("two")).forEach(trail::add);
+    openWithABadSector(dataFails);
+
+    assertThat(calls()).containsExactly("one", "two");
+
+    assertThat(gaps).as("so that status names it").hasValue(1);
+  }
+
+  @Test
+  void aDayThatOnlyTheUnreadableCopyHasWholeIsAnErrorAfterTheRest() throws IOException {
+    trail.add(refusal("today"));
+    Files.writeString(data.resolve("2020-01-01.jsonl"), "\nfirst\nsecond");
+    openWithABadSector(true);
+    List<String> calls = new ArrayList<>();
+
+    assertThatThrownBy(() -> trail.readSince(Instant.EPOCH, entry -> calls.add(entry.call())))
+        .isInstanceOf(NearjoinException.class)
+        .hasMessageContaining("2020-01-01");
+
+    assertThat(calls).containsExactly("today");
+  }
+
+  @Test
+  void aReaderThatFailsIsNotTakenForADisk() {
+    trail.add(refusal("one"));
+    IOException gone = new IOException("The client has left.");
+
+    assertThatThrownBy(() -> trail.readSince(Instant.EPOCH, _ -> { throw gone; })).isSameAs(gone);
+
+    assertThat(gaps).hasValue(0);
+  }
+
   @Test
   void anEntryThatNoDiskTakesIsAnError() throws IOException {
     trail.add(refusal("before"));
@@ -174,6 +211,25 @@ class AuditTrailTest {
         };
     trail = new AuditTrail(slow, new TrailCopy(mirror), gaps::incrementAndGet);
     return trail.catchUp();
+  }
+
+  /** One copy fails after each day's first line. */
+  private void openWithABadSector(boolean inData) {
+    TrailCopy bad =
+        new TrailCopy(inData ? data : mirror) {
+          @Override
+          void read(String day, long bytes, Lines reader) throws IOException {
+            super.read(
+                day,
+                bytes,
+                line -> {
+                  reader.accept(line);
+                  throw new IOException("Input/output error");
+                });
+          }
+        };
+    TrailCopy good = new TrailCopy(inData ? mirror : data);
+    trail = new AuditTrail(inData ? bad : good, inData ? good : bad, gaps::incrementAndGet);
   }
 
   private void assertEachCopyHas(String... expected) throws IOException {
