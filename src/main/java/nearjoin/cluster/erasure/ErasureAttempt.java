@@ -58,6 +58,7 @@ final class ErasureAttempt {
   private final boolean withUnlistedNotes;
   private int unlistedErased;
   private long latestBefore;
+  private long newestAtDeletion = Long.MAX_VALUE;
   private int incarnation;
   private long versions;
   private final Set<Subject.Key> notesErased = new HashSet<>();
@@ -84,8 +85,8 @@ final class ErasureAttempt {
     DeletionStep step = DeletionStep.claim(context, name.office(), name.id());
     try {
       deletion = retired ? null : step.run();
-      incarnation =
-          context.log().read(it -> it.position(name.office())).map(Position::incarnation).orElse(0);
+      incarnation = incarnationNow();
+      newestAtDeletion = context.log().readConfirmed(ErasureAttempt::newestRun);
     } catch (NearjoinException e) {
       note(name.office(), String.valueOf(e.getMessage()));
     }
@@ -327,17 +328,28 @@ final class ErasureAttempt {
   }
 
   private boolean isNewerRun(long number) {
-    return context.log().read(state -> state.runs().kept()).stream()
-        .anyMatch(run -> run.run() == number && followsDeletion(run));
+    return context.log().read(state -> state.runs().find(number))
+        .filter(run -> run.published() != null && followsDeletion(run))
+        .isPresent();
   }
 
   private boolean followsDeletion(RunReport run) {
+    if (deletion == null || run.run() <= latestBefore) {
+      return false;
+    }
     Position cutoff = run.cutoffs().get(name.office());
-    return deletion != null
-        && run.run() > latestBefore
-        && cutoff != null
-        && cutoff.incarnation() == incarnation
-        && cutoff.sequence() >= deletion.sequence();
+    // A run that is no longer kept has lost its cutoffs, but one asked for later was cut later.
+    return cutoff == null
+        ? run.run() > newestAtDeletion && incarnationNow() == incarnation
+        : cutoff.incarnation() == incarnation && cutoff.sequence() >= deletion.sequence();
+  }
+
+  private int incarnationNow() {
+    return context.log().read(it -> it.position(name.office())).map(Position::incarnation).orElse(0);
+  }
+
+  private static long newestRun(LogState state) {
+    return state.runs().newest(1).stream().mapToLong(RunReport::run).max().orElse(0);
   }
 
   private long latestRun() {

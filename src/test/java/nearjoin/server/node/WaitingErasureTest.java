@@ -124,8 +124,10 @@ class WaitingErasureTest {
         .isZero();
   }
 
-  @Test
-  void aNoteOnALaterRecordOutlastsTheErasureThatTakesTheEarlierNote() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3})
+  void aNoteOnALaterRecordOutlastsTheErasureThatTakesTheEarlierNote(int laterRuns) throws Exception {
+    cluster.control("a").changeSettings(old -> new Settings(old.match(), null, 2, 60));
     cluster.write("c", "id", 1);
     cluster.completeRun("a");
     Review.at(cluster, "a").judge("id", "earlier");
@@ -139,7 +141,11 @@ class WaitingErasureTest {
               Review review = Review.at(cluster, "a");
               Verdict later =
                   new Verdict(Verdict.Finding.DUPLICATE, "later", "ada", Instant.EPOCH, run, null);
-              return review.verdicts().put(review.withId("id"), later, Verdicts.ANY, "ada");
+              review.verdicts().put(review.withId("id"), later, Verdicts.ANY, "ada");
+              for (int more = 0; more < laterRuns; more++) {
+                run = cluster.completeRun("a").run();
+              }
+              return run;
             });
     cluster.network.intercept(
         (_, _, route) -> {
@@ -155,6 +161,11 @@ class WaitingErasureTest {
     Review review = Review.at(cluster, "a");
     assertThat(review.noteOn("id")).contains("later");
     assertThat(review.verdicts().history(review.withId("id")).toString()).doesNotContain("earlier");
+    if (laterRuns > 0) {
+      assertThat(cluster.control("a").watchRun(meanwhile.get() - 1, Duration.ZERO).report().facts().newPairs())
+          .as("the later record's pair is still in the night before the kept runs")
+          .isZero();
+    }
   }
 
   @Test
