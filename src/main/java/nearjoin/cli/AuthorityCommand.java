@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.Connection;
 import nearjoin.client.Target;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
@@ -191,16 +192,19 @@ final class AuthorityCommand {
         }
         // By serial too, which is all that nodes of release 0.4.0 act on.
         for (X509Certificate one : chosen) {
-          revoke(client, Json.object().put("serial", Certificates.serial(one)), notTold);
+          revoke(client.voters(), Json.object().put("serial", Certificates.serial(one)), notTold);
         }
         // A restored folder may not know all certificates, and any may be renewed meanwhile.
         ObjectNode rest = Json.object().put("office", office);
         if (serial == null) {
           rest.put("generation", authority.generation(OfficeName.check(office)));
           authority.noteGeneration(
-              office, revoke(client, rest, notTold).path("generation").asInt());
+              office, revokeRest(client.voters(), rest, notTold).path("generation").asInt());
         } else {
-          revoke(client, rest.put("key_sha256", Certificates.keyHash(chosen.getFirst())), notTold);
+          revokeRest(
+              client.voters(),
+              rest.put("key_sha256", Certificates.keyHash(chosen.getFirst())),
+              notTold);
         }
       }
       print(terminal, "revoked", chosen.stream().map(Issued::of).toList());
@@ -217,10 +221,35 @@ final class AuthorityCommand {
       return client.voters().get(Target.of("members")).findValuesAsText("office").contains(office);
     }
 
-    /** Each answer names all the members that are still to be told. */
-    private static JsonNode revoke(ClusterClient client, ObjectNode what, Set<String> notTold)
+    /** A voter of release 0.4.0 takes only serials, so its refusal sends this on to the others. */
+    private static JsonNode revokeRest(Connection voters, ObjectNode rest, Set<String> notTold)
         throws InterruptedException {
-      JsonNode answer = client.voters().send("POST", Target.of("revocations"), what);
+      try {
+        return revoke(voters, rest, notTold);
+      } catch (NearjoinException refusal) {
+        if (refusal.code() != ErrorCode.BAD_INPUT) {
+          throw refusal;
+        }
+        for (Connection voter : voters.each()) {
+          try {
+            return revoke(voter, rest, notTold);
+          } catch (NearjoinException e) {
+            refusal.addSuppressed(e);
+          }
+        }
+        throw new NearjoinException(
+            ErrorCode.NOT_READY,
+            "The certificates that this folder lists are revoked, but not any others of the office."
+                + " Repeat this with the URL of a voter that has been upgraded from 0.4.0. "
+                + refusal.getMessage(),
+            refusal);
+      }
+    }
+
+    /** Each answer names all the members that are still to be told. */
+    private static JsonNode revoke(Connection voters, ObjectNode what, Set<String> notTold)
+        throws InterruptedException {
+      JsonNode answer = voters.send("POST", Target.of("revocations"), what);
       notTold.clear();
       answer.path("not_told").forEach(member -> notTold.add(member.asText()));
       return answer;

@@ -328,7 +328,9 @@ final class ErasureAttempt {
   }
 
   private boolean isNewerRun(long number) {
-    return context.log().read(state -> state.runs().find(number))
+    return context
+        .log()
+        .read(state -> state.runs().find(number))
         .filter(run -> run.published() != null && followsDeletion(run))
         .isPresent();
   }
@@ -345,7 +347,11 @@ final class ErasureAttempt {
   }
 
   private int incarnationNow() {
-    return context.log().read(it -> it.position(name.office())).map(Position::incarnation).orElse(0);
+    return context
+        .log()
+        .read(it -> it.position(name.office()))
+        .map(Position::incarnation)
+        .orElse(0);
   }
 
   private static long newestRun(LogState state) {

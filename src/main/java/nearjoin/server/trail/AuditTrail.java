@@ -2,9 +2,6 @@ package nearjoin.server.trail;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.carrotsearch.hppc.LongIntHashMap;
-import com.dynatrace.hash4j.hashing.Hashing;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -12,14 +9,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.Lock;
@@ -28,7 +20,6 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.server.trail.TrailCopy.Prefix;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's trail, on both its disks. An entry counts once either has it, and the trail is all that
@@ -46,7 +37,8 @@ public final class AuditTrail {
   private final Lock appending = new ReentrantLock(true);
 
   /**
-   * The days that the copies may hold differently, each with the number of its failures. At the start, that is all days.
+   * The days that the copies may hold differently, each with the number of its failures. At the
+   * start, that is all days.
    */
   private final ConcurrentMap<String, Long> unequal = new ConcurrentSkipListMap<>();
 

@@ -126,7 +126,8 @@ class WaitingErasureTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 3})
-  void aNoteOnALaterRecordOutlastsTheErasureThatTakesTheEarlierNote(int laterRuns) throws Exception {
+  void aNoteOnALaterRecordOutlastsTheErasureThatTakesTheEarlierNote(int laterRuns)
+      throws Exception {
     cluster.control("a").changeSettings(old -> new Settings(old.match(), null, 2, 60));
     cluster.write("c", "id", 1);
     cluster.completeRun("a");
@@ -162,7 +163,13 @@ class WaitingErasureTest {
     assertThat(review.noteOn("id")).contains("later");
     assertThat(review.verdicts().history(review.withId("id")).toString()).doesNotContain("earlier");
     if (laterRuns > 0) {
-      assertThat(cluster.control("a").watchRun(meanwhile.get() - 1, Duration.ZERO).report().facts().newPairs())
+      assertThat(
+              cluster
+                  .control("a")
+                  .watchRun(meanwhile.get() - 1, Duration.ZERO)
+                  .report()
+                  .facts()
+                  .newPairs())
           .as("the later record's pair is still in the night before the kept runs")
           .isZero();
     }

@@ -162,7 +162,14 @@ class AuditTrailTest {
     trail.add(refusal("one"));
     IOException gone = new IOException("The client has left.");
 
-    assertThatThrownBy(() -> trail.readSince(Instant.EPOCH, _ -> { throw gone; })).isSameAs(gone);
+    assertThatThrownBy(
+            () ->
+                trail.readSince(
+                    Instant.EPOCH,
+                    _ -> {
+                      throw gone;
+                    }))
+        .isSameAs(gone);
 
     assertThat(gaps).hasValue(0);
   }
