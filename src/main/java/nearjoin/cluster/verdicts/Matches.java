@@ -60,7 +60,7 @@ final class Matches {
 
   /** By their places among the names. */
   Map<Integer, Match> in(RunSubjects run, String rule) {
-    return in(run, rule, it -> it.heldSince() < ended);
+    return in(run, rule, it -> it.deniedJustBefore(ended));
   }
 
   /** The same, less the pairs that were given another verdict after the lapse. */
@@ -68,7 +68,7 @@ final class Matches {
     return in(run, rule, _ -> true);
   }
 
-  private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Word> excepts) {
+  private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Words> excepts) {
     RecordFinder finder = run.finder(rule);
     int[] now =
         names.stream().mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id()))).toArray();
@@ -204,7 +204,8 @@ final class Matches {
 
   /** Whether a pair had a verdict of its own against that of its cluster, when that last held. */
   boolean wasExcepted(Subject.Name a, Subject.Name b) {
-    return exceptions(a, b).allMatch(it -> it.filter(one -> one.heldSince() < ended).isPresent());
+    return exceptions(a, b)
+        .allMatch(it -> it.filter(one -> one.deniedJustBefore(ended)).isPresent());
   }
 
   /** The same, or whether it has had one since. */
@@ -212,20 +213,20 @@ final class Matches {
     return exceptions(a, b).allMatch(Optional::isPresent);
   }
 
-  /** A pair's last verdict under a rule of a run, if that is against the cluster's. */
-  Optional<Word> exception(Subject.Name a, Subject.Name b, String rule, long run) {
-    return dossier.size() == 2
-        ? Optional.empty()
-        : dossier
-            .view()
-            .dossier(Subject.keyOf(rule, a, b), rule)
-            .under(rule, run)
-            .lastFinding(Long.MAX_VALUE)
-            .filter(it -> !it.confirms() && it.heldBefore() >= ended);
+  /** A pair's words under a rule of a run, if its last verdict is against the cluster's. */
+  Optional<Words> exception(Subject.Name a, Subject.Name b, String rule, long run) {
+    if (dossier.size() == 2) {
+      return Optional.empty();
+    }
+    Words words = dossier.view().dossier(Subject.keyOf(rule, a, b), rule).under(rule, run);
+    return words
+        .lastFinding(Long.MAX_VALUE)
+        .filter(it -> !it.confirms() && it.heldBefore() >= ended)
+        .map(_ -> words);
   }
 
   /** Under each rule under which the cluster's verdict last held. */
-  private Stream<Optional<Word>> exceptions(Subject.Name a, Subject.Name b) {
+  private Stream<Optional<Words>> exceptions(Subject.Name a, Subject.Name b) {
     List<String> rules = word.aftermath().heldUnder();
     return rules.isEmpty()
         ? Stream.of(exception(a, b, word.event().rule(), word.run()))

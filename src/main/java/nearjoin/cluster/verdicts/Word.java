@@ -1,6 +1,7 @@
 package nearjoin.cluster.verdicts;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +39,9 @@ final class Word {
   /** The run in which it was given, or last returned. */
   private long heldSince;
 
+  /** The times before that, and those of the words to the same effect that it has replaced. */
+  private final List<Span> heldEarlier = new ArrayList<>();
+
   /** The latest run when one of its records was erased, if it had not lapsed by then. */
   private long heldUntil;
 
@@ -47,6 +51,9 @@ final class Word {
     DIFFERS,
     UNKNOWN
   }
+
+  /** From one run on, and up to but not in another. */
+  private record Span(long since, long before) {}
 
   private record Versions(Reading reading, long hash) {}
 
@@ -143,6 +150,11 @@ final class Word {
     return Math.max(lapsedIn, heldUntil + 1);
   }
 
+  /** Whether it held in the last run before one, whatever has become of it since. */
+  boolean heldJustBefore(long run) {
+    return spans().anyMatch(it -> it.since() < run && run <= it.before());
+  }
+
   Aftermath aftermath() {
     return aftermath;
   }
@@ -202,6 +214,11 @@ final class Word {
   /** What is known of the tokens of a word that this one replaces is true of its own. */
   void takeOverFrom(Word replaced) {
     announced.addAll(replaced.announced);
+    if (replaced.finding() != null && replaced.confirms() == confirms()) {
+      replaced
+          .spans()
+          .forEach(it -> heldEarlier.add(new Span(it.since(), Math.min(it.before(), run()))));
+    }
     if (basis == null) {
       underAnyReading.addAll(replaced.announced);
       return;
@@ -238,7 +255,10 @@ final class Word {
       }
     }
     if (!later.isHidden()) {
-      heldSince = carries && lapse != null ? later.run() : heldSince;
+      if (carries && lapse != null) {
+        heldEarlier.add(new Span(heldSince, heldBefore()));
+        heldSince = later.run();
+      }
       lapse = carries ? null : numbered;
       aftermath = aftermath.anew();
     }
@@ -272,6 +292,10 @@ final class Word {
 
   VerdictEvent lapsedIn(RunSubjects run, List<Fact> facts) {
     return next(VerdictEvent.Kind.LAPSED, event.versions(), 0, run, facts);
+  }
+
+  private Stream<Span> spans() {
+    return Stream.concat(heldEarlier.stream(), Stream.of(new Span(heldSince, heldBefore())));
   }
 
   private VerdictEvent next(

@@ -117,6 +117,12 @@ public final class Words {
                 .thenComparingInt(this::closeness));
   }
 
+  /** Whether a finding other than a confirmation held in the last run before one. */
+  boolean deniedJustBefore(long run) {
+    return standing.stream()
+        .anyMatch(it -> it.finding() != null && !it.confirms() && it.heldJustBefore(run));
+  }
+
   boolean mayHoldOtherwiseAfter(long serial) {
     return events.stream().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
   }

@@ -230,6 +230,27 @@ class FindingsTest {
   }
 
   @Test
+  void aPairThatWasExceptedFromItsClusterStaysSoWhenItsVerdictReturnsOrIsRepeated()
+      throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&cluster=1", DUPLICATE);
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, "{'finding':'distinct'}");
+    cluster.delete("c", "d3");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("d1", "d2", "d3");
+    runAt("0.95");
+    assertThat(fixed()).containsExactly("d1", "d2", "d3");
+    runAt("0.8");
+    assertThat(fixed()).containsExactly("d1", "d2", "d3");
+
+    cluster.call(cluster.secret, "PUT assignments?run=4&" + D1_D2, "{'assignee':'ada'}");
+    assertThat(fixed()).containsExactly("d1", "d2", "d3");
+    cluster.put("b", "d2", "deed", AuditedCluster.DEED + "Maier");
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "PUT verdicts?run=5&" + D1_D2, "{'finding':'distinct'}");
+    assertThat(fixed()).containsExactly("d1", "d2", "d3");
+  }
+
+  @Test
   void aRetirementFixesOnlyTheRecordsThatWereCorrectedInItsNight() throws Exception {
     for (String office : List.of("a", "b", "c", "d")) {
       cluster.put(office, "four" + office, "copy", "one and the same text");
