@@ -94,13 +94,7 @@ record LoggedOpenRuns(
     base.cutoffs()
         .forEach(
             (office, cutoff) -> {
-              long survived =
-                  losses.stream()
-                      .filter(
-                          it ->
-                              it.office().equals(office) && it.incarnation() > cutoff.incarnation())
-                      .mapToLong(AcceptedLoss::survivingSequence)
-                      .reduce(cutoff.sequence(), Math::min);
+              long survived = AcceptedLoss.lastSurviving(losses, office, cutoff);
               cutoffs.put(office, new BaseCutoff(cutoff, survived));
             });
     return cutoffs;

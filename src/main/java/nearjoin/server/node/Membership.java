@@ -88,7 +88,7 @@ final class Membership {
       }
     }
     Optional<AcceptedLoss> repeated =
-        latestFirst.stream().findFirst().flatMap(logged -> acceptedJustNow(office, logged));
+        latestFirst.stream().findFirst().flatMap(logged -> acceptedJustNow(office, logged, reason));
     if (repeated.isEmpty()) {
       throw noLoss;
     }
@@ -98,26 +98,31 @@ final class Membership {
   private AcceptedLoss giveUpOn(String office, Position logged, String reason)
       throws InterruptedException {
     ClientCall.requireCurrentWanted(context.log());
-    Position left =
+    NodeCalls.Remainder left =
         NodeCalls.GIVE_UP_ON.ask(context.transport(), office, logged, context.timing().patience());
+    // A disk of an earlier incarnation may have writes that an earlier loss gave up.
+    long survived =
+        AcceptedLoss.lastSurviving(
+            context.log().read(LogState::losses), office, left.lastConfirmed());
     AcceptedLoss loss =
         new AcceptedLoss(
             office,
-            left.incarnation(),
+            left.position().incarnation(),
             logged.sequence(),
-            left.sequence(),
+            survived,
             reason,
             context.clock().millis());
-    context.log().submit(new Entry.AcceptLoss(loss, left));
+    context.log().submit(new Entry.AcceptLoss(loss, left.position()));
     delivery.tell(List.of(office));
     return loss;
   }
 
-  private Optional<AcceptedLoss> acceptedJustNow(String office, Position logged) {
+  private Optional<AcceptedLoss> acceptedJustNow(String office, Position logged, String reason) {
     return context.log().read(LogState::losses).stream()
         .filter(loss -> loss.office().equals(office))
         .filter(loss -> loss.incarnation() == logged.incarnation())
-        .filter(loss -> loss.survivingSequence() == logged.sequence())
+        .filter(
+            loss -> loss.survivingSequence() == logged.sequence() || loss.reason().equals(reason))
         .findFirst();
   }
 

@@ -1,6 +1,7 @@
 package nearjoin.server.node;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,8 +25,8 @@ final class NodeCalls {
   static final Call<Nothing, Health> HEALTH = new Call<>(30, "status", Nothing.class, Health.class);
   static final Call<Long, RosterNews> NEWER_ROSTER =
       new Call<>(31, MEMBERS, Long.class, RosterNews.class);
-  static final Call<Position, Position> GIVE_UP_ON =
-      new Call<>(33, MEMBERS, Position.class, Position.class);
+  static final Call<Position, Remainder> GIVE_UP_ON =
+      new Call<>(33, MEMBERS, Position.class, Remainder.class);
 
   // Answered by any voter.
   static final Call<Hello, CheckIn> CHECK_IN = new Call<>(40, MEMBERS, Hello.class, CheckIn.class);
@@ -47,6 +48,18 @@ final class NodeCalls {
       new Call<>(51, MEMBERS, Replacement.class, Nothing.class);
 
   private NodeCalls() {}
+
+  /**
+   * What an office holds after a loss. Release 0.4.0 sends and reads only the position.
+   *
+   * @param confirmed see {@link ConfirmedWrites}
+   */
+  record Remainder(
+      @JsonUnwrapped Position position, @JsonProperty("confirmed") @Nullable Position confirmed) {
+    Position lastConfirmed() {
+      return confirmed == null ? position : confirmed;
+    }
+  }
 
   /**
    * How a node is.

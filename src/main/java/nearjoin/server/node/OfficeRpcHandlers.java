@@ -142,7 +142,7 @@ final class OfficeRpcHandlers {
   }
 
   /** Begins the incarnation after the logged one, with the records that are left. */
-  private Position giveUpOn(Position logged) throws InterruptedException {
+  private NodeCalls.Remainder giveUpOn(Position logged) throws InterruptedException {
     // The request may be late, or come from a log that has yet to be told of the accepted losses.
     gate.checkIn();
     if (!gate.hasRefused() || gate.lossAgainst(logged) == null) {
@@ -150,7 +150,8 @@ final class OfficeRpcHandlers {
           ErrorCode.BAD_INPUT,
           office + " holds every write that the run log knows of, so there is no loss to accept.");
     }
+    gate.noteUnconfirmed();
     store.beginIncarnation(logged.incarnation() + 1);
-    return store.position();
+    return new NodeCalls.Remainder(store.position(), gate.lastConfirmed());
   }
 }

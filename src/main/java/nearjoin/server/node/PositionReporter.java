@@ -75,6 +75,7 @@ final class PositionReporter implements AutoCloseable {
             System.Logger.Level.WARNING,
             "No voter confirms the writes of {0}. Until one does, their loss would go unseen.",
             context.office());
+        gate.noteUnconfirmed();
         cutOff = true;
         notifyAll();
       }

@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.CheckIn;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class WriteGate implements AutoCloseable {
   private final VoterLifecycle voterRole;
   private final KnownLosses losses;
   private final PendingCheck pending;
+  private final ConfirmedWrites confirmed;
   private final BackgroundTask checkingIn;
   private final CountDownLatch unchecked = new CountDownLatch(1);
   private final boolean knownDisk;
@@ -72,6 +74,12 @@ final class WriteGate implements AutoCloseable {
     if (!knownDisk) {
       pending.note(null);
     }
+    Position start = store.position();
+    confirmed =
+        new ConfirmedWrites(
+            context,
+            start,
+            it -> lossAgainst(Positions.inIncarnation(it, start.incarnation())) == null);
     losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
@@ -90,6 +98,19 @@ final class WriteGate implements AutoCloseable {
       throw new NearjoinException(
           obstacle.get().code(), String.valueOf(obstacle.get().getMessage()));
     }
+    if (!checked()) {
+      noteUnconfirmed();
+    }
+  }
+
+  /** The history is about to go on without the voters: with writes, or a new incarnation. */
+  void noteUnconfirmed() {
+    confirmed.save(store.position());
+  }
+
+  /** The last write that is known to be no substitute for a lost one. */
+  Position lastConfirmed() {
+    return confirmed.last();
   }
 
   Optional<NearjoinException> obstacle() {
@@ -128,6 +149,7 @@ final class WriteGate implements AutoCloseable {
   }
 
   void noteLogged(Position position) {
+    confirmed.confirm(position);
     lastLogged = position;
     lastContact = context.clock().instant();
   }
@@ -174,7 +196,7 @@ final class WriteGate implements AutoCloseable {
     } else if (loss == null) {
       reconsider();
     } else {
-      pending.note(lacking);
+      noteLoss(lacking);
       refusal = loss;
       // The office may know more than the run log does.
       checkingIn.wake();
@@ -211,8 +233,9 @@ final class WriteGate implements AutoCloseable {
     NearjoinException found = answer.member() ? lossAgainst(lacking) : roster.outsider();
     if (found == null) {
       pending.passed();
+      confirmed.confirm(now);
     } else if (answer.member()) {
-      pending.note(lacking);
+      noteLoss(lacking);
     }
     refusal = found;
     stray = !answer.member() && answer.leavesUnread(written);
@@ -251,6 +274,11 @@ final class WriteGate implements AutoCloseable {
   @Override
   public void close() {
     checkingIn.close();
+  }
+
+  private void noteLoss(@Nullable Position lacking) {
+    pending.note(lacking);
+    confirmed.saveWithLoss(store.position());
   }
 
   private boolean checkInOnce() throws InterruptedException {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.records.store.Position;
@@ -143,17 +144,18 @@ final class GonePairs {
     HeldRecords held =
         HeldRecords.fetch(
             review, office, own.stream().map(records::id).distinct().toList(), List.of());
-    boolean hasLost = now.incarnation() != before.incarnation();
+    long survived =
+        AcceptedLoss.lastSurviving(review.pinned().report().facts().losses(), office, before);
     for (int record : own) {
       Version version = held.versions().get(records.id(record));
-      if (held.failure() != null) {
-        causes.put(record, hasLost ? WhyGone.RECORDS_LOST : WhyGone.CORRECTED_OR_DELETED);
-      } else if (version == null) {
-        causes.put(record, hasLost ? WhyGone.RECORDS_LOST : WhyGone.DELETED);
-      } else if (version.sequence() > before.sequence()) {
-        causes.put(record, WhyGone.CORRECTED);
-      } else if (hasLost && version.sequence() != records.sequence(record)) {
+      if (records.sequence(record) > survived) {
         causes.put(record, WhyGone.RECORDS_LOST);
+      } else if (held.failure() != null) {
+        causes.put(record, WhyGone.CORRECTED_OR_DELETED);
+      } else if (version == null) {
+        causes.put(record, WhyGone.DELETED);
+      } else if (version.sequence() > survived) {
+        causes.put(record, WhyGone.CORRECTED);
       }
     }
     return causes;

@@ -104,6 +104,28 @@ class GonePairsTest {
         .isEqualTo("fire");
   }
 
+  @Test
+  void aLossExplainsOnlyTheRecordsThatItTookWhateverIsWrittenAfterIt() throws Exception {
+    cluster.nodes.stop("b");
+    Path old = cluster.nodes.copy("b");
+    cluster.nodes.up();
+    cluster.putPairs(2);
+    cluster.nodes.completeRun("a");
+    cluster.nodes.stop("b");
+    cluster.nodes.putBack("b", old);
+    cluster.nodes.start("b");
+    TestCluster.persistently(() -> cluster.nodes.control("a").acceptLoss("b", "fire"));
+    TestCluster.await("b takes writes", cluster.nodes.node("b")::isReady);
+    cluster.put("b", "p0", "deed", "Under the number that it had");
+    cluster.delete("b", "d2");
+    cluster.put("b", "p1", "deed", "Past the old cutoff");
+    cluster.nodes.completeRun("a");
+
+    assertThat(reasons())
+        .containsExactlyInAnyOrder(
+            "p0 records_lost", "p1 records_lost", "d2 deleted", "d3 deleted");
+  }
+
   private List<String> reasons() throws Exception {
     List<String> reasons = new ArrayList<>();
     for (String line : cluster.export("content=gone&format=jsonl").body().lines().toList()) {

@@ -1,0 +1,112 @@
+package nearjoin.server.node;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far this office's writes are surely those that the voters know by their numbers. An office
+ * that has gone back while it is cut off gives the numbers of lost writes to others, so after a
+ * loss only these count as having survived.
+ *
+ * <p>A file keeps that position over a restart, while later writes wait for the voters:
+ *
+ * <pre>
+ * the last confirmed position   a position that the store had reached
+ * </pre>
+ */
+final class ConfirmedWrites {
+  private static final System.Logger LOG = System.getLogger(ConfirmedWrites.class.getName());
+  private static final FileFormat FORMAT = new FileFormat("confirmed writes", 1);
+
+  private final SealedFile file;
+  private Position last;
+
+  /** The position in the file, if there is one. */
+  private @Nullable Position saved;
+
+  /**
+   * @param isInHistory false for the position of a store that a restore has replaced since
+   */
+  ConfirmedWrites(NodeContext context, Position start, Predicate<Position> isInHistory) {
+    file = new SealedFile(context.disk(), context.data().resolve("confirmed-writes"), FORMAT);
+    last = start;
+    if (file.exists()) {
+      saved = start;
+      try {
+        ByteReader in = new ByteReader(file.read());
+        Position noted = Position.read(in);
+        saved = Position.read(in);
+        if (isInHistory.test(saved)) {
+          last = noted;
+        } else {
+          delete();
+        }
+      } catch (NearjoinException e) {
+        LOG.log(Level.WARNING, "No write counts as confirmed: {0}", e.getMessage());
+        last = new Position(0, 0, 0, 0, 0);
+      }
+    }
+  }
+
+  synchronized Position last() {
+    return last;
+  }
+
+  /** The run log knows of no write that the store lacked at this position. */
+  synchronized void confirm(Position position) {
+    last = Collections.max(List.of(last, position), Positions.ORDER);
+    if (saved != null) {
+      delete();
+    }
+  }
+
+  /** Call it before the history goes on in a way that the voters know nothing of. */
+  synchronized void save(Position now) {
+    if (saved == null) {
+      write(now);
+    }
+  }
+
+  /** Call it when a loss is found. A restore that gives up the unconfirmed writes then voids it. */
+  synchronized void saveWithLoss(Position now) {
+    if (!now.equals(last)) {
+      if (!now.equals(saved)) {
+        write(now);
+      }
+    } else if (saved != null) {
+      delete();
+    }
+  }
+
+  /** A full disk takes no writes either, and the next call tries again. */
+  private void write(Position now) {
+    try {
+      file.write(now.write(last.write(new ByteWriter())).toBytes());
+      saved = now;
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, e.getMessage());
+    }
+  }
+
+  private void delete() {
+    try {
+      file.disk().delete(file.path());
+      file.disk().syncFolder(Objects.requireNonNull(file.path().getParent()));
+      saved = null;
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "Cannot delete {0}: {1}", file.path(), e);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package nearjoin.server.node;
+
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.records.store.Position;
+import nearjoin.results.query.Result;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An office goes back to old disks while it is cut off, and gives lost writes' numbers to others.
+ */
+class UnconfirmedWritesTest extends VoterCluster {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyDoNotPassForTheLostOnes(boolean restartsBetween) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      Path old = copyOfBAfter(cluster, "kept", 1);
+      filePair(cluster, "changed", 2);
+      filePair(cluster, "gone", 3);
+      cluster.completeRun("a");
+
+      startBCutOff(cluster, old);
+      cluster.write("b", "changed", 3);
+      if (restartsBetween) {
+        cluster.stop("b");
+        cluster.start("b");
+      }
+      cluster.write("b", "gone", 4);
+      AcceptedLoss loss = healAndAccept(cluster);
+
+      assertThat(loss.loggedSequence()).isEqualTo(3);
+      assertThat(loss.survivingSequence()).isOne();
+      assertThat(persistently(() -> cluster.control("a").acceptLoss("b", "snapshot")))
+          .isEqualTo(loss);
+    }
+  }
+
+  @Test
+  void aClusterWithOneOfThemIsNew() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      Path old = copyOfBAfter(cluster, "kept", 1);
+      filePair(cluster, "changed", 2);
+      cluster.write("b", "last", 5);
+      cluster.completeRun("a");
+
+      startBCutOff(cluster, old);
+      cluster.write("b", "changed", 2);
+      healAndAccept(cluster);
+
+      long run = cluster.completeRun("a").run();
+      Result result =
+          persistently(() -> cluster.node("a").openResult(OptionalLong.of(run))).result();
+      assertThat(result.isFresh(result.records().withId("b", "changed").orElseThrow())).isTrue();
+      assertThat(result.isFresh(result.records().withId("b", "kept").orElseThrow())).isFalse();
+    }
+  }
+
+  @Test
+  void allWritesSurviveOfAStoreThatHasReplacedThem() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      Path old = copyOfBAfter(cluster, "first", 1);
+      Path newer = copyOfBAfter(cluster, "second", 2);
+      filePair(cluster, "third", 3);
+      cluster.completeRun("a");
+      startBCutOff(cluster, old);
+      cluster.write("b", "other", 4);
+      cluster.network.heal();
+      await("b finds out", () -> cluster.node("b").problem().orElse("").contains("before write 3"));
+
+      cluster.stop("b");
+      for (String part : List.of("data/store", "mirror")) {
+        PathUtils.deleteDirectory(cluster.folder("b").resolve(part));
+        PathUtils.copyDirectory(newer.resolve(part), cluster.folder("b").resolve(part));
+      }
+      cluster.start("b");
+
+      assertThat(healAndAccept(cluster).survivingSequence()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void norDoThoseOfARecoveredDiskThatAnEarlierLossGaveUp() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      Path old = copyOfBAfter(cluster, "first", 1);
+      Path recovered = copyOfBAfter(cluster, "second", 2);
+      cluster.completeRun("a");
+      startBCutOff(cluster, old);
+      healAndAccept(cluster);
+      filePair(cluster, "second", 3);
+      cluster.completeRun("a");
+
+      startBCutOff(cluster, recovered);
+      AcceptedLoss loss = healAndAccept(cluster);
+
+      assertThat(loss.incarnation()).isEqualTo(2);
+      assertThat(loss.survivingSequence()).isOne();
+    }
+  }
+
+  @Test
+  void theAnswerAboutALossIsABarePositionToRelease040() {
+    Position position = new Position(1, 7, 99, 5, 80);
+
+    byte[] answer =
+        ControlCodec.encode(new NodeCalls.Remainder(position, new Position(0, 3, 9, 3, 40)));
+
+    assertThat(ControlCodec.decode(answer, Position.class)).isEqualTo(position);
+    assertThat(ControlCodec.decode(ControlCodec.encode(position), NodeCalls.Remainder.class))
+        .isEqualTo(new NodeCalls.Remainder(position, null));
+  }
+
+  private static void filePair(TestCluster cluster, String id, int deed) throws Exception {
+    cluster.write("b", id, deed);
+    cluster.write("c", id, deed);
+  }
+
+  private static Path copyOfBAfter(TestCluster cluster, String id, int deed) throws Exception {
+    filePair(cluster, id, deed);
+    cluster.stop("b");
+    Path copy = cluster.copy("b");
+    cluster.up();
+    return copy;
+  }
+
+  private static void startBCutOff(TestCluster cluster, Path disks) throws Exception {
+    cluster.stop("b");
+    cluster.putBack("b", disks);
+    cluster.isolate("b");
+    cluster.start("b");
+  }
+
+  private static AcceptedLoss healAndAccept(TestCluster cluster) throws Exception {
+    cluster.network.heal();
+    AcceptedLoss loss = persistently(() -> cluster.control("a").acceptLoss("b", "snapshot"));
+    await("b takes writes", cluster.node("b")::isReady);
+    return loss;
+  }
+}
