@@ -235,6 +235,19 @@ public final class LogState {
    * @param rosterVersion above any that lost entries can have reached, or 0 to leave it as it is
    */
   public void endEpoch(long term, long index, long rosterVersion) {
+    noteEpochEnd(term, index, rosterVersion);
+    if (rosterVersion > 0) {
+      doubtRoles();
+    }
+  }
+
+  /** No loss is known, but offices may have a roster from entries that all voters have lost. */
+  public void endEpochAtRestart(long term, long index, long rosterVersion) {
+    noteEpochEnd(term, index, rosterVersion);
+    endedAtRestart.add(term);
+  }
+
+  private void noteEpochEnd(long term, long index, long rosterVersion) {
     epochEnds.put(term, index);
     if (founded() && rosterVersion > 0) {
       roster = roster.renumbered(rosterVersion);
@@ -242,10 +255,11 @@ public final class LogState {
     }
   }
 
-  /** No loss is known, but offices may have a roster from entries that all voters have lost. */
-  public void endEpochAtRestart(long term, long index, long rosterVersion) {
-    endEpoch(term, index, rosterVersion);
-    endedAtRestart.add(term);
+  /** Lost entries may have made any member a voter or an owner. */
+  private void doubtRoles() {
+    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
+      roster.members().keySet().forEach(members::noteLostRole);
+    }
   }
 
   /** Applies the entry whole, or throws a {@link NearjoinException} and changes nothing. */
@@ -467,6 +481,7 @@ public final class LogState {
       roster = Objects.requireNonNullElse(found.known(), Roster.founding(found.members()));
       changeSettings(found.settings(), found.atMillis());
       recallPositions();
+      doubtRoles();
     }
   }
 

@@ -35,7 +35,10 @@ public final class MemberNotes {
   @JsonProperty("formerRoles")
   private final SortedSet<String> formerRoles = new TreeSet<>();
 
-  /** The offices that were once voters or fit to own, and may still have files from then. */
+  /**
+   * The offices that were or may have been voters or fit to own, and may still have files from
+   * then.
+   */
   public Set<String> formerRoles() {
     return Set.copyOf(formerRoles);
   }
