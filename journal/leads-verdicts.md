@@ -11,7 +11,10 @@
 - `GonePairs` and a filtered `/v1/pairs` can still send nothing for over a minute, but commands now wait ten minutes for a download that its node is working on: `SilenceWatchTest.aDownloadThatTheNodeIsWorkingOnGetsTenMinutes`.
 - `MetricsEndpoints.ofRuns` is [a bug](bugs/293.md).
 - An interim result that has a record in two versions lists a finding for each, with its own partner. The complete run has one.
-- By reading, not tried: an interim cluster may have one record of an office only in an outdated version, beside a newer record of that office. Its verdict is then taken to be about the first one's new text too, since a verdict has one cutoff for each office.
+- An outdated record beside a newer one in an interim cluster is [a bug](bugs/370.md), and so is [a newer record's note there during an erasure](bugs/371.md).
+- A loss that was accepted under 0.4.0 did give wrong fixes. It is part of [316](bugs/316.md).
+- A cluster that is confirmed on an interim result and lapses in the first complete run fixes no record that had no finding, since [its pairs are stored at once](bugs/313.md): `VerdictKeepingTest.anInterimClusterThatLapsesAtOnceFixesNoRecordThatHadNoFinding`.
+  By reading, they are missed if that result goes within moments of the verdict.
 - `VerdictModelTest` differed in 1 of 24 seeds (17) once it took settings back. The test was wrong: an edit was undone, so an earlier *unsure* held again on a confirmed pair, and the record was fixed by another pair as it had been before the edit.
 - `VerdictChecker` accepts two things that the one of 0.4.0 did not. Both are right, since docs/rules.md promises that the newest word under either of a rule's names counts, and a product that met the old check would lose corrections at a renaming.
   One is a note from the other name in place of the rule's own, also as the cause of a pending pair. That is accepted only if it had not been acknowledged when the own one was sent, and so may be the newer.

@@ -8,7 +8,7 @@
 
 **Fix.** The erasure spares the complete runs whose cutoffs follow its deletion, and the words that were given on them. The notes that are there already go before it waits, since a history can only be blanked whole.
 
-**Cost.** One more pass over the verdicts. A note on the newer record still goes if its run is not complete when the erasure comes to it, or if the same pair has an older note that was not yet erased.
+**Cost.** One more pass over the verdicts. A note on the newer record still goes if the same pair has an older note that was not yet erased.
 
 **Test.** Two in `WaitingErasureTest`. That of the pairs failed without the fix, and that of the notes fails with the fix taken out. The tester's script exits 0.
 

@@ -73,7 +73,7 @@ final class ErasureAttempt {
     this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
     this.results = results;
-    this.notes = new NoteEraser(notes.store(), this::isNewerRun);
+    this.notes = new NoteEraser(notes.store(), this::isNewerRun, this::isNewerWrite);
     this.clock = clock;
     this.name = name;
   }
@@ -333,6 +333,14 @@ final class ErasureAttempt {
         .read(state -> state.runs().find(number))
         .filter(run -> run.published() != null && followsDeletion(run))
         .isPresent();
+  }
+
+  /** Without versions there was no deletion now, and so no place in the office's writes. */
+  private boolean isNewerWrite(int itsIncarnation, long sequence) {
+    return deletion != null
+        && deletion.versions() > 0
+        && itsIncarnation == incarnation
+        && sequence > deletion.sequence();
   }
 
   private boolean followsDeletion(RunReport run) {

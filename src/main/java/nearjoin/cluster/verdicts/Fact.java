@@ -42,6 +42,7 @@ sealed interface Fact {
       case About.KIND -> new About(in.number());
       case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
       case Contested.KIND -> new Contested();
+      case BesideOutdated.KIND -> new BesideOutdated();
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
     };
   }
@@ -62,7 +63,8 @@ sealed interface Fact {
    * What was judged: enough to ask the offices for those very tokens, whatever runs are kept.
    *
    * @param run the one that was on show
-   * @param shares ascending by office
+   * @param shares ascending by office. There are none if the result may have two records of one
+   *     office as of different cutoffs, so that no one question gives their tokens
    */
   record Basis(long run, Reading reading, List<Share> shares) implements Fact {
     private static final int KIND = 1;
@@ -71,6 +73,10 @@ sealed interface Fact {
     public void write(ByteWriter out) {
       reading.write(out.number(KIND).number(run));
       out.list(shares, it -> it.cutoff().write(out.text(it.office())).number(it.newest()));
+    }
+
+    boolean isKnown() {
+      return !shares.isEmpty();
     }
 
     /**
@@ -143,6 +149,16 @@ sealed interface Fact {
    */
   record Contested() implements Fact {
     private static final int KIND = 13;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND);
+    }
+  }
+
+  /** The cluster on show also had an older version of a judged record, which a note may quote. */
+  record BesideOutdated() implements Fact {
+    private static final int KIND = 14;
 
     @Override
     public void write(ByteWriter out) {

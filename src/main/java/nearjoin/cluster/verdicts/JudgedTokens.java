@@ -52,6 +52,7 @@ final class JudgedTokens {
         word.basis().isPresent()
             ? Optional.empty()
             : holding(word)
+                .filter(it -> it.basis().isKnown())
                 .min(Comparator.comparing(it -> it.run().number() != word.event().run()));
     found.ifPresent(
         it -> {
@@ -92,7 +93,7 @@ final class JudgedTokens {
       // A version's name vouches only for the fields that its run compared.
       found =
           holding(word)
-              .filter(it -> it.reading().covers(reading))
+              .filter(it -> it.reading().covers(reading) && it.basis().isKnown())
               .reduce((_, later) -> later)
               .map(it -> ask(it.basis(), reading))
               .orElse(found);
@@ -106,6 +107,9 @@ final class JudgedTokens {
   /** Learns whether the subject has the word's tokens, if the offices can tell. */
   void compare(Word word, Sighting sighting) {
     Fact.Basis now = sighting.basis();
+    if (!now.isKnown()) {
+      return;
+    }
     names = sighting.names();
     OptionalLong current = ask(now, now.reading());
     OptionalLong judged = digest(word, now.reading());

@@ -18,10 +18,16 @@ import nearjoin.common.error.NearjoinException;
  * digests of their tokens.
  *
  * @param newerRuns those in which the record's id is a newer record's
+ * @param newerWrites tells the same of an interim result, which has no one cutoff
  */
-public record NoteEraser(VerdictStore store, LongPredicate newerRuns) {
+public record NoteEraser(VerdictStore store, LongPredicate newerRuns, NewerWrites newerWrites) {
+  /** The writes of the record's office that follow its deletion. */
+  public interface NewerWrites {
+    boolean include(int incarnation, long sequence);
+  }
+
   public NoteEraser(VerdictStore store) {
-    this(store, _ -> false);
+    this(store, _ -> false, (_, _) -> false);
   }
 
   /** Whether a word about the record is yet to be erased. It reads every verdict. */
@@ -118,8 +124,19 @@ public record NoteEraser(VerdictStore store, LongPredicate newerRuns) {
             view.changedAfter(serial)
                 .filter(it -> mayHave(it, name, kept))
                 .flatMap(it -> it.histories().stream())
-                .filter(it -> it.hasAWordToErase(newerRuns))
+                .filter(it -> it.hasAWordToErase(word -> isOnANewerRecord(word, name)))
                 .toList());
+  }
+
+  /** An assignment repeats the note of an earlier word, which may be from another run. */
+  private boolean isOnANewerRecord(VerdictEvent word, Subject.Name name) {
+    return (newerRuns.test(word.run()) && newerRuns.test(word.runOnShow()))
+        || (word.run() == word.runOnShow()
+            && word.fact(Fact.BesideOutdated.class).isEmpty()
+            && word.fact(Fact.Basis.class).stream()
+                .flatMap(basis -> basis.shares().stream())
+                .filter(it -> it.office().equals(name.office()))
+                .anyMatch(it -> newerWrites.include(it.cutoff().incarnation(), it.newest())));
   }
 
   /**

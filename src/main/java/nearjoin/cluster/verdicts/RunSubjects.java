@@ -1,5 +1,6 @@
 package nearjoin.cluster.verdicts;
 
+import com.carrotsearch.hppc.IntHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +23,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.common.codec.Hashes;
 import nearjoin.records.store.Position;
+import nearjoin.results.Blocks;
 import nearjoin.results.StoredIds;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
@@ -35,8 +36,8 @@ public final class RunSubjects {
   private final RunReport report;
   private final Result result;
 
-  /** The offices that an interim result has as of an earlier run. */
-  private final Set<String> behind;
+  /** The offices that an interim result has as of an earlier run, with that run. */
+  private final Map<String, Long> behind;
 
   /** The runs from its base on, oldest first. */
   private final List<RunReport> earlier;
@@ -44,11 +45,11 @@ public final class RunSubjects {
   private final Map<String, Reading> readings = new ConcurrentHashMap<>();
 
   public RunSubjects(RunReport report, Result result) {
-    this(report, result, Set.of(), List.of());
+    this(report, result, Map.of(), List.of());
   }
 
   private RunSubjects(
-      RunReport report, Result result, Set<String> behind, List<RunReport> earlier) {
+      RunReport report, Result result, Map<String, Long> behind, List<RunReport> earlier) {
     this.report = report;
     this.result = result;
     this.behind = behind;
@@ -63,7 +64,7 @@ public final class RunSubjects {
                         state.runs().latestComplete().stream(), state.runs().running().stream())
                     .filter(it -> it.run() < interim.facts().run())
                     .toList());
-    return new RunSubjects(interim.report(), result, interim.facts().behind().keySet(), earlier);
+    return new RunSubjects(interim.report(), result, interim.facts().behind(), earlier);
   }
 
   /** Oldest first, less those that no voter has any more. */
@@ -122,7 +123,7 @@ public final class RunSubjects {
     for (int record : records) {
       newest.merge(result.records().office(record), result.records().sequence(record), Math::max);
     }
-    boolean lags = !Collections.disjoint(behind, newest.keySet());
+    boolean lags = !Collections.disjoint(behind.keySet(), newest.keySet());
     List<Fact.Share> shares = new ArrayList<>();
     newest.forEach(
         (office, sequence) ->
@@ -130,6 +131,43 @@ public final class RunSubjects {
                 new Fact.Share(
                     office, lags ? firstCutoffWith(office, sequence) : cutoff(office), sequence)));
     return shares;
+  }
+
+  /**
+   * Whether a cluster may have an outdated record beside a newer one of the same office. Only its
+   * pairs with offices that are further behind keep an outdated record in an interim result.
+   */
+  boolean mayMixCutoffs(int[] records) {
+    ResultRecords table = result.records();
+    if (records.length == 2
+        || behind.isEmpty()
+        || Arrays.stream(records).noneMatch(it -> behind.containsKey(table.office(it)))) {
+      return false;
+    }
+    Map<String, Position> cutoffs = cutoffs(records);
+    IntHashSet doubtful = new IntHashSet();
+    for (int record : records) {
+      String office = table.office(record);
+      if (result.blockOf(record) == Blocks.NONE
+          && !firstCutoffWith(office, table.sequence(record)).equals(cutoffs.get(office))) {
+        doubtful.add(record);
+      }
+    }
+    if (!doubtful.isEmpty()) {
+      LiveSegment home = result.segments().ofRecord(records[0]);
+      int cluster = home.clusters().of(records[0] - home.firstRecord());
+      home.segment()
+          .pairs()
+          .forEach(
+              cluster,
+              cluster + 1,
+              home.firstRecord(),
+              (a, b, _, _) -> {
+                long reached = Math.min(reachedBy(a), reachedBy(b));
+                IntStream.of(a, b).filter(it -> reachedBy(it) == reached).forEach(doubtful::remove);
+              });
+    }
+    return !doubtful.isEmpty();
   }
 
   Sighting sighting(int... records) {
@@ -242,6 +280,10 @@ public final class RunSubjects {
 
   private long hash(int record) {
     return Subject.hash(result.records().office(record), result.records().storedId(record));
+  }
+
+  private long reachedBy(int record) {
+    return behind.getOrDefault(result.records().office(record), number());
   }
 
   private Position firstCutoffWith(String office, long sequence) {

@@ -19,6 +19,8 @@ record Sighting(RunSubjects run, Subject subject) {
   }
 
   Fact.Basis basis() {
-    return new Fact.Basis(run.number(), reading(), run.shares(subject.judged()));
+    int[] judged = subject.judged();
+    return new Fact.Basis(
+        run.number(), reading(), run.mayMixCutoffs(judged) ? List.of() : run.shares(judged));
   }
 }

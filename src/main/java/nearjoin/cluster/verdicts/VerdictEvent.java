@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
@@ -72,6 +71,11 @@ public record VerdictEvent(
       @Nullable Verdict verdict,
       Fact... more) {
     Subject subject = sighting.subject();
+    List<Fact> facts = new ArrayList<>(List.of(sighting.basis()));
+    facts.addAll(List.of(more));
+    if (subject.judged().length < subject.records().length) {
+      facts.add(new Fact.BesideOutdated());
+    }
     return new VerdictEvent(
         subject.key(),
         kind,
@@ -87,7 +91,7 @@ public record VerdictEvent(
         at,
         verdict,
         sighting.rule(),
-        Stream.concat(Stream.of(sighting.basis()), Arrays.stream(more)).toList());
+        facts);
   }
 
   /** One that only records a fact about the word on these versions. */

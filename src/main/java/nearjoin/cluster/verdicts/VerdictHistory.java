@@ -3,7 +3,7 @@ package nearjoin.cluster.verdicts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The events that were logged under one key, less what has been erased. */
@@ -78,12 +78,12 @@ public final class VerdictHistory {
     return hasAWordToErase(_ -> false);
   }
 
-  /** The same, but for the words that were given on these runs. */
-  boolean hasAWordToErase(LongPredicate spared) {
+  /** The same, but for some words. */
+  boolean hasAWordToErase(Predicate<VerdictEvent> spared) {
     return events.reversed().stream()
         .map(Numbered::event)
         .takeWhile(it -> !it.erasesARecord())
-        .anyMatch(it -> it.isAWord() && !(spared.test(it.run()) && spared.test(it.runOnShow())));
+        .anyMatch(it -> it.isAWord() && !spared.test(it));
   }
 
   private VerdictEvent firstWord() {

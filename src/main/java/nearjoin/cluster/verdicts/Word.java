@@ -60,7 +60,7 @@ final class Word {
   Word(VerdictHistory.Numbered given) {
     event = given.event();
     serial = given.serial();
-    basis = event.fact(Fact.Basis.class).orElse(null);
+    basis = event.fact(Fact.Basis.class).filter(Fact.Basis::isKnown).orElse(null);
     underAnyReading.add(event.versions());
     announced.add(event.versions());
     heldSince = run();
@@ -96,7 +96,7 @@ final class Word {
     return event.runOnShow();
   }
 
-  /** Empty for a word of 0.4.0, until a kept run has told. */
+  /** Empty for a word of 0.4.0, or one on records of several cutoffs, until a kept run has told. */
   Optional<Fact.Basis> basis() {
     return Optional.ofNullable(basis);
   }
@@ -186,7 +186,7 @@ final class Word {
         erased
             || (basis == null
                 ? bareLapse().filter(it -> it.detail() == TokenDigests.UNKNOWN).isPresent()
-                : basis.isAcrossALossFrom(other.shares()));
+                : other.isKnown() && basis.isAcrossALossFrom(other.shares()));
     return cannotHold ? Fit.DIFFERS : Fit.UNKNOWN;
   }
 
@@ -270,7 +270,11 @@ final class Word {
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
         case Fact.OfAftermath found -> aftermath.add(later.run(), found);
-        case Fact.Assigned _, Fact.Members _, Fact.About _, Fact.Contested _ -> {}
+        case Fact.Assigned _,
+            Fact.Members _,
+            Fact.About _,
+            Fact.Contested _,
+            Fact.BesideOutdated _ -> {}
       }
     }
   }

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
 import nearjoin.cluster.verdicts.VerdictStore;
@@ -21,12 +23,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verdicts while offices are away, and what is left of them after an erasure. */
 @SideBySide
 class VerdictKeepingTest {
   private static final String PAIR = "office_a=a&id_a=p0&office_b=b&id_b=p0";
   private static final String WORDS = "w0x0 w1x0 w2x0 w3x0 w4x0 w5x0 w6x0 w7x0";
+  private static final String CHAIN = "a b c d e f g h i j ";
   private static final String DUPLICATE = "{'finding':'duplicate','note':'Same seal'}";
 
   private AuditedCluster cluster;
@@ -156,6 +161,65 @@ class VerdictKeepingTest {
     cluster.nodes.up();
     cluster.nodes.awaitEnd("a", run);
     assertThat(cluster.get("findings").findValuesAsText("id")).containsExactly("d1", "d2", "d3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInterimClustersVerdictHoldsOnlyIfItsOlderRecordWasNotOutdated(boolean outdated)
+      throws Exception {
+    putChain();
+    if (outdated) {
+      cluster.put("a", "left", "chain", CHAIN + "k corrected");
+    }
+    cluster.put("a", "new", "chain", CHAIN + "m n");
+    long run = cluster.awaitInterimWithout("c", 8);
+    call("POST verdicts?kind=chain&" + interim(), DUPLICATE);
+    assertThat(cluster.get("findings?" + interim()).path("items")).hasSize(4);
+    cluster.nodes.up();
+    cluster.nodes.awaitEnd("a", run);
+
+    assertThat(cluster.get("findings").path("items")).hasSize(outdated ? 0 : 4);
+    assertThat(cluster.get("clusters?verdict=pending").path("items")).hasSize(outdated ? 1 : 0);
+  }
+
+  @Test
+  void anInterimClusterThatLapsesAtOnceFixesNoRecordThatHadNoFinding() throws Exception {
+    putChain();
+    call(
+        "PUT verdicts?run=2&office_a=a&id_a=left&office_b=c&id_b=middle", "{'finding':'distinct'}");
+    cluster.delete("a", "left");
+    cluster.put("d", "new", "chain", CHAIN + "m n");
+    long run = cluster.awaitInterimWithout("c", 8);
+    call("POST verdicts?kind=chain&" + interim(), DUPLICATE);
+    TestCluster.await(
+        "its pairs are stored",
+        () -> StoredWords.knowsAllPartners(cluster.nodes.control("a").verdicts()));
+    cluster.nodes.up();
+    cluster.nodes.awaitEnd("a", run);
+
+    TestCluster.await(
+        "it has lapsed", () -> cluster.get("findings?state=reopened").path("total").asInt() == 3);
+    assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
+  }
+
+  @Test
+  void anErasureSparesAnInterimNoteThatIsOnlyAboutANewerRecord() throws Exception {
+    Retry.Request<ErasureReceipt> rest =
+        cluster.nodes.control("a").eraser().begin("a", "d1", "root");
+    cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier anew");
+    cluster.awaitInterimWithout("c", 5);
+    String withTheOldText = "office_a=a&id_a=d1&office_b=c&id_b=d3";
+    String withTheNew = "office_a=a&id_a=d1&office_b=b&id_b=d2";
+    call("PUT verdicts?" + interim() + "&" + withTheOldText, DUPLICATE);
+    call("PUT verdicts?" + interim() + "&" + withTheNew, DUPLICATE);
+    call("POST verdicts?kind=deed&" + interim(), DUPLICATE);
+
+    assertThat(rest.make().notesErased()).as("the old pair's, and the cluster's").isEqualTo(2);
+    cluster.nodes.up();
+    String next = "verdicts?run=" + cluster.nodes.completeRun("a").run() + "&";
+    assertThat(cluster.get(next + withTheNew).at("/verdict/note").asText())
+        .isEqualTo("Same seal");
+    assertThat(cluster.get(next + withTheOldText).toString()).doesNotContain("seal");
   }
 
   @Test
@@ -325,6 +389,18 @@ class VerdictKeepingTest {
             "withdrawn by ada",
             "assigned by ada",
             "assigned by bo");
+  }
+
+  /** Only the record in the middle matches the others. */
+  private void putChain() throws Exception {
+    cluster.put("a", "left", "chain", CHAIN + "k l");
+    cluster.put("c", "middle", "chain", CHAIN);
+    cluster.put("b", "right", "chain", CHAIN + "m n");
+    cluster.nodes.completeRun("a");
+  }
+
+  private String interim() throws Exception {
+    return "interim=" + cluster.get("interim").at("/interim/id").asText();
   }
 
   private void putCopies(int inEachOffice) throws InterruptedException {
