@@ -152,7 +152,7 @@ class VerdictKeepingTest {
   void aVerdictOnAnInterimClusterThatHasTwoVersionsOfARecordHoldsInTheCompleteRun()
       throws Exception {
     cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier edited");
-    long run = cluster.awaitInterimWithout("c", 5);
+    long run = awaitInterimOfAAndB();
     String interim = "interim=" + cluster.get("interim").at("/interim/id").asText();
     assertThat(call("POST verdicts?kind=deed&" + interim, DUPLICATE).path("saved").asInt()).isOne();
     assertThat(cluster.get("clusters?verdict=duplicate&" + interim).path("items")).hasSize(1);
@@ -207,7 +207,7 @@ class VerdictKeepingTest {
     Retry.Request<ErasureReceipt> rest =
         cluster.nodes.control("a").eraser().begin("a", "d1", "root");
     cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier anew");
-    cluster.awaitInterimWithout("c", 5);
+    awaitInterimOfAAndB();
     String withTheOldText = "office_a=a&id_a=d1&office_b=c&id_b=d3";
     String withTheNew = "office_a=a&id_a=d1&office_b=b&id_b=d2";
     call("PUT verdicts?" + interim() + "&" + withTheOldText, DUPLICATE);
@@ -397,6 +397,13 @@ class VerdictKeepingTest {
     cluster.put("c", "middle", "chain", CHAIN);
     cluster.put("b", "right", "chain", CHAIN + "m n");
     cluster.nodes.completeRun("a");
+  }
+
+  /** An earlier interim result may have as many pairs, but one of these offices as it was. */
+  private long awaitInterimOfAAndB() throws Exception {
+    cluster.put("a", "new", "parcel", "The sign that both have been heard");
+    cluster.put("b", "new", "parcel", "The sign that both have been heard");
+    return cluster.awaitInterimWithout("c", 6);
   }
 
   private String interim() throws Exception {
