@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * What has been said of some records, as far as it counts under one rule. A subject shows the
@@ -89,14 +90,7 @@ public final class Words {
 
   /** Newest first: one for each line of rules, and so nearly always one or none. */
   List<Word> lastThatMayHold(Sighting sighting) {
-    List<Word> last = new ArrayList<>();
-    for (Word word : standing.reversed()) {
-      if (last.stream().noneMatch(it -> follows(it, word))
-          && word.fit(sighting) != Word.Fit.DIFFERS) {
-        last.add(word);
-      }
-    }
-    return last;
+    return lastOfEachLine(it -> it.fit(sighting) != Word.Fit.DIFFERS);
   }
 
   boolean areAllOfTheirDossier() {
@@ -109,12 +103,10 @@ public final class Words {
 
   /** Of the words with a finding, the one that held last as of a run, or else the newest. */
   Optional<Word> lastFinding(long run) {
-    return standing.reversed().stream()
-        .filter(it -> it.finding() != null)
-        .max(
-            Comparator.<Word>comparingLong(
-                    it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE)
-                .thenComparingInt(this::closeness));
+    ToLongFunction<Word> end = it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE;
+    long last = standing.stream().filter(it -> it.finding() != null).mapToLong(end).max().orElse(0);
+    return lastOfEachLine(it -> it.finding() != null && end.applyAsLong(it) == last).stream()
+        .max(Comparator.comparingInt(this::closeness));
   }
 
   /** Whether a finding other than a confirmation held in the last run before one. */
@@ -125,6 +117,17 @@ public final class Words {
 
   boolean mayHoldOtherwiseAfter(long serial) {
     return events.stream().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  /** Newest first: the chosen words that no other of them follows. */
+  private List<Word> lastOfEachLine(Predicate<Word> chosen) {
+    List<Word> last = new ArrayList<>();
+    for (Word word : standing.reversed()) {
+      if (last.stream().noneMatch(it -> follows(it, word)) && chosen.test(word)) {
+        last.add(word);
+      }
+    }
+    return last;
   }
 
   /** A merged rule does not undo what this one's own line had inherited too. */

@@ -251,6 +251,21 @@ class FindingsTest {
   }
 
   @Test
+  void aVerdictThatANewerOneHidDoesNotDecideWhatIsFixed() throws Exception {
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D2, DUPLICATE);
+    cluster.call(cluster.secret, "PUT verdicts?run=1&" + D1_D3, "{'finding':'unsure'}");
+    cluster.runUnder("[{'name':'texts','fields':['text']}]");
+    cluster.call(cluster.secret, "PUT verdicts?run=2&" + D1_D2, "{'finding':'distinct'}");
+    cluster.call(cluster.secret, "PUT verdicts?run=2&" + D1_D3, DUPLICATE);
+    cluster.runUnder("[]");
+    assertThat(fixed()).isEmpty();
+    cluster.delete("a", "d1");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("d1", "d3");
+  }
+
+  @Test
   void aRetirementFixesOnlyTheRecordsThatWereCorrectedInItsNight() throws Exception {
     for (String office : List.of("a", "b", "c", "d")) {
       cluster.put(office, "four" + office, "copy", "one and the same text");

@@ -217,8 +217,7 @@ class VerdictKeepingTest {
     assertThat(rest.make().notesErased()).as("the old pair's, and the cluster's").isEqualTo(2);
     cluster.nodes.up();
     String next = "verdicts?run=" + cluster.nodes.completeRun("a").run() + "&";
-    assertThat(cluster.get(next + withTheNew).at("/verdict/note").asText())
-        .isEqualTo("Same seal");
+    assertThat(cluster.get(next + withTheNew).at("/verdict/note").asText()).isEqualTo("Same seal");
     assertThat(cluster.get(next + withTheOldText).toString()).doesNotContain("seal");
   }
 
