@@ -88,6 +88,14 @@ final class RaftLink implements RaftServerRpc {
     if (request.getLeaderTerm() < recovery.term()) {
       return RaftInbox.outdated(recovery.term());
     }
+    if (!request.hasPreviousLog() && firstIndexSent(request) > 0) {
+      // The entry before was purged meanwhile. The follower would throw, and Ratis repeat this very
+      // request for ever. A miss makes it send its snapshot.
+      return AppendEntriesReplyProto.newBuilder()
+          .setResult(AppendResult.INCONSISTENCY)
+          .setNextIndex(firstIndexSent(request) - 1)
+          .build();
+    }
     // Commit infos, half of a heartbeat, serve only watch requests and a purge rule. We use
     // neither.
     AppendEntriesRequestProto.Builder lean = request.toBuilder().clearCommitInfos();
@@ -147,6 +155,10 @@ final class RaftLink implements RaftServerRpc {
   private Quiescence.Way way(Route route) {
     return request ->
         AppendEntriesReplyProto.parseFrom(send(request.getServerRequest(), route, request));
+  }
+
+  private static long firstIndexSent(AppendEntriesRequestProto request) {
+    return request.getEntriesCount() == 0 ? -1 : request.getEntries(0).getIndex();
   }
 
   private static long lastIndexSent(AppendEntriesRequestProto request) {

@@ -28,6 +28,8 @@
  *       Follower} delivers the first twice, and strips the second. Test: {@code RaftLinkTest}.
  *   <li>An append with no previous entry is counted from index 1. Workaround: {@code RaftLink}
  *       lowers its commit index. No test.
+ *   <li>An append whose previous entry was just purged is repeated for ever. Workaround: {@code
+ *       RaftLink} answers it as a miss. Test: {@code RaftLinkTest}.
  *   <li>After a miss, a leader goes back only to where the follower once was. Workaround: {@code
  *       Follower} names its commit index. Test: {@code RatisRunLogTest}.
  *   <li>After a failed write a follower stays up, and acknowledges the repeat. Workaround: {@code

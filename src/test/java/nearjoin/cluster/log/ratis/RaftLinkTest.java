@@ -30,6 +30,20 @@ class RaftLinkTest extends ScriptedLeader {
     }
   }
 
+  /** Ratis repeats a request that throws for ever. After a miss it goes back, to its snapshot. */
+  @Test
+  void anAppendWhosePreviousEntryWasPurgedIsAMiss() throws IOException {
+    try (RatisServer follower = follower(link(network.join("b")))) {
+      append(0, 0);
+      AppendEntriesReplyProto reply =
+          leader.appendEntries(appendAt(1).clearPreviousLog().addEntries(barrier(1)).build());
+
+      assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.INCONSISTENCY);
+      assertThat(reply.getNextIndex()).isZero();
+      assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM, 0));
+    }
+  }
+
   @Test
   void theVotersFollowTheLogWhenEntriesAreReplaced() throws IOException {
     try (RatisServer follower = follower(link(network.join("b")))) {
