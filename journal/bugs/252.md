@@ -6,7 +6,7 @@
 
 **Cause.** The three trials of zones ran under READ COMMITTED, and so each saw other rows.
 
-**Fix.** They share a REPEATABLE READ transaction. At first the rows were read in it too, which caused [325](325.md).
+**Fix.** The transaction is REPEATABLE READ. That alone caused [325](325.md).
 
 **Cost.** None seen. A query with a column such as `random()` still needs `--zone`.
 

@@ -6,14 +6,15 @@
 
 **Cause.** The fix of [252](252.md) made the transaction REPEATABLE READ, so its snapshot came before its locks. To such a snapshot a truncated, rewritten or swapped table is empty.
 
-**Fix.** The rows are read under READ COMMITTED, whatever the server's default, where a query takes its snapshot once it has its locks. The trials of zones have a REPEATABLE READ transaction of their own before it, and the columns are described again after them.
+**Fix.** After reading, `PostgresCatalog` takes every relation that the transaction has locked, and compares its file, name, columns, query and partitions in the snapshot with the present ones. If any differs, nothing is sent, and the pass reads again.
 
-**Tried or considered.** `LOCK TABLE` serves no query, and needs a right to the whole table. Checking file numbers after the reading misses a partition that was swapped. Three zones in one statement miss a constant that is parsed once.
+**Tried and failed.** Reading under READ COMMITTED, as 0.4.0 did, takes the snapshot after the locks, but brought back [373](373.md) and [374](374.md).
+`LOCK TABLE` serves no query, and needs a right to the whole table. Locks on a second connection deadlock with a `TRUNCATE` that queues between the two.
 
-**Limits.** A table that only a stable function reads is locked after the snapshot, as in 0.4.0. If the first rows that depend on an unknown zone come between the trials and the reading, that pass saves them in UTC, and the next asks for `--zone`.
+**Limit.** A function or a policy that is replaced during a pass is not noticed.
 
-**Cost.** Two more commits and one more description, where zones are tried.
+**Cost.** Three more queries, which need the catalog's default rights. A pass beside such a change reads twice, and fails if it meets one in each of three readings.
 
-**Test.** `SyncPostgresTest.aTableThatIsMadeAnewInOneTransactionNeverLooksEmpty` and `columnsThatMoveDuringTheTrials...`. Each fails with its part of the fix taken out. The tester's script exits 0, also with `--alter`, as does that of 252.
+**Test.** `SyncPostgresTest.aTableThatIsMadeAnewInOneTransactionNeverLooksEmpty`, `aColumnThatIsReplaced...` and `rowsThatMoveBetweenTables...`. They fail with the fix taken out. The tester's script exits 0, also with `--alter`, as does that of 252.
 
 Status: fixed

@@ -193,37 +193,55 @@ class SyncPostgresTest extends SyncContract {
             "INSERT INTO deeds VALUES (2); COMMIT; SELECT pg_advisory_unlock(1)",
             "SELECT id FROM deeds, pg_advisory_xact_lock(1)")
         .succeeded();
+    assertThat(office.records()).containsOnlyKeys("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "attached, DELETE FROM rest; CREATE TABLE hill AS SELECT 1 AS id; ALTER TABLE deeds ATTACH PARTITION hill FOR VALUES IN (1)",
+    "merged, DROP TABLE town; INSERT INTO rest VALUES (2)",
+    "emptied, TRUNCATE town; INSERT INTO town VALUES (2)",
+    "redefined, INSERT INTO spare TABLE deeds; CREATE OR REPLACE VIEW shown AS TABLE spare"
+  })
+  void rowsThatMoveBetweenTablesInOneTransactionAreAllRead(String database, String change)
+      throws Exception {
+    useNewDatabase(database, "UTF8");
+    execute(
+        "CREATE TABLE deeds (id int) PARTITION BY LIST (id)",
+        "CREATE TABLE town PARTITION OF deeds FOR VALUES IN (2)",
+        "CREATE TABLE rest PARTITION OF deeds DEFAULT",
+        "INSERT INTO deeds VALUES (1), (2)",
+        "CREATE TABLE spare (id int)",
+        "CREATE VIEW shown AS TABLE deeds");
+    syncBeside(change, "COMMIT", "SELECT * FROM shown").succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
   @Test
-  void columnsThatMoveDuringTheTrialsOfZonesAreNotMistakenForOthers() throws Exception {
-    useNewDatabase("moving", "UTF8");
+  void aColumnThatIsReplacedInOneTransactionNeverLooksEmpty() throws Exception {
+    useNewDatabase("migrated", "UTF8");
+    execute("CREATE TABLE deeds AS SELECT 1 AS id, 'Ann' AS buyer");
+    String change = "ALTER TABLE deeds ADD owner text; UPDATE deeds SET owner = buyer";
+    syncBeside(change + "; ALTER TABLE deeds DROP buyer", "COMMIT", "TABLE deeds").succeeded();
+    assertThat(office.records()).containsEntry("1", "{\"owner\":\"Ann\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "volatile, DELETE FROM open; INSERT INTO closed VALUES (2); LOCK open",
+    "stable, TRUNCATE open; INSERT INTO open VALUES (2)"
+  })
+  void aFunctionsQueriesAreOfOneState(String kind, String change) throws Exception {
+    useNewDatabase(kind + "_function", "UTF8");
     execute(
-        "CREATE TABLE deeds (id int, buyer text, seller text) PARTITION BY LIST (id)",
-        "CREATE TABLE part PARTITION OF deeds DEFAULT",
-        "INSERT INTO deeds VALUES (1, 'Ann', 'Bo')",
-        "CREATE USER amid PASSWORD '" + PASSWORD + "'",
-        "GRANT SELECT ON deeds TO amid");
-    givenUser = "amid";
-    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
-        Connection holder = connect();
-        Statement statement = holder.createStatement()) {
-      statement.execute("BEGIN; LOCK part");
-      Future<Cli.Outcome> pass = thread.submit(() -> sync("--query", "SELECT * FROM deeds"));
-      awaitWaiters(1, pass);
-      Future<?> migration =
-          thread.submit(
-              () -> {
-                execute("ALTER TABLE deeds DROP buyer, ADD buyer text");
-                return null;
-              });
-      awaitWaiters(2, pass);
-      statement.execute("COMMIT");
-      assertThat(pass.get().err()).contains("columns changed");
-      migration.get();
-    }
-    assertThat(office.records()).isEmpty();
+        "CREATE TABLE closed AS SELECT 1 AS id",
+        "CREATE TABLE open AS SELECT 2 AS id",
+        """
+        CREATE FUNCTION all_deeds() RETURNS SETOF closed LANGUAGE plpgsql %s AS
+        'BEGIN RETURN QUERY TABLE closed; RETURN QUERY TABLE open; END'"""
+            .formatted(kind));
+    syncBeside(change, "COMMIT", "SELECT * FROM all_deeds()").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
   /** The superuser can see the database's zone, and the other user's pass tries several. */
@@ -237,10 +255,7 @@ class SyncPostgresTest extends SyncContract {
   void aTableThatIsMadeAnewInOneTransactionNeverLooksEmpty(
       String database, String user, String change) throws Exception {
     useNewDatabase(database, "UTF8");
-    execute(
-        "ALTER DATABASE " + database + " SET default_transaction_isolation = 'repeatable read'",
-        "CREATE TABLE hill AS SELECT 1 AS id",
-        "CREATE TABLE town AS SELECT 2 AS id");
+    execute("CREATE TABLE hill AS SELECT 1 AS id", "CREATE TABLE town AS SELECT 2 AS id");
     if (!user.equals(givenUser)) {
       execute(
           "CREATE USER " + user + " PASSWORD '" + PASSWORD + "'",
@@ -258,17 +273,17 @@ class SyncPostgresTest extends SyncContract {
         Statement statement = clerk.createStatement()) {
       statement.execute("BEGIN; " + first);
       Future<Cli.Outcome> pass = thread.submit(() -> sync("--query", query));
-      awaitWaiters(1, pass);
+      awaitWaiter(pass);
       statement.execute(then);
       return pass.get();
     }
   }
 
-  private void awaitWaiters(int count, Future<?> unlessDone) throws Exception {
-    String enough = "SELECT FROM pg_locks WHERE NOT granted HAVING count(*) >= " + count;
+  private void awaitWaiter(Future<?> unlessDone) throws Exception {
+    String waiters = "SELECT FROM pg_locks WHERE NOT granted";
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
-      while (!unlessDone.isDone() && !statement.executeQuery(enough).next()) {
+      while (!unlessDone.isDone() && !statement.executeQuery(waiters).next()) {
         Thread.sleep(10);
       }
     }

@@ -89,6 +89,11 @@ interface Dialect {
   /** Runs first in the transaction. */
   default void prepare(Statement statement) throws SQLException {}
 
+  /** Runs last in the transaction. False if its snapshot may have shown what never was. */
+  default boolean readOneState(Statement statement) throws SQLException {
+    return true;
+  }
+
   /** Reads no row. */
   default List<Column> describe(Statement statement, Relation relation) throws SQLException {
     String nothing = "SELECT * FROM " + relation.toFrom(statement) + " source WHERE 1 = 0";

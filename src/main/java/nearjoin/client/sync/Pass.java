@@ -116,7 +116,7 @@ public final class Pass {
     throw new NearjoinException(
         ErrorCode.NOT_READY,
         spoilt
-            ? "The database's file changed each time that it was read."
+            ? "The database's file, or a table's definition, changed each time that it was read."
             : "Other passes of this source keep ending during this one. Run only one at a time.");
   }
 

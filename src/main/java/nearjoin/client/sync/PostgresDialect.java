@@ -102,21 +102,19 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
     }
   }
 
-  /**
-   * Only at this level does a query take its snapshot after its locks. To an older snapshot, a
-   * table that was truncated and refilled, rewritten or swapped meanwhile looks empty.
-   */
   @Override
   public void prepare(Statement statement) throws SQLException {
-    begin(statement, "READ COMMITTED");
-  }
-
-  private void begin(Statement statement, String isolation) throws SQLException {
-    statement.execute("SET TRANSACTION ISOLATION LEVEL " + isolation);
+    // One snapshot for the checks of the zone and the encoding, and for each query of a function.
+    statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     if (!rowSecurity) {
       // As pg_dump does: a query then fails where a policy would hide rows from it.
       statement.execute("SET LOCAL row_security = off");
     }
+  }
+
+  @Override
+  public boolean readOneState(Statement statement) throws SQLException {
+    return PostgresCatalog.isAsInSnapshot(statement);
   }
 
   /** A statement that is only prepared needs no right to the columns that will be left out. */
@@ -141,15 +139,7 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
         " FROM %s source (%s)"
             .formatted(relation.toFrom(statement), list(all, PostgresDialect::alias));
     String plain = "SELECT " + list(wanted, PostgresDialect::alias) + from;
-    if (!zone.set(statement)
-        && PostgresZone.mayMatter(statement, rowSecurity ? null : relation, wanted)) {
-      tryZones(statement, plain);
-      // The transaction that described the columns has let go of its locks.
-      if (!describe(statement, relation).equals(all)) {
-        throw new NearjoinException(
-            ErrorCode.NOT_READY, "The columns changed during the pass, so nothing was changed.");
-      }
-    }
+    zone.set(statement, rowSecurity ? null : relation, wanted, plain);
 
     Optional<UnaryOperator<String>> valid = PostgresEncoding.test(statement, plain);
     if (valid.isEmpty()) {
@@ -171,16 +161,6 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
                 from);
     return new Selection(
         sql, wanted.stream().map(it -> unlessInvalid(getter(it), wanted.size() + 1)).toList());
-  }
-
-  /** The trials must share one snapshot, so they have a transaction of their own. */
-  private void tryZones(Statement statement, String query) throws SQLException {
-    statement.getConnection().commit();
-    begin(statement, "REPEATABLE READ");
-    PostgresZone.requireNoEffect(statement, query);
-    statement.getConnection().commit();
-    prepare(statement);
-    PostgresZone.use(statement, "UTC");
   }
 
   @Override

@@ -55,28 +55,29 @@ final class PostgresZone {
     given = zone == null ? null : setting(zone);
   }
 
-  /** Sets the transaction's zone, and returns false if it is unknown. */
-  boolean set(Statement statement) throws SQLException {
+  /**
+   * Sets the transaction's zone, or throws if it matters and is unknown.
+   *
+   * @param relation null if a policy may choose its rows
+   */
+  void set(Statement statement, @Nullable Relation relation, List<Column> columns, String query)
+      throws SQLException {
     Optional<String> zone = given != null ? Optional.of(given) : ofDatabase(statement);
     if (zone.isPresent()) {
       use(statement, zone.get());
-    }
-    return zone.isPresent();
-  }
-
-  /** Throws if the query's rows depend on the zone. The transaction must have one snapshot. */
-  static void requireNoEffect(Statement statement, String query) throws SQLException {
-    Set<Optional<String>> digests = new HashSet<>();
-    for (String trial : FAR_APART) {
-      use(statement, trial);
-      digests.add(value(statement, "SELECT sum(hashtext(line::text)) FROM (" + query + ") line"));
-    }
-    if (digests.size() > 1) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT,
-          """
-          These rows depend on the time zone, and this user cannot see the database's, so nothing \
-          was changed. Give it with --zone; `SHOW timezone` in psql names it.""");
+    } else if (mayMatter(statement, relation, columns)) {
+      Set<Optional<String>> digests = new HashSet<>();
+      for (String trial : FAR_APART) {
+        use(statement, trial);
+        digests.add(value(statement, "SELECT sum(hashtext(line::text)) FROM (" + query + ") line"));
+      }
+      if (digests.size() > 1) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            """
+            These rows depend on the time zone, and this user cannot see the database's, so nothing \
+            was changed. Give it with --zone; `SHOW timezone` in psql names it.""");
+      }
     }
   }
 
@@ -112,13 +113,9 @@ final class PostgresZone {
         : zone;
   }
 
-  /**
-   * A table's types show whether it holds instants. A view or a query can hide them.
-   *
-   * @param relation null if a policy may choose its rows
-   */
-  static boolean mayMatter(Statement statement, @Nullable Relation relation, List<Column> columns)
-      throws SQLException {
+  /** A table's types show whether it holds instants. A view or a query can hide them. */
+  private static boolean mayMatter(
+      Statement statement, @Nullable Relation relation, List<Column> columns) throws SQLException {
     return !(relation instanceof SourceTable.Table)
         || value(statement, IF_PLAIN_TABLE, relation.toFrom(statement)).isEmpty()
         || columns.stream().anyMatch(PostgresZone::mayHoldInstants);
@@ -132,7 +129,7 @@ final class PostgresZone {
     };
   }
 
-  static void use(Statement statement, String zone) throws SQLException {
+  private static void use(Statement statement, String zone) throws SQLException {
     var _ = value(statement, "SELECT set_config('TimeZone', ?, true)", zone);
   }
 

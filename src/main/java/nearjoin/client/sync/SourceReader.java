@@ -48,7 +48,7 @@ final class SourceReader {
   }
 
   /**
-   * False if the database changed under a reading without locks, which is then worthless.
+   * False if the database changed under the reading, which is then worthless.
    *
    * @param again whether that happened to the last reading
    */
@@ -80,18 +80,17 @@ final class SourceReader {
     try (Dialect.Session session = source.database().connect(again)) {
       watchdog.guard(session.connection());
       try {
-        readRows(session.connection());
+        return readRows(session.connection()) && session.unchanged().getAsBoolean();
       } catch (SQLException | NearjoinException e) {
         if (session.unchanged().getAsBoolean()) {
           throw e;
         }
         return false;
       }
-      return session.unchanged().getAsBoolean();
     }
   }
 
-  private void readRows(Connection connection) throws SQLException {
+  private boolean readRows(Connection connection) throws SQLException {
     try (Statement statement = source.database().beginReading(connection)) {
       differences.rowsAreOf(SourceTag.text(source.name(), source.database().origin(statement)));
       try (Rows rows = new Rows(statement, source)) {
@@ -101,10 +100,14 @@ final class SourceReader {
           compare(rows);
         }
       }
+      if (!source.database().dialect().readOneState(statement)) {
+        return false;
+      }
     }
     if (namedDates != null) {
       notes.addAll(namedDates.finish());
     }
+    return true;
   }
 
   private void compare(Rows rows) {
