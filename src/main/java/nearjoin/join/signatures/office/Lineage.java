@@ -59,6 +59,7 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
   boolean leadsTo(PrepareRequest request) {
     Entry last = entries.getLast();
     return baseRun <= request.baseRun()
+        && !mayHaveMissedAPublishedRun(request)
         && inForceAt(request.baseRun()).map(it -> it.hash() == request.baseHash()).orElse(true)
         && request.cuts().stream()
             .allMatch(
@@ -68,6 +69,18 @@ record Lineage(long id, long settings, long baseRun, List<Lineage.Entry> entries
                         : inForceAt(cut.run())
                             .filter(it -> it.cut().position().equals(cut.position()))
                             .isPresent());
+  }
+
+  /**
+   * A name says that its tokens were the same in every published run since. Where nothing carries
+   * over, a run that this lineage never saw may have been published, as under the posting protocol.
+   */
+  private boolean mayHaveMissedAPublishedRun(PrepareRequest request) {
+    LoggedCutoff last = entries.getLast().cut();
+    LoggedCutoff next = request.cuts().getFirst();
+    return request.baseRun() == 0
+        && next.run() > last.run() + 1
+        && !next.position().equals(last.position());
   }
 
   /** Forgets what only runs up to a newly published one needed. */
