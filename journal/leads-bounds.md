@@ -5,8 +5,10 @@
 - Not tried: silence in `GonePairs` and a filtered `/v1/pairs`.
 - An invitation that waited in a paused signer's socket did replace a later token. It is part of [bug 243](bugs/243.md).
 - The token census, the log's dictionaries and half-open uploads were real: see bugs [263](bugs/263.md), [261](bugs/261.md) and [262](bugs/262.md).
-- An owner's whole token sets are bounded in bytes since [bug 150](bugs/150.md). Those on their way are bounded in tokens since [bug 299](bugs/299.md), but in text only by 16 MB for each office.
+- An owner's whole token sets are bounded in bytes since [bug 150](bugs/150.md). Those on their way are bounded in tokens since [bug 299](bugs/299.md), and in text since [bug 377](bugs/377.md). Questions about crowded records had no shared budget either: see [bug 376](bugs/376.md).
 - A leader now counts a page's versions before it reads them. That has no test of its own: at 8 bytes each, it would take a cluster of 16 million to fill the smallest heap.
 - Millions of pairs with long ids are slow, and no stall was seen. With four offices and random hexadecimal ids of 240 bytes, 240,000 lone pairs took 512 s on a machine with a load of over 100 on 32 cores: 119 s for the ids, 65 s to read them, and 300 s to publish. All three code ids bit by bit. With 2.5 million pairs and a leader of 4 GB, the ids took 30 minutes, and the run was stopped after 44 while the leader read them. No node had exited. Offices that kept answering were named as silent meanwhile; each answer now counts as news (`PeerCallsTest`).
-- A posting owner's heap follows its postings and is not counted beforehand, as docs/limits.md says. With too little it exits and its shard moves, and the fourth such stop fails the run. Nothing was changed or tried: a count would need each office's postings for the shard before the task begins.
-- Four kills of a posting owner while one task computes still fail that run ([bug 235](bugs/235.md)). A node that is killed, by an operator or by the kernel for its memory, leaves no trace of which it was, so any rule that spares the first lets a task that is too large end offices until the deadline. The last complete run stays readable, and the next run starts a new count.
+- A posting owner that is short of heap did exit: see [bug 378](bugs/378.md).
+- Four kills of a posting owner while one task computes still fail that run ([bug 235](bugs/235.md)). A node that is killed, by an operator or by the kernel for its memory, leaves no trace of which it was, so any rule that spares the first lets a task that is too large end offices until the deadline. The last complete run stays readable, and the next run starts a new count. Owners now count their largest parts, but not all, so the rule stays, and docs/limits.md states it.
+- Records that are one word of 200,000 letters ended no node, under either protocol, with offices and an owner of 128 MB and a voter of 256 MB. We tried 1,000 lone pairs, and 50 clusters of 60. The clusters took 110 s under signatures on a loaded machine, 80 of them to code the blocks' words.
+- `Cells.moves` starting again with each leader, and `CellAccount.hasState` moving a cell too early, were real: see [bug 215](bugs/215.md).

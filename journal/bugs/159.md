@@ -22,8 +22,20 @@
 
 **Tried or considered.** Deleting an office's base index once the new one is built would end the peaks under postings, but a run that then failed would cost a run from nothing. The check is as it was.
 
+**What still grows.** A later run rose by 2.1% under signatures, which is 6.4 bytes a record, and by 2.5% under postings. As a control, we loaded new clusters with the live records of ten of those nights, five in each half, and ran each once under signatures.
+
+| Rise between the halves, in bytes a record | After all the nights | From nothing |
+|---|---|---|
+| Stores | 2.3 | 1.6 |
+| Work folders | 0.9 | 0.3 |
+| Results | 2.1, for eight | 0.17, for one |
+| Run log | 1.2 | None |
+
+So half of the rise or more is the records' own, which any cluster would have. Results are nearly all one large cluster, whose members drift apart, and every night rewrites it. The run log's share is its reports, at about 200 bytes a run on each voter, until it has 1,000.
+Those two take about three quarters of the check's allowance, and where the sawtooths stand decides the rest. The same command rose by 0.3% with `-Dseed=2` and by 1.3% with `-Dseed=3`. We found nothing more to free. Counting the check against the control would pass, but only by allowing more than it does now, so it is unchanged.
+
 **Cost.** An office reads a published run's batches once more, for their deaths.
 
 **Test.** `BoundedJoinTest.anOfficesFilesDoNotGrowWithTheVersionsThatHaveDied`, which fails without the fix. What remains is `ManyNightsTest.diskStaysLevelOverAHundredCalmNightsOfCorrections`, which is expected to fail. It takes ten minutes, so only `scripts/nights -Dhundred.calm.nights=true` runs it. Its margin is as small as the run log's swings, so it may pass now and then.
 
-Status: open. That command still fails, by 0.002 points under signatures and 0.08 under postings. No other part was seen to grow without bound, but no more than 100 nights were run.
+Status: open. That command still fails, by 0.002 to 0.1 points under signatures and 0.08 to 0.5 under postings. No other part was seen to grow without bound, but no more than 100 nights were run.

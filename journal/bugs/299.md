@@ -10,7 +10,7 @@
 
 **Considered.** Reserving room for each round would let a silent office hold it from all others.
 
-**Cost.** More rounds, with many offices and a small heap. A share is reckoned in words of usual length, since the owner does not know a set's text before it has it. So many offices whose records are each one huge word can still send 16 MB each at once.
+**Cost.** More rounds, with many offices and a small heap. A share is reckoned in words of usual length, since the owner does not know a set's text before it has it. [Bug 377](377.md) bounds the text of huge words.
 
 **Test.** `PairVerifierTest.theSetsThatAllOfficesAreAskedForAtOnceFitTheRoom`. The test fails with the fix taken out. The tester's script exits 0.
 

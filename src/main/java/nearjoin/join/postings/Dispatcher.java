@@ -139,10 +139,10 @@ final class Dispatcher {
           output.clear();
           next = instruction;
         }
-        case TaskStatus.Failed(String reason, List<String> lost) -> {
+        case TaskStatus.Failed(String reason, List<String> lost, boolean overLimit) -> {
           lostState.addAll(lost);
-          throw new NearjoinException(
-              lost.isEmpty() ? ErrorCode.INTERNAL : ErrorCode.STATE_LOST, reason);
+          ErrorCode code = overLimit ? ErrorCode.OVER_LIMIT : ErrorCode.INTERNAL;
+          throw new NearjoinException(lost.isEmpty() ? code : ErrorCode.STATE_LOST, reason);
         }
         case TaskStatus.Done(int totalBytes, byte[] page) -> {
           if (output.raw(page).size() >= totalBytes) {

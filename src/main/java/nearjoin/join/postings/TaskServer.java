@@ -105,7 +105,9 @@ final class TaskServer implements AutoCloseable {
         LOG.log(Level.WARNING, "Task " + request.id() + " failed.", failure);
       }
       return new TaskStatus.Failed(
-          String.valueOf(failure.getMessage()), List.copyOf(task.offices.lostState()));
+          String.valueOf(failure.getMessage()),
+          List.copyOf(task.offices.lostState()),
+          failure.code() == ErrorCode.OVER_LIMIT);
     }
   }
 

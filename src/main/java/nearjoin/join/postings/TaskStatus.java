@@ -13,7 +13,11 @@ sealed interface TaskStatus {
   /** One page of the output. */
   record Done(int totalBytes, byte[] page) implements TaskStatus {}
 
-  record Failed(String reason, List<String> officesThatLostState) implements TaskStatus {}
+  /**
+   * @param overLimit release 0.4.0 neither sends nor reads it
+   */
+  record Failed(String reason, List<String> officesThatLostState, boolean overLimit)
+      implements TaskStatus {}
 
   /** The owner has restarted, and needs the instruction again. */
   record Unknown() implements TaskStatus {}
@@ -26,8 +30,8 @@ sealed interface TaskStatus {
                   .text(phase)
                   .list(awaited.entrySet(), each -> out.text(each.getKey()).text(each.getValue()));
           case Done(int totalBytes, byte[] page) -> out.number(1).number(totalBytes).bytes(page);
-          case Failed(String reason, List<String> lost) ->
-              out.number(2).text(reason).list(lost, out::text);
+          case Failed(String reason, List<String> lost, boolean overLimit) ->
+              out.number(2).text(reason).list(lost, out::text).flag(overLimit);
           case Unknown() -> out.number(3);
         })
         .toBytes();
@@ -37,7 +41,7 @@ sealed interface TaskStatus {
     return switch (in.below(4)) {
       case 0 -> new Running(in.text(), readAwaited(in));
       case 1 -> new Done(in.smallNumber(), in.bytes());
-      case 2 -> new Failed(in.text(), in.list(in::text));
+      case 2 -> new Failed(in.text(), in.list(in::text), in.remaining() > 0 && in.flag());
       default -> new Unknown();
     };
   }

@@ -3,11 +3,13 @@ package nearjoin.join.postings;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.join.postings.messages.JoinContext;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
+import nearjoin.join.postings.messages.TaskHeap;
 import nearjoin.join.postings.messages.WorkGate;
 import nearjoin.join.postings.order.Layout;
 import nearjoin.join.postings.order.TokenOrder;
@@ -26,6 +28,7 @@ final class Worker {
 
   private final JoinContext node;
   private final Semaphore room = new Semaphore(TASKS_AT_ONCE);
+  private final AtomicLong heldBytes = new AtomicLong();
 
   Worker(JoinContext node) {
     this.node = node;
@@ -38,14 +41,30 @@ final class Worker {
       RetryingOfficeClient offices,
       Consumer<ShardJoin.Outcome> keep)
       throws IOException, InterruptedException {
+    try (TaskHeap heap = new TaskHeap(node.tuning().heap(), heldBytes)) {
+      return run(leader, request, offices, keep, heap);
+    }
+  }
+
+  private byte[] run(
+      String leader,
+      TaskRequest request,
+      RetryingOfficeClient offices,
+      Consumer<ShardJoin.Outcome> keep,
+      TaskHeap heap)
+      throws IOException, InterruptedException {
     ByteReader in = new ByteReader(request.instruction());
     return switch (request.id().kind()) {
       case COUNT -> withRoom(1, () -> CountTask.read(in).run(offices, node.cores()));
       case JUDGE ->
           withRoom(
-              1, () -> VerificationResult.encode(VerifierTask.read(in).run(offices, node.cores())));
+              1,
+              () ->
+                  VerificationResult.encode(
+                      VerifierTask.read(in).run(offices, node.cores(), heap)));
       case SHARD -> {
-        ShardJoin.Outcome shard = join(ShardTask.read(in), leader, request.id().attempt(), offices);
+        ShardJoin.Outcome shard =
+            join(ShardTask.read(in), leader, request.id().attempt(), offices, heap);
         keep.accept(shard);
         yield shard.report().encode();
       }
@@ -53,13 +72,13 @@ final class Worker {
   }
 
   private ShardJoin.Outcome join(
-      ShardTask task, String leader, int attempt, RetryingOfficeClient offices)
+      ShardTask task, String leader, int attempt, RetryingOfficeClient offices, TaskHeap heap)
       throws IOException, InterruptedException {
     TokenOrder order = node.orders().get(task.orderDigest(), leader, leader);
     List<Position> cutoffs = task.offices().stream().map(OfficePlan::cutoff).toList();
     return withRoom(
         Layout.weight(cutoffs, order.settings().threshold(), order.shards()),
-        () -> new ShardJoin(node, task, order).run(offices, attempt));
+        () -> new ShardJoin(node, task, order, heap).run(offices, attempt));
   }
 
   /** A large shard counts as several tasks, so that those under way fit the heap together. */

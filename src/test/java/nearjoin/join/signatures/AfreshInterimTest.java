@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import nearjoin.faults.Folders;
+import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.RecordStore;
 import nearjoin.simulation.InMemoryIfRoomy;
 import nearjoin.simulation.QuietLogs;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +71,25 @@ class AfreshInterimTest {
     records.rewrite("c", "y");
 
     assertThat(interimDespite(obstacle)).containsExactlyInAnyOrderElementsOf(published);
+  }
+
+  @Test
+  void theyOutlastARestoreOfTheVotersToACutoffThatTheOfficeHasDropped() {
+    List<String> published = Registry.pairsOf(rig.runExactly().result());
+    Optional<OpenRuns.Base> backup = rig.runs.base();
+    for (int write = 0; write < 100; write++) {
+      records.put("c", "draft", Registry.words(Registry.word("draft", write), 20));
+    }
+    rig.runExactly();
+    rig.runExactly();
+    RecordStore store = rig.stores.get("c");
+    assertThat(store.retainFrom(store.position())).isTrue();
+
+    rig.stopAttempt();
+    rig.runs.rollBackTo(backup);
+
+    assertThat(interimDespite(Obstacle.PARTNER_DOWN))
+        .containsExactlyInAnyOrderElementsOf(published);
   }
 
   @ParameterizedTest

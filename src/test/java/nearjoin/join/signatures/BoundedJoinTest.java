@@ -91,7 +91,16 @@ class BoundedJoinTest {
           rig.registry.put(office, deed, words.toList());
         }
       }
+      AtomicInteger answers = new AtomicInteger();
+      rig.network.intercept(
+          (_, to, route) -> {
+            answers.addAndGet(to.equals("b") && route.equals(SignatureRoutes.QUESTIONS) ? 1 : 0);
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+
       assertThat(rig.runExactly().result().summary().pairs()).isEqualTo(100);
+      // The owner has made room for words of usual length, so the long ones come singly.
+      assertThat(answers.get()).isGreaterThanOrEqualTo(50);
     }
   }
 
@@ -111,6 +120,29 @@ class BoundedJoinTest {
       assertThat(pairsOfARun(rig)).isEqualTo(2500);
       // One for the pivot, and then 20 MB of text.
       assertThat(answers.get()).isGreaterThanOrEqualTo(4);
+    }
+  }
+
+  /** All offices are asked at once, so only a bound on each round bounds the owner's heap. */
+  @Test
+  void officesShareTheOwnersHeapForTheirCrowdedRecords() {
+    List<String> offices = IntStream.range(0, 24).mapToObj(at -> "office" + at).toList();
+    try (SignatureRig rig = new SignatureRig(folder, offices, 1, 1)) {
+      rig.heap = new ResultHeap(34 << 20);
+      offices.forEach(office -> rig.restart(office, _ -> {}));
+      String text = String.join(" ", Registry.words("deed", 800));
+      offices.subList(0, 2).forEach(office -> write(rig, office, 0, 250, _ -> text));
+      AtomicInteger rounds = new AtomicInteger();
+      rig.network.intercept(
+          (_, to, route) -> {
+            rounds.addAndGet(to.equals("office1") && route.equals(SignatureRoutes.CROWDS) ? 1 : 0);
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+      offices.stream().skip(2).forEach(office -> write(rig, office, 0, 1, BoundedJoinTest::deed));
+
+      assertThat(pairsOfARun(rig)).isGreaterThanOrEqualTo(250 * 250);
+      // A tenth of the heap, among 24 offices, holds 18,000 of the 200,000 tokens of each step.
+      assertThat(rounds.get()).isGreaterThanOrEqualTo(10);
     }
   }
 

@@ -15,6 +15,7 @@ import nearjoin.lab.workload.Workload;
 import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.results.ResultHeap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +33,8 @@ class StaleOrderTest {
           Duration.ofMillis(200),
           Tuning.DEFAULT.recordsPerShard(),
           Tuning.DEFAULT.hashBits(),
-          SCALE);
+          SCALE,
+          ResultHeap.OF_THIS_NODE);
   private static final int FIRST_RECORDS = 200_000 / SCALE;
   private static final int DAILY_RECORDS = 12_000 / SCALE;
   private static final int NIGHTS = 12;

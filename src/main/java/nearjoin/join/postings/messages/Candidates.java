@@ -75,6 +75,11 @@ public record Candidates(long[] names, long[] pairs, List<long[]> groups) {
       ends.add(Math.min(a, b), Math.max(a, b));
     }
 
+    /** With repeats. */
+    public int addedPairs() {
+      return ends.size() / 2;
+    }
+
     public void addGroup(long... members) {
       for (long member : members) {
         groups.join(members[0], member);

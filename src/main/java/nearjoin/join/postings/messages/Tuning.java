@@ -3,6 +3,7 @@ package nearjoin.join.postings.messages;
 import java.time.Duration;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.join.postings.order.Layout;
+import nearjoin.results.ResultHeap;
 
 /**
  * Times and sizes that tests scale down. None of them can change a result.
@@ -11,13 +12,15 @@ import nearjoin.join.postings.order.Layout;
  * @param recordsPerShard how many records of an average office pay for one more shard
  * @param hashBits how many bits of a token's hash tell it from others
  * @param pairWeight how many pairs of postings one stands for, in deciding to renew the order
+ * @param heap which an owner's tasks must fit together
  */
-public record Tuning(Duration tick, int recordsPerShard, int hashBits, int pairWeight) {
+public record Tuning(
+    Duration tick, int recordsPerShard, int hashBits, int pairWeight, ResultHeap heap) {
   public static final Tuning DEFAULT =
       new Tuning(Duration.ofSeconds(1), 6000, Layout.FULL_HASH_BITS);
 
   public Tuning(Duration tick, int recordsPerShard, int hashBits) {
-    this(tick, recordsPerShard, hashBits, 1);
+    this(tick, recordsPerShard, hashBits, 1, ResultHeap.OF_THIS_NODE);
   }
 
   /** How many postings of an average office, in one round, make a further request negligible. */

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntLongHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.RangeDecoder;
 import nearjoin.common.concurrent.ComputePool;
@@ -14,6 +15,7 @@ import nearjoin.join.postings.filters.PostingList;
 import nearjoin.join.postings.filters.RefinementLevels;
 import nearjoin.join.postings.filters.WideSketch;
 import nearjoin.join.postings.messages.RefinementStep;
+import nearjoin.join.postings.messages.TaskHeap;
 
 /**
  * Takes the open lists up the {@link RefinementLevels}, a {@link RefinementStep} a round. A posting
@@ -24,9 +26,13 @@ final class CandidateRefiner {
   /** In a longer list, chance alone brings pairs that look like matches. */
   private static final int SHORT_LIST = 16;
 
+  /** Survivors are counted after one list for so many bytes of heap. They take 48 of them. */
+  private static final int HEAP_BYTES_PER_UNCOUNTED_LIST = 1024;
+
   private final ShardRpcClient conversation;
   private final Rows rows;
   private final Bounds bounds;
+  private final TaskHeap heap;
   private final MixedLevelFilter filter;
   private final Survivors survivors;
 
@@ -39,10 +45,11 @@ final class CandidateRefiner {
   private final IntLongHashMap names = new IntLongHashMap();
   private int[] refining;
 
-  CandidateRefiner(ShardRpcClient conversation, Rows rows, Bounds bounds) {
+  CandidateRefiner(ShardRpcClient conversation, Rows rows, Bounds bounds, TaskHeap heap) {
     this.conversation = conversation;
     this.rows = rows;
     this.bounds = bounds;
+    this.heap = heap;
     this.filter = new MixedLevelFilter(bounds, rows, rows::level);
     this.survivors = new Survivors(rows);
     this.lagging = new Survivors(rows);
@@ -88,6 +95,12 @@ final class CandidateRefiner {
     return names;
   }
 
+  /** The question for more of the {@link #names}: those of some rows in doubt. */
+  VersionIdLookup naming(IntPredicate wanted) {
+    heap.hold(TaskHeap.Part.NAMES, names.size() + rowsInDoubt().filter(wanted).count());
+    return new VersionIdLookup(conversation, rows, rowsInDoubt().filter(wanted));
+  }
+
   void keepOnly(int list, int[] doubted) {
     survivors.set(list, doubted);
   }
@@ -97,8 +110,12 @@ final class CandidateRefiner {
     boolean isLast = step.equals(RefinementStep.TO_THE_TOP);
     // This round should be the last, so nobody waits in it, and it brings the names too.
     Round round = cores.compute(() -> select(before, isLast));
-    IntStream toName = isLast ? rowsInDoubt().filter(this::isWorthNaming) : IntStream.empty();
-    VersionIdLookup naming = cores.compute(() -> new VersionIdLookup(conversation, rows, toName));
+    VersionIdLookup naming =
+        cores.compute(
+            () ->
+                isLast
+                    ? naming(this::isWorthNaming)
+                    : new VersionIdLookup(conversation, rows, IntStream.empty()));
     List<RangeDecoder> named = round.exchange(step, naming.ranks());
     cores.run(
         () -> {
@@ -122,11 +139,16 @@ final class CandidateRefiner {
 
   /** Drops what is refuted, and returns how many rows lag in the lists that go on. */
   private long compare(IntFunction<int[]> rowsOf) {
-    long laggards =
-        Arrays.stream(refining)
-            .parallel()
-            .mapToLong(list -> refute(list, rowsOf.apply(list)))
-            .sum();
+    int atOnce = Math.clamp(heap.spareBytes() / HEAP_BYTES_PER_UNCOUNTED_LIST, 1, 1 << 30);
+    long laggards = 0;
+    for (int from = 0; from < refining.length; from += atOnce) {
+      laggards +=
+          Arrays.stream(refining, from, Math.min(refining.length, from + atOnce))
+              .parallel()
+              .mapToLong(list -> refute(list, rowsOf.apply(list)))
+              .sum();
+      heap.hold(TaskHeap.Part.SURVIVOR_BYTES, survivors.heapBytes() + lagging.heapBytes());
+    }
     refining = Handles.where(refining, lagging::anyIn);
     return laggards;
   }

@@ -2,6 +2,7 @@ package nearjoin.join.postings.owner;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.CountedKeys;
@@ -9,6 +10,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.postings.messages.CountAndChecksum;
 import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.Ranks;
+import nearjoin.join.postings.messages.TaskHeap;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.postings.owner.TokenList.Entry;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +31,14 @@ final class KeyCountMerge {
   private final TokenList list;
   private long postingPairs;
 
-  KeyCountMerge(ShardRpcClient conversation, BaseState base, TokenOrder order, int shard)
+  KeyCountMerge(
+      ShardRpcClient conversation, BaseState base, TokenOrder order, int shard, TaskHeap heap)
       throws InterruptedException {
     this.base = base;
     this.postings = conversation.forEachOffice(CountAndChecksum::new);
     this.nextRank = new int[conversation.officeCount()];
     this.list = new TokenList(Math.max(conversation.officeCount(), base.officeCount()));
+    AtomicLong censusBytes = new AtomicLong();
     // To the end, so that one new plan covers all the offices that have lost their indexes.
     this.answers =
         Parallel.mapToTheEnd(
@@ -47,6 +51,7 @@ final class KeyCountMerge {
                       JoinRoutes.CENSUS,
                       new CountAndChecksum(),
                       out -> out.fixed(stateId, Long.BYTES));
+              heap.hold(TaskHeap.Part.CENSUS_BYTES, censusBytes.addAndGet(in.remaining()));
               boolean hasGuests = in.flag();
               byte[] keys = in.bytes();
               Supplier<CountedKeys.Reader> census =

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import nearjoin.join.postings.filters.Grouping;
 import nearjoin.join.postings.filters.Handles;
 import nearjoin.join.postings.messages.Candidates;
+import nearjoin.join.postings.messages.TaskHeap;
 
 /**
  * Learns which records stand behind the postings that survived the refinement, and pairs them up.
@@ -12,19 +13,18 @@ import nearjoin.join.postings.messages.Candidates;
 final class Proposals {
   private final CandidateRefiner refine;
   private final LongRecords longRecords;
+  private final TaskHeap heap;
 
   /** By row. */
   private final IntLongHashMap names;
 
-  Proposals(
-      ShardRpcClient conversation, Rows rows, CandidateRefiner refine, LongRecords longRecords)
+  Proposals(CandidateRefiner refine, LongRecords longRecords, TaskHeap heap)
       throws InterruptedException {
     this.refine = refine;
     this.longRecords = longRecords;
     this.names = refine.names();
-    new VersionIdLookup(
-            conversation, rows, refine.rowsInDoubt().filter(row -> !names.containsKey(row)))
-        .ask(names::put);
+    this.heap = heap;
+    refine.naming(row -> !names.containsKey(row)).ask(names::put);
   }
 
   Candidates candidates() {
@@ -34,6 +34,7 @@ final class Proposals {
           Handles.where(refine.survivors(list), row -> names.get(row) != VersionIdLookup.DEAD);
       Grouping grouping = new Grouping(longRecords.compare(list, named));
       grouping.forEachPair((a, b) -> candidates.addPair(names.get(a), names.get(b)));
+      heap.hold(TaskHeap.Part.PROPOSED_PAIRS, candidates.addedPairs());
       grouping.forEachGroup(
           group -> candidates.addGroup(Arrays.stream(group).mapToLong(names::get).toArray()));
     }

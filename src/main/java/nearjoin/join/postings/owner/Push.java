@@ -12,6 +12,7 @@ import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.PostingCode;
 import nearjoin.join.postings.messages.PushedPostings;
 import nearjoin.join.postings.messages.Ranks;
+import nearjoin.join.postings.messages.TaskHeap;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.postings.owner.TokenList.Entry;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,21 @@ final class Push {
   private final int shard;
   private final List<Deque<Guest>> guestsByHome;
   private final boolean[] mustCheck;
+  private final TaskHeap heap;
+  private long guestCount;
   private List<BitSet> doubted = List.of();
 
-  Push(ShardRpcClient conversation, KeyCountMerge census, TokenOrder order, int shard) {
+  Push(
+      ShardRpcClient conversation,
+      KeyCountMerge census,
+      TokenOrder order,
+      int shard,
+      TaskHeap heap) {
     this.conversation = conversation;
     this.census = census;
     this.order = order;
     this.shard = shard;
+    this.heap = heap;
     this.guestsByHome = conversation.forEachOffice(ArrayDeque::new);
     this.mustCheck = new boolean[conversation.officeCount()];
   }
@@ -69,8 +78,12 @@ final class Push {
     for (int i = 0; i < list.size(); i++) {
       Entry entry = list.entry(i);
       int first = hostHasOldGuests ? entry.firstNewRank() : entry.firstRank;
-      for (int rank = first; entry.office != list.host && rank < entry.endRank(); rank++) {
-        guestsByHome.get(entry.office).add(new Guest(list.key, list.host, rank));
+      if (entry.office != list.host) {
+        guestCount += entry.endRank() - first;
+        heap.hold(TaskHeap.Part.GUESTS, guestCount);
+        for (int rank = first; rank < entry.endRank(); rank++) {
+          guestsByHome.get(entry.office).add(new Guest(list.key, list.host, rank));
+        }
       }
     }
   }

@@ -19,6 +19,7 @@ import nearjoin.join.postings.messages.Ranks;
 import nearjoin.join.postings.messages.RefinementStep;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
 import nearjoin.join.postings.messages.Selection;
+import nearjoin.join.postings.messages.TaskHeap;
 import nearjoin.join.postings.order.TokenOrder;
 import nearjoin.join.scratch.MappedFiles;
 
@@ -27,6 +28,7 @@ public final class ShardJoin {
   private final JoinContext node;
   private final ShardTask task;
   private final TokenOrder order;
+  private final TaskHeap heap;
 
   /** Names all that this attempt saves, here and at hosts, so that no other is mistaken for it. */
   private final long stateId = new SecureRandom().nextLong() | 1;
@@ -38,10 +40,12 @@ public final class ShardJoin {
 
   public record Outcome(ShardReport report, Candidates candidates) {}
 
-  public ShardJoin(JoinContext node, ShardTask task, TokenOrder order) throws IOException {
+  public ShardJoin(JoinContext node, ShardTask task, TokenOrder order, TaskHeap heap)
+      throws IOException {
     this.node = node;
     this.task = task;
     this.order = order;
+    this.heap = heap;
     this.scratch =
         Files.createDirectory(node.workspace().create(task.generation(), name("attempt", stateId)));
     this.spill = new ShardSpillFile(scratch.resolve("spill"), task.offices().size());
@@ -57,11 +61,12 @@ public final class ShardJoin {
         MappedFiles mapped = new MappedFiles()) {
       ShardRpcClient conversation =
           new ShardRpcClient(offices, task, order, attempt, base.isMissing());
-      KeyCountMerge census = new KeyCountMerge(conversation, base, order, task.shard());
+      KeyCountMerge census = new KeyCountMerge(conversation, base, order, task.shard(), heap);
       RoundPlanner pricing = RoundPlanner.of(task.offices());
       Round first = new Round(Selection.FIRST_ROUND, conversation);
       Push push = cores.compute(() -> plan(conversation, census, first));
       Rows tonight = gather(conversation, push, first, pricing.first(first.selected()), mapped);
+      heap.hold(TaskHeap.Part.GUESTS, 0);
       CandidateRefiner refine = refine(conversation, tonight, first, pricing, base, mapped);
       Rows rows = refine.rows();
 
@@ -73,9 +78,7 @@ public final class ShardJoin {
       // Nothing changes the rows from here on, so they are saved while the offices give names.
       Candidates candidates =
           Parallel.both(
-                  () ->
-                      cores.compute(
-                          new Proposals(conversation, rows, refine, longRecords)::candidates),
+                  () -> cores.compute(new Proposals(refine, longRecords, heap)::candidates),
                   () -> cores.compute(() -> saveState(rows, push, table)))
               .first();
       cores.run(mapped::requireWrittenBack);
@@ -107,9 +110,11 @@ public final class ShardJoin {
    */
   private Push plan(ShardRpcClient conversation, KeyCountMerge census, Round first)
       throws IOException {
-    Push push = new Push(conversation, census, order, task.shard());
+    Push push = new Push(conversation, census, order, task.shard(), heap);
     try (ShardSpillFile.Writer out = new ShardSpillFile.Writer(spill)) {
+      long openLists = 0;
       for (TokenList list = census.next(); list != null; list = census.next()) {
+        openLists += list.isOpen() ? 1 : 0;
         if (list.size() > 0) {
           push.plan(list);
           if (!list.isQuiet()) {
@@ -119,6 +124,7 @@ public final class ShardJoin {
         }
       }
       out.finish();
+      heap.hold(TaskHeap.Part.LISTS, openLists);
     }
     return push;
   }
@@ -172,7 +178,7 @@ public final class ShardJoin {
     // Loading gives the rows new numbers, so the round that named them is written anew.
     Round renumbered = base.isMissing() ? first : new Round(Selection.FIRST_ROUND, conversation);
     Rows rows = base.isMissing() ? tonight : cores.compute(() -> load(tonight, renumbered, mapped));
-    CandidateRefiner refine = new CandidateRefiner(conversation, rows, order.bounds());
+    CandidateRefiner refine = new CandidateRefiner(conversation, rows, order.bounds(), heap);
     refine.run(renumbered, pricing, cores);
     return refine;
   }

@@ -1,15 +1,18 @@
 package nearjoin.join.postings.owner;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The rows of each list that are still in doubt, a bit each. Threads may work on different lists.
  */
 final class Survivors {
   private static final long[] NOBODY = {};
+  private static final int ARRAY_HEADER_BYTES = 16;
 
   private final Rows rows;
   private final long[][] bitsByList;
+  private final LongAdder heapBytes = new LongAdder();
 
   Survivors(Rows rows) {
     this.rows = rows;
@@ -44,6 +47,15 @@ final class Survivors {
     for (int row : doubted) {
       bits[(row - start) / Long.SIZE] |= 1L << (row - start);
     }
+    heapBytes.add(bytesOf(bits) - bytesOf(bitsByList[list]));
     bitsByList[list] = bits;
+  }
+
+  long heapBytes() {
+    return heapBytes.sum();
+  }
+
+  private static long bytesOf(long[] bits) {
+    return bits.length == 0 ? 0 : ARRAY_HEADER_BYTES + (long) Long.BYTES * bits.length;
   }
 }

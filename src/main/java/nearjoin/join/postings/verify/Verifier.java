@@ -24,7 +24,7 @@ import nearjoin.join.shared.PowerSums;
  * number of removed tokens is an upper bound. So if d tokens were removed, the distance is d.
  */
 final class Verifier {
-  private static final int PAIRS_SHIPPED_AT_ONCE = 20_000;
+  private static final int TOKENS_SHIPPED_AT_ONCE = 400_000;
 
   private record Located(int pair, char[] locator) {}
 
@@ -49,8 +49,10 @@ final class Verifier {
     sums = queryClient.ask(new Sums(), names, PlainRecordQuery.questions(names.length));
     compareRemainders(cores.compute(this::locateDifferences));
     int[] pairs = undecided.toArray();
-    for (int from = 0; from < pairs.length; from += PAIRS_SHIPPED_AT_ONCE) {
-      int to = Math.min(pairs.length, from + PAIRS_SHIPPED_AT_ONCE);
+    for (int from = 0, to = 0; from < pairs.length; from = to) {
+      for (long tokens = 0; to < pairs.length && tokens < TOKENS_SHIPPED_AT_ONCE; to++) {
+        tokens += tokensOf(pairs[to]);
+      }
       compareTokens(Arrays.copyOfRange(pairs, from, to));
     }
     return cores.compute(() -> Matches.among(candidates, overlaps, unions));
@@ -110,11 +112,15 @@ final class Verifier {
   }
 
   private void rule(int pair, int overlap) {
-    int union = ends(pair).map(end -> sums.get(end).size()).sum() - overlap;
+    int union = tokensOf(pair) - overlap;
     if (queryClient.settings().threshold().isMetBy(overlap, union)) {
       overlaps[pair] = overlap;
       unions[pair] = union;
     }
+  }
+
+  private int tokensOf(int pair) {
+    return ends(pair).map(end -> sums.get(end).size()).sum();
   }
 
   private IntStream ends(int pair) {

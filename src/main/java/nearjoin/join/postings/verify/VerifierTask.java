@@ -9,6 +9,7 @@ import nearjoin.common.concurrent.Parallel;
 import nearjoin.join.postings.messages.Candidates;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
+import nearjoin.join.postings.messages.TaskHeap;
 import nearjoin.join.postings.order.SettingsCode;
 import nearjoin.join.shared.VersionId;
 import nearjoin.records.tokens.MatchSettings;
@@ -30,15 +31,19 @@ public record VerifierTask(
   public record Source(String owner, long state) {}
 
   /** Empty if an owner has lost its candidates. */
-  public Optional<VerificationResult> run(RetryingOfficeClient offices, ComputePool cores)
-      throws InterruptedException {
+  public Optional<VerificationResult> run(
+      RetryingOfficeClient offices, ComputePool cores, TaskHeap heap) throws InterruptedException {
     List<Optional<Candidates>> fetched =
         Parallel.map(shards.size(), shard -> fetch(offices, shards.get(shard)));
     if (fetched.stream().anyMatch(Optional::isEmpty)) {
       return Optional.empty();
     }
     List<Candidates> shares = fetched.stream().flatMap(Optional::stream).toList();
+    heap.hold(
+        TaskHeap.Part.PROPOSED_PAIRS, shares.stream().mapToLong(it -> it.pairs().length).sum());
     Candidates open = cores.compute(() -> openPairs(shares));
+    heap.hold(TaskHeap.Part.PROPOSED_PAIRS, 0);
+    heap.hold(TaskHeap.Part.JUDGED_PAIRS, open.pairs().length);
     Matches matches =
         new Verifier(new RecordQueryClient(offices, settings, plans), open).decide(cores);
     return Optional.of(

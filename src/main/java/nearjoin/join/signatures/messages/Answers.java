@@ -21,12 +21,20 @@ public record Answers(
 
   public static final int MOST_TEXT_BYTES = Packing.TEXT_LIMIT_BYTES - 1;
 
+  private static final int FORESEEN_TOKEN_BYTES = 32;
+  private static final int MOST_UNFORESEEN_BYTES = 256 << 10;
+
   /** A record's whole token set. */
   public record Tokens(long name, List<String> tokens) {}
 
-  /** What a token set takes of {@link #MOST_TEXT_BYTES}, with its name and all lengths. */
-  public static long mostBytesOf(TokenSet tokens) {
-    return 16 + 3L * tokens.size() + tokens.textBytes();
+  /**
+   * What a token set takes of {@link #MOST_TEXT_BYTES}: at least its bytes, with its name and all
+   * lengths. An owner makes room by the number of tokens, so text beyond that weighs far more.
+   */
+  public static long weightOf(TokenSet tokens) {
+    long bytes = 16 + 3L * tokens.size() + tokens.textBytes();
+    long unforeseen = tokens.textBytes() - (long) FORESEEN_TOKEN_BYTES * tokens.size();
+    return Math.max(bytes, unforeseen * (MOST_TEXT_BYTES / MOST_UNFORESEEN_BYTES));
   }
 
   public byte[] encode(Questions asked) {

@@ -28,6 +28,11 @@ public record Questions(
         .toArray();
   }
 
+  /** The same without those of which only the whole token set is wanted. */
+  public long[] placesButForTokens() {
+    return new Questions(cell, head, refine, name, checks, new long[0]).places();
+  }
+
   /** The places for {@link Answers#names}: those asked for alone, and then those of checks. */
   public long[] namedPlaces() {
     LongStream checked = checks.stream().filter(Check::wantsName).mapToLong(Check::place);

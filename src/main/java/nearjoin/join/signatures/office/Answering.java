@@ -3,6 +3,7 @@ package nearjoin.join.signatures.office;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
@@ -21,6 +22,8 @@ import nearjoin.results.NumberColumn;
 
 /** Answers one round of an owner's questions, record by record, and keeps only the answers. */
 final class Answering {
+  private static final int FIRST_WHOLE_SETS = 16;
+
   private final Plan plan;
   private final Questions asked;
   private final Signer signer;
@@ -81,21 +84,31 @@ final class Answering {
   }
 
   Answers answers(VersionReader versions) {
-    long[] sorted = Arrays.stream(names).sorted().toArray();
-    int[] asAsked = new int[names.length];
-    for (int at = 0; at < names.length; at++) {
-      asAsked[Arrays.binarySearch(sorted, names[at])] = at;
+    read(versions, asked.placesButForTokens(), this::answerFor);
+    long[] whole = asked.tokens();
+    // Few of them may fit, and the owner then asks for the others again.
+    for (int from = 0, to; from < whole.length && wholeSets.mayTake(from); from = to) {
+      to = Math.min(whole.length, Math.max(FIRST_WHOLE_SETS, 2 * from));
+      read(versions, Arrays.copyOfRange(whole, from, to), this::takeWhole);
     }
-    Tokeniser tokeniser = new Tokeniser(plan.settings());
-    versions.read(
-        sorted,
-        _ -> true,
-        (version, at) -> answerFor(places[asAsked[at]], tokeniser.tokenise(version.fields())));
     return new Answers(
         refinements.stream().map(Refinement::encode).toList(),
         Arrays.stream(asked.namedPlaces()).map(this::nameAt).toArray(),
         List.of(checks),
         wholeSets.list());
+  }
+
+  private void read(VersionReader versions, long[] some, BiConsumer<Long, TokenSet> action) {
+    long[] sorted = Arrays.stream(some).map(this::nameAt).sorted().toArray();
+    long[] placeAt = new long[some.length];
+    for (long place : some) {
+      placeAt[Arrays.binarySearch(sorted, nameAt(place))] = place;
+    }
+    Tokeniser tokeniser = new Tokeniser(plan.settings());
+    versions.read(
+        sorted,
+        _ -> true,
+        (version, at) -> action.accept(placeAt[at], tokeniser.tokenise(version.fields())));
   }
 
   private void answerFor(long place, TokenSet tokens) {
@@ -106,11 +119,13 @@ final class Answering {
         at++) {
       checks[at] = SortedTokens.kept(tokens, all.get(at), signer).answer(all.get(at).wanted());
     }
-    int whole = Arrays.binarySearch(asked.tokens(), place);
-    if (whole >= 0 && wholeSets.mayTake(whole)) {
-      wholeSets.add(
-          whole, new Answers.Tokens(nameAt(place), tokens.tokens()), Answers.mostBytesOf(tokens));
-    }
+  }
+
+  private void takeWhole(long place, TokenSet tokens) {
+    wholeSets.add(
+        Arrays.binarySearch(asked.tokens(), place),
+        new Answers.Tokens(nameAt(place), tokens.tokens()),
+        Answers.weightOf(tokens));
   }
 
   private long nameAt(long place) {

@@ -25,6 +25,7 @@ import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a lineage to its next cut. A write that kept a record's tokens is no death and no birth.
@@ -101,7 +102,7 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
     Position since = request.since();
     // A loss of later writes leaves the history up to there as it was.
     Snapshot before =
-        since == null ? now : store.at(Positions.inIncarnation(since, firstCut.incarnation()));
+        since == null ? null : ifRetained(Positions.inIncarnation(since, firstCut.incarnation()));
     Tokeniser tokeniser = new Tokeniser(settings);
     long cutoff = since == null ? Long.MAX_VALUE : since.sequence();
     Map<String, Long> names = new HashMap<>();
@@ -111,19 +112,32 @@ record Rewrites(Snapshots store, MatchSettings settings, ManifestFolder files) {
         version -> {
           if (version.sequence() <= cutoff) {
             names.put(version.id(), version.sequence());
-          } else {
+          } else if (before != null) {
             writtenSince.put(version.id(), contentOf(version, tokeniser));
           }
         });
-    before.getAll(
-        List.copyOf(writtenSince.keySet()),
-        old -> {
-          Content later = Objects.requireNonNull(writtenSince.get(old.id()));
-          if (later.hash() == contentOf(old, tokeniser).hash()) {
-            names.put(old.id(), later.sequence());
-          }
-        });
+    Objects.requireNonNullElse(before, now)
+        .getAll(
+            List.copyOf(writtenSince.keySet()),
+            old -> {
+              Content later = Objects.requireNonNull(writtenSince.get(old.id()));
+              if (later.hash() == contentOf(old, tokeniser).hash()) {
+                names.put(old.id(), later.sequence());
+              }
+            });
     return request.ids().stream().map(id -> names.getOrDefault(id, 0L)).toList();
+  }
+
+  /** Voters that were restored may build on a cutoff that the store has dropped. */
+  private @Nullable Snapshot ifRetained(Position cutoff) {
+    try {
+      return store.at(cutoff);
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.STATE_LOST) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   /** Covers all that a result knows of a version: its id, its kind and its tokens. */

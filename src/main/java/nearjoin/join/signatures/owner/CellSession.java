@@ -33,7 +33,10 @@ final class CellSession implements AutoCloseable {
   /** Saving answers may take one part in so many of the time. */
   private static final int TIME_PER_COMMIT = 5;
 
-  /** Undecided pairs may take one part in so many of the heap, under all rules together. */
+  /**
+   * Undecided pairs may take one part in so many of the heap, under all rules together. So may the
+   * crowded records that are being asked about.
+   */
   private static final int HEAP_PER_VERIFIER = 10;
 
   private final SignatureContext node;
@@ -125,9 +128,7 @@ final class CellSession implements AutoCloseable {
         || (all.newCount() >= Math.max(MANY_NEW, all.count() / 2) && isTransferLong())) {
       join();
     }
-    state.verifier.setRoom(
-        node.heap().heapBytes() / HEAP_PER_VERIFIER / node.rules().count(),
-        state.sources.all().size());
+    state.verifier.setRoom(roomBytes(), state.sources.all().size());
     dirty |= (quiet || !withMoreQuestions.isEmpty()) && state.admitCandidates(this::isAway);
     List.copyOf(quiet ? state.sources.all() : withMoreQuestions).forEach(this::askIfOwing);
     // Calls may have fallen silent only since, and then the other offices have not been asked.
@@ -200,6 +201,7 @@ final class CellSession implements AutoCloseable {
             assignment.cell(),
             state,
             source,
+            roomBytes() / state.sources.all().size(),
             this::isAway,
             office -> calls.isLate(state.sources.numbered(office).office));
     // Even a round without questions shows whether an office is back.
@@ -216,6 +218,10 @@ final class CellSession implements AutoCloseable {
           },
           failure -> noteFailure(source.office, failure));
     }
+  }
+
+  private long roomBytes() {
+    return node.heap().heapBytes() / HEAP_PER_VERIFIER / node.rules().count();
   }
 
   private void noteFailure(String office, NearjoinException failure) {

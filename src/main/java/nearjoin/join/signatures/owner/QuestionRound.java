@@ -24,6 +24,11 @@ final class QuestionRound {
 
   private static final int MOST_CROWDED = 8192;
 
+  /** A crowded record's token, as a rank of the known signature and of the finer one. */
+  private static final int CROWDED_TOKEN_BYTES = 8;
+
+  private static final int FIRST_READ = 16;
+
   /** The answers, with the longer signatures decoded. */
   record Outcome(Answers answers, List<SignatureList> finer) {}
 
@@ -33,18 +38,24 @@ final class QuestionRound {
   private final List<SignatureList> known = new ArrayList<>();
   private final PairQuestions pairs;
   private final Questions questions;
+  private final long mostCrowdedTokens;
   private long crowdedTokens;
   private boolean leftSome;
 
+  /**
+   * @param shareBytes the heap for this office's crowded records, as all offices are asked at once
+   */
   QuestionRound(
       Plan plan,
       int cell,
       CellState state,
       Source source,
+      long shareBytes,
       IntPredicate isAway,
       IntPredicate isLate) {
     this.plan = plan;
     this.source = source;
+    mostCrowdedTokens = Math.clamp(shareBytes / CROWDED_TOKEN_BYTES, 1, MOST_TOKENS);
     state.steps.forEach(this::takeCrowded);
     pairs = state.verifier.questions(source.number, isAway, isLate, MOST_TOKENS - crowdedTokens);
     leftSome |= pairs.leftSome() || crowdedTokens + pairs.tokensRead() >= MOST_TOKENS;
@@ -107,13 +118,17 @@ final class QuestionRound {
 
   private void takeCrowded(Step step) {
     long[] ids = step.crowded.first(source.number, MOST_CROWDED);
-    SignatureList signatures = step.table.get(ids);
     SignatureList taken = new SignatureList();
-    while (taken.count() < ids.length && crowdedTokens < MOST_TOKENS) {
-      crowdedTokens += signatures.size(taken.count());
-      taken.add(signatures, taken.count());
+    while (taken.count() < ids.length && crowdedTokens < mostCrowdedTokens) {
+      // Their sizes are unknown until they are read, so each read is as long as all before it.
+      int end = Math.min(ids.length, Math.max(FIRST_READ, 2 * taken.count()));
+      SignatureList read = step.table.get(Arrays.copyOfRange(ids, taken.count(), end));
+      for (int at = 0; at < read.count() && crowdedTokens < mostCrowdedTokens; at++) {
+        crowdedTokens += read.size(at);
+        taken.add(read, at);
+      }
     }
-    leftSome |= ids.length == MOST_CROWDED;
+    leftSome |= ids.length == MOST_CROWDED || taken.count() < ids.length;
     crowded.add(Arrays.copyOf(ids, taken.count()));
     known.add(taken);
   }
