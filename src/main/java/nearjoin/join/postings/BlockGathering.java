@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import nearjoin.join.postings.verify.RecordQueryClient;
 import nearjoin.join.shared.Pivots;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.ResultHeap;
 
 /** Turns merged groups into blocks: each newcomer travels once, as its difference from a pivot. */
-record BlockGathering(RecordQueryClient queryClient, Merger merger) {
+record BlockGathering(RecordQueryClient queryClient, Merger merger, ResultHeap heap) {
   private record Group(List<Integer> baseBlocks, List<String> basePivot, long[] newcomers) {
     /** The members whose common tokens make a new block's pivot, spread over the offices. */
     long[] pivotSample() {
@@ -25,7 +28,12 @@ record BlockGathering(RecordQueryClient queryClient, Merger merger) {
             .map(g -> new Group(Merger.baseBlocks(g), merger.basePivot(g), merger.newcomers(g)))
             .filter(group -> group.baseBlocks().size() > 1 || group.newcomers().length > 0)
             .toList();
-    List<List<String>> pivots = pivots(groups);
+    // The samples stand for the pivots that are made of them.
+    AtomicLong held =
+        new AtomicLong(
+            ResultHeap.bytesFor(0, groups.stream().mapToLong(it -> it.newcomers().length).sum()));
+    LongConsumer admit = bytes -> heap.require(held.addAndGet(bytes), "The run's clusters");
+    List<List<String>> pivots = pivots(groups, admit);
     long[] names = sorted(groups.stream().map(Group::newcomers).toList());
     List<List<String>> pivotOf = new ArrayList<>(Collections.nCopies(names.length, List.of()));
     for (int group = 0; group < groups.size(); group++) {
@@ -33,7 +41,7 @@ record BlockGathering(RecordQueryClient queryClient, Merger merger) {
         pivotOf.set(Arrays.binarySearch(names, name), pivots.get(group));
       }
     }
-    List<Member> members = queryClient.differences(names, pivotOf);
+    List<Member> members = queryClient.differences(names, pivotOf, admit);
     return IntStream.range(0, groups.size())
         .mapToObj(
             i ->
@@ -44,9 +52,10 @@ record BlockGathering(RecordQueryClient queryClient, Merger merger) {
         .toList();
   }
 
-  private List<List<String>> pivots(List<Group> groups) throws InterruptedException {
+  private List<List<String>> pivots(List<Group> groups, LongConsumer admit)
+      throws InterruptedException {
     long[] names = sorted(groups.stream().map(Group::pivotSample).toList());
-    List<List<String>> tokens = queryClient.tokens(names);
+    List<List<String>> tokens = queryClient.tokens(names, admit);
     return groups.stream()
         .map(
             group ->

@@ -85,7 +85,7 @@ final class JoinPass implements AutoCloseable {
     var decided =
         Parallel.both(
             () -> verification.judge(shards, groups.stream().map(Merger::names).toList()),
-            () -> new BlockGathering(queryClient, merger).gather(groups));
+            () -> new BlockGathering(queryClient, merger, node.tuning().heap()).gather(groups));
     List<VerificationResult> verified = decided.first().orElse(null);
     if (verified == null) {
       return Optional.empty();

@@ -13,9 +13,7 @@ sealed interface TaskStatus {
   /** One page of the output. */
   record Done(int totalBytes, byte[] page) implements TaskStatus {}
 
-  /**
-   * @param overLimit release 0.4.0 neither sends nor reads it
-   */
+  /** Release 0.4.0 neither sends nor reads the last field. */
   record Failed(String reason, List<String> officesThatLostState, boolean overLimit)
       implements TaskStatus {}
 

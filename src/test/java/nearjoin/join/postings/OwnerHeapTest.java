@@ -16,16 +16,13 @@ import nearjoin.results.ResultHeap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Owners that have one megabyte for their tasks. */
+/** Runs that are large for the heap. An idle node is taken to hold 32 MB of it. */
 class OwnerHeapTest {
-  private static final Tuning SMALL =
-      new Tuning(Duration.ofMillis(50), 6000, Layout.FULL_HASH_BITS, 1, new ResultHeap(33 << 20));
-
   @TempDir Path folder;
 
   @Test
   void tooManyPairsFailTheRunAndLeaveTheHeapFreeForTheNext() throws InterruptedException {
-    try (JoinRig rig = new JoinRig(folder, SMALL, List.of("a", "b"))) {
+    try (JoinRig rig = withHeapOf(33)) {
       Sets sets = new Sets(rig, 1);
       for (int deed = 0; deed < 1500; deed++) {
         sets.put("a", "deed" + deed, words(deed));
@@ -44,6 +41,47 @@ class OwnerHeapTest {
       sets.flush();
       assertThat(rig.run(MatchSettings.DEFAULT).summary().pairs()).isEqualTo(100);
     }
+  }
+
+  @Test
+  void aJudgeFetchesTheWordsOfLongRecordsInParts() throws InterruptedException {
+    try (JoinRig rig = withHeapOf(80)) {
+      Sets sets = new Sets(rig, 1);
+      for (int deed = 0; deed < 120; deed++) {
+        String stem = "deed" + deed + "x";
+        List<String> words = IntStream.range(0, 3000).mapToObj(word -> stem + word).toList();
+        sets.put("a", stem, words);
+        sets.put("b", stem, words.subList(1, words.size()));
+      }
+      sets.flush();
+
+      assertThat(rig.run(MatchSettings.DEFAULT).summary().pairs()).isEqualTo(120);
+    }
+  }
+
+  @Test
+  void theLeaderCountsTheWordsOfItsBlocks() {
+    try (JoinRig rig = withHeapOf(33)) {
+      Sets sets = new Sets(rig, 1);
+      for (int deed = 0; deed < 8; deed++) {
+        List<String> word = List.of("deed" + deed + "y".repeat(100_000));
+        for (int copy = 0; copy < 24; copy++) {
+          sets.put(copy % 2 == 0 ? "a" : "b", deed + "-" + copy, word);
+        }
+      }
+      sets.flush();
+
+      assertThatThrownBy(() -> rig.run(MatchSettings.DEFAULT))
+          .hasMessageContaining("The run's clusters need at least");
+    }
+  }
+
+  private JoinRig withHeapOf(int megabytes) {
+    ResultHeap heap = new ResultHeap((long) megabytes << 20);
+    return new JoinRig(
+        folder,
+        new Tuning(Duration.ofMillis(200), 6000, Layout.FULL_HASH_BITS, 1, heap),
+        List.of("a", "b"));
   }
 
   private static List<String> words(int deed) {

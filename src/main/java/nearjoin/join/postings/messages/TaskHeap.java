@@ -21,7 +21,8 @@ public final class TaskHeap implements AutoCloseable {
     SURVIVOR_BYTES(1),
     NAMES(48),
     PROPOSED_PAIRS(72),
-    JUDGED_PAIRS(500);
+    JUDGED_PAIRS(500),
+    TOKEN_SET_BYTES(1);
 
     private final int itemBytes;
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
@@ -21,6 +22,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.ResultHeap;
 
 /** Asks records' homes about them. Records are given as ascending {@link VersionId}. */
 public record RecordQueryClient(
@@ -41,24 +43,34 @@ public record RecordQueryClient(
             }));
   }
 
-  public List<Member> differences(long[] names, List<List<String>> pivots)
+  /**
+   * {@code admit} hears of the heap that each answer's text takes, on any thread, and may throw.
+   */
+  public List<Member> differences(long[] names, List<List<String>> pivots, LongConsumer admit)
       throws InterruptedException {
-    return ask(new Differences(), names, pivots);
+    return ask(
+        new Differences(), names, pivots, member -> admit.accept(ResultHeap.bytesFor(member)));
   }
 
-  public List<List<String>> tokens(long[] names) throws InterruptedException {
+  public List<List<String>> tokens(long[] names, LongConsumer admit) throws InterruptedException {
     List<List<String>> noPivot = Collections.nCopies(names.length, List.of());
-    return differences(names, noPivot).stream().map(Member::extra).toList();
+    return differences(names, noPivot, admit).stream().map(Member::extra).toList();
   }
 
   <Q, A> List<A> ask(RecordQuery<Q, A> query, long[] names, List<Q> questions)
+      throws InterruptedException {
+    return ask(query, names, questions, _ -> {});
+  }
+
+  private <Q, A> List<A> ask(
+      RecordQuery<Q, A> query, long[] names, List<Q> questions, Consumer<A> admit)
       throws InterruptedException {
     List<List<A>> byOffice =
         Parallel.map(
             plans.size(),
             office -> {
               List<A> answers = new ArrayList<>();
-              askOffice(query, office, names, questions, answers::add);
+              askOffice(query, office, names, questions, admit.andThen(answers::add));
               return answers;
             });
     return byOffice.stream().flatMap(List::stream).toList();

@@ -8,10 +8,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import nearjoin.common.concurrent.ComputePool;
 import nearjoin.join.postings.filters.Bounds;
 import nearjoin.join.postings.messages.Candidates;
+import nearjoin.join.postings.messages.TaskHeap;
 import nearjoin.join.postings.verify.Remainders.Remainder;
 import nearjoin.join.shared.PlainRecordQuery;
 import nearjoin.join.shared.PowerSums;
@@ -30,15 +32,17 @@ final class Verifier {
 
   private final RecordQueryClient queryClient;
   private final Candidates candidates;
+  private final TaskHeap heap;
   private final Bounds bounds;
   private final int[] overlaps;
   private final int[] unions;
   private final IntArrayList undecided = new IntArrayList();
   private List<Sums.Answer> sums = List.of();
 
-  Verifier(RecordQueryClient queryClient, Candidates candidates) {
+  Verifier(RecordQueryClient queryClient, Candidates candidates, TaskHeap heap) {
     this.queryClient = queryClient;
     this.candidates = candidates;
+    this.heap = heap;
     this.bounds = new Bounds(queryClient.settings().threshold());
     this.overlaps = new int[candidates.pairs().length];
     this.unions = new int[overlaps.length];
@@ -103,7 +107,10 @@ final class Verifier {
 
   private void compareTokens(int[] pairs) throws InterruptedException {
     int[] asked = Arrays.stream(pairs).flatMap(this::ends).sorted().distinct().toArray();
-    List<List<String>> tokens = queryClient.tokens(names(asked));
+    AtomicLong held = new AtomicLong();
+    List<List<String>> tokens =
+        queryClient.tokens(
+            names(asked), bytes -> heap.hold(TaskHeap.Part.TOKEN_SET_BYTES, held.addAndGet(bytes)));
     for (int pair : pairs) {
       List<String> a = tokens.get(Arrays.binarySearch(asked, candidates.first(pair)));
       List<String> b = tokens.get(Arrays.binarySearch(asked, candidates.second(pair)));

@@ -45,7 +45,7 @@ public record VerifierTask(
     heap.hold(TaskHeap.Part.PROPOSED_PAIRS, 0);
     heap.hold(TaskHeap.Part.JUDGED_PAIRS, open.pairs().length);
     Matches matches =
-        new Verifier(new RecordQueryClient(offices, settings, plans), open).decide(cores);
+        new Verifier(new RecordQueryClient(offices, settings, plans), open, heap).decide(cores);
     return Optional.of(
         new VerificationResult(
             shares.stream().map(Candidates::tally).toList(), open.pairs().length, matches));

@@ -3,7 +3,6 @@ package nearjoin.join.signatures.leader;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.IdAnswers;
-import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultHeap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +18,6 @@ final class HeapBudget {
 
   /** An id is held in code, as text, and in the result's table. */
   private static final int HEAP_BYTES_FOR_A_CODED_BYTE = 5;
-
-  private static final int STRING_BYTES = 48;
-
-  /** They also include this much of a member's own tokens. */
-  private static final int USUAL_TEXT_BYTES = 130;
 
   private final ResultHeap heap;
   private long held;
@@ -94,11 +88,5 @@ final class HeapBudget {
   static long bytesFor(IdAnswers ids) {
     return HEAP_BYTES_FOR_A_CODED_BYTE
         * Math.max(0, ids.code().length - (long) USUAL_ID_BYTES * ids.count());
-  }
-
-  /** Beyond what any member was counted with. Its text is copied while its block is built. */
-  static long bytesFor(ResultDelta.Member member) {
-    long text = member.extra().stream().mapToLong(it -> STRING_BYTES + 4L * it.length()).sum();
-    return Math.max(0, text - USUAL_TEXT_BYTES);
   }
 }

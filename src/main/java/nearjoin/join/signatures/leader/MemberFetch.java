@@ -13,6 +13,7 @@ import nearjoin.join.signatures.messages.IdRequest;
 import nearjoin.join.signatures.messages.MemberAnswers;
 import nearjoin.join.signatures.messages.MemberRequest;
 import nearjoin.join.signatures.messages.PivotSketch;
+import nearjoin.results.ResultHeap;
 
 /** Fetches the tokens of one office's new block members, in as many requests as that takes. */
 final class MemberFetch {
@@ -68,7 +69,7 @@ final class MemberFetch {
       admit.accept(
           groups.stream()
               .flatMap(it -> it.members().stream())
-              .mapToLong(HeapBudget::bytesFor)
+              .mapToLong(ResultHeap::bytesFor)
               .sum());
       for (int i = blocks.size() - 1; i >= 0; i--) {
         Pending block = blocks.get(i);

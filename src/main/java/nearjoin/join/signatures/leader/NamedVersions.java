@@ -11,6 +11,7 @@ import nearjoin.join.shared.Differences;
 import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
 import org.jspecify.annotations.Nullable;
 
 /** The ids and block members' tokens that one office has given this leader. */
@@ -55,7 +56,7 @@ final class NamedVersions {
 
   void add(Tokens tokens) {
     members.put(tokens.member().record().sequence(), tokens);
-    heapBytes += HeapBudget.bytesFor(tokens.member());
+    heapBytes += ResultHeap.bytesFor(tokens.member());
   }
 
   boolean hasId(long name) {
@@ -85,7 +86,7 @@ final class NamedVersions {
     Arrays.stream(members.keys().toArray()).filter(needed.negate()).forEach(members::remove);
     heapBytes = ids.stream().mapToLong(page -> HeapBudget.bytesFor(page.answers())).sum();
     for (var kept : members.values()) {
-      heapBytes += HeapBudget.bytesFor(kept.value.member());
+      heapBytes += ResultHeap.bytesFor(kept.value.member());
     }
   }
 
