@@ -319,6 +319,27 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
+  void aReplacingPassChangesTheRecordsThatABrokenFirstPassHadClaimed() throws Exception {
+    upgradeFrom("[0, 4]");
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/deletions")) {
+            throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
+          }
+        });
+    assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.DISK_FAILED);
+    office.beforeEachCall(_ -> {});
+    execute("DELETE FROM deeds WHERE id = '8'", "UPDATE deeds SET owner = 'Eve' WHERE id = '7'");
+
+    String name = office.sources.sources().getFirst().name();
+    sync("--query", "SELECT * FROM deeds", "--replaces", name).succeeded();
+
+    assertThat(office.records())
+        .containsOnlyKeys("007", "7", "by hand")
+        .containsEntry("7", "{\"owner\":\"Eve\"}");
+  }
+
+  @Test
   void aDryRunForgetsNothing() throws Exception {
     String name = syncDeeds("--json").json().path("source").asText();
     assertThat(atOffice("sync", "--office", "north", "--forget", name, "--dry-run").exitCode())

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import nearjoin.records.sources.Source;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.sources.SourceTag;
 import nearjoin.records.store.Arrival;
@@ -113,10 +114,20 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     if (source == WriteGuard.NO_SOURCE) {
       return _ -> false;
     }
+    long own = SourceTag.withoutOrigin(source);
+    List<Source> all = sources.sources();
+    // A source of release 0.4.0 stays in the register while its heir's first pass writes.
+    List<String> replaced =
+        all.stream()
+            .filter(it -> SourceTag.of(it.name()) == own)
+            .flatMap(it -> it.replaces().stream())
+            .toList();
     Set<Long> names =
-        sources.sources().stream()
-            .map(other -> SourceTag.of(other.name()))
-            .filter(tag -> tag != SourceTag.withoutOrigin(source))
+        all.stream()
+            .map(Source::name)
+            .filter(name -> !replaced.contains(name))
+            .map(SourceTag::of)
+            .filter(tag -> tag != own)
             .collect(Collectors.toSet());
     return tag -> names.contains(SourceTag.withoutOrigin(tag));
   }
