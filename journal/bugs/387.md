@@ -10,6 +10,6 @@
 
 **Cost.** A judge with many such pairs takes more rounds.
 
-**Test.** The last two cases of `OwnerHeapTest`, which fail with the fix taken out. The tester's script exits 0.
+**Test.** The cases of `OwnerHeapTest` on long records and on blocks, which fail with the fix taken out. The tester's script exits 0.
 
 Status: fixed

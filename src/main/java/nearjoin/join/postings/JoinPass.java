@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.Parallel;
@@ -73,7 +74,7 @@ final class JoinPass implements AutoCloseable {
             .mapToLong(shard -> shard.report().groups().stream().mapToLong(it -> it.length).sum())
             .max()
             .orElse(0);
-    requireHeapFor(0, members);
+    requireHeap(ResultHeap.bytesFor(0, members));
     Merger merger = new Merger(plan);
     List<long[]> groups = node.cores().compute(() -> merger.merge(shards));
 
@@ -91,12 +92,15 @@ final class JoinPass implements AutoCloseable {
       return Optional.empty();
     }
 
-    requireHeapFor(
-        verified.stream().mapToLong(it -> it.matches().overlaps().length).sum(), members);
+    long pairs = verified.stream().mapToLong(it -> it.matches().overlaps().length).sum();
+    AtomicLong held = new AtomicLong(ResultHeap.bytesFor(pairs, members));
+    requireHeap(held.get());
 
     progress.enter("ledger");
     var answers =
-        Parallel.both(() -> verification.identify(verified), () -> statements(order, shards));
+        Parallel.both(
+            () -> verification.identify(verified, bytes -> requireHeap(held.addAndGet(bytes))),
+            () -> statements(order, shards));
     CompletenessCheck completeness =
         new CompletenessCheck(plan.offices(), answers.second(), shards, verified);
     completeness.requireBalanced();
@@ -205,8 +209,7 @@ final class JoinPass implements AutoCloseable {
     return OfficeChecksums.read(answer);
   }
 
-  private static void requireHeapFor(long pairs, long blockMembers) {
-    ResultHeap.OF_THIS_NODE.require(
-        ResultHeap.bytesFor(pairs, blockMembers), "The run's pairs and clusters");
+  private void requireHeap(long bytes) {
+    node.tuning().heap().require(bytes, "The run's pairs and clusters");
   }
 }

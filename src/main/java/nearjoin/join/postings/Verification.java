@@ -3,6 +3,7 @@ package nearjoin.join.postings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.concurrent.ComputePool;
@@ -51,9 +52,10 @@ record Verification(RecordQueryClient queryClient, Dispatcher dispatcher, Comput
     return verified.size() == parts ? Optional.of(verified) : Optional.empty();
   }
 
-  ListedPairs identify(List<VerificationResult> verified) throws InterruptedException {
+  ListedPairs identify(List<VerificationResult> verified, LongConsumer admit)
+      throws InterruptedException {
     List<Matches> matches = verified.stream().map(VerificationResult::matches).toList();
-    RecordTable records = queryClient.ids(cores.compute(() -> names(matches)));
+    RecordTable records = queryClient.ids(cores.compute(() -> names(matches)), admit);
     return cores.compute(
         () -> {
           ListedPairs.Builder pairs = new ListedPairs.Builder(records);

@@ -76,6 +76,22 @@ class OwnerHeapTest {
     }
   }
 
+  @Test
+  void theLeaderCountsLongIds() {
+    try (JoinRig rig = withHeapOf(33)) {
+      Sets sets = new Sets(rig, 1);
+      for (int deed = 0; deed < 1200; deed++) {
+        for (String office : List.of("a", "b")) {
+          sets.put(office, "i".repeat(240) + deed, List.of("deed" + deed + "x"));
+        }
+      }
+      sets.flush();
+
+      assertThatThrownBy(() -> rig.run(MatchSettings.DEFAULT))
+          .hasMessageContaining("The run's pairs and clusters need at least");
+    }
+  }
+
   private JoinRig withHeapOf(int megabytes) {
     ResultHeap heap = new ResultHeap((long) megabytes << 20);
     return new JoinRig(

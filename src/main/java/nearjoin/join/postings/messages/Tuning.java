@@ -12,7 +12,7 @@ import nearjoin.results.ResultHeap;
  * @param recordsPerShard how many records of an average office pay for one more shard
  * @param hashBits how many bits of a token's hash tell it from others
  * @param pairWeight how many pairs of postings one stands for, in deciding to renew the order
- * @param heap which an owner's tasks must fit together, and a leader's blocks
+ * @param heap which an owner's tasks must fit together, and a leader's findings
  */
 public record Tuning(
     Duration tick, int recordsPerShard, int hashBits, int pairWeight, ResultHeap heap) {

@@ -30,15 +30,31 @@ public record RecordQueryClient(
   private static final int RECORDS_PER_REQUEST = 8192;
   private static final int REQUEST_BYTES = 4 << 20;
 
-  /** Answers go straight into columns, since there may be tens of millions. */
-  public RecordTable ids(long[] names) throws InterruptedException {
+  /** The sizes of {@link ResultHeap} include an id of this length. */
+  private static final int UUID_CHARACTERS = 36;
+
+  /** As it arrived, in the result's table, and in the update for the voters. */
+  private static final long ID_COPIES = 3;
+
+  /**
+   * Answers go straight into columns, since there may be tens of millions. {@code admit} hears of
+   * the heap that each id takes beyond a usual one's, on any thread, and may throw.
+   */
+  public RecordTable ids(long[] names, LongConsumer admit) throws InterruptedException {
     return RecordTable.of(
         Parallel.map(
             plans.size(),
             office -> {
               OfficeRecords.Builder records = new OfficeRecords.Builder(plans.get(office).name());
               askOffice(
-                  new Ids(), office, names, PlainRecordQuery.questions(names.length), records::add);
+                  new Ids(),
+                  office,
+                  names,
+                  PlainRecordQuery.questions(names.length),
+                  record -> {
+                    admit.accept(ID_COPIES * Math.max(0, record.id().length() - UUID_CHARACTERS));
+                    records.add(record);
+                  });
               return records.build();
             }));
   }
