@@ -6,12 +6,12 @@
 
 **Cause.** The fix of [252](252.md) made the transaction REPEATABLE READ, so its snapshot came before its locks. To such a snapshot a truncated, rewritten or swapped table is empty.
 
-**Fix.** After reading, `PostgresCatalog` takes every relation that the transaction has locked, and compares its file, name, columns, query and partitions in the snapshot with the present ones. If any differs, nothing is sent, and the pass reads again.
+**Fix.** After reading, `PostgresCatalog` takes every relation that the transaction has locked, and compares its file, name, columns, query, constraints, policies and partitions in the snapshot with the present ones. If any differs, nothing is sent, and the pass reads again.
 
 **Tried and failed.** Reading under READ COMMITTED, as 0.4.0 did, takes the snapshot after the locks, but brought back [373](373.md) and [374](374.md).
 `LOCK TABLE` serves no query, and needs a right to the whole table. Locks on a second connection deadlock with a `TRUNCATE` that queues between the two.
 
-**Limit.** A function or a policy that is replaced during a pass is not noticed.
+**Limit.** A function that is replaced during a pass is not noticed.
 
 **Cost.** Three more queries, which need the catalog's default rights. A pass beside such a change reads twice, and fails if it meets one in each of three readings.
 

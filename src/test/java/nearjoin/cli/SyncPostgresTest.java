@@ -218,6 +218,37 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void rowsThatMoveWithAPartitionsBoundAreNotPrunedAway() throws Exception {
+    useNewDatabase("rebounded", "UTF8");
+    execute(
+        "CREATE TABLE deeds (id int) PARTITION BY RANGE (id)",
+        "CREATE TABLE archive PARTITION OF deeds FOR VALUES FROM (0) TO (2)",
+        "CREATE TABLE recent PARTITION OF deeds FOR VALUES FROM (2) TO (9)",
+        "INSERT INTO deeds VALUES (1), (2)");
+    String change =
+        """
+        ALTER TABLE deeds DETACH PARTITION archive; ALTER TABLE deeds DETACH PARTITION recent;
+        DELETE FROM recent; INSERT INTO archive VALUES (2);
+        ALTER TABLE deeds ATTACH PARTITION archive FOR VALUES FROM (0) TO (3);
+        ALTER TABLE deeds ATTACH PARTITION recent FOR VALUES FROM (3) TO (9)""";
+    syncBeside(change, "COMMIT", "SELECT * FROM deeds WHERE id <= 2").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void rowsThatMoveWithAChildTablesConstraintAreNotPrunedAway() throws Exception {
+    useNewDatabase("constrained", "UTF8");
+    execute(
+        "CREATE TABLE deeds AS SELECT 1 AS id",
+        "CREATE TABLE recent () INHERITS (deeds)",
+        "INSERT INTO recent VALUES (2)");
+    String change =
+        "DELETE FROM recent; INSERT INTO deeds VALUES (2); ALTER TABLE recent ADD CHECK (id > 2)";
+    syncBeside(change, "COMMIT", "SELECT * FROM deeds WHERE id <= 2").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
   void aColumnThatIsReplacedInOneTransactionNeverLooksEmpty() throws Exception {
     useNewDatabase("migrated", "UTF8");
     execute("CREATE TABLE deeds AS SELECT 1 AS id, 'Ann' AS buyer");

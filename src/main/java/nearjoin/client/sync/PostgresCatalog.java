@@ -17,18 +17,25 @@ final class PostgresCatalog {
       SELECT array_agg(DISTINCT relation)::text FROM pg_catalog.pg_locks
       WHERE pid = pg_backend_pid() AND locktype = 'relation'""";
 
-  /** Their files, names, columns, queries and partitions. */
+  /**
+   * Their files, names, columns, queries, constraints, policies and partitions. A partition gets
+   * other bounds only by being attached again, which gives its row in pg_inherits another xmin.
+   */
   private static final String DEFINITIONS =
       """
       WITH wanted AS (SELECT unnest(?::text::oid[]) AS id), facts (fact) AS (
         SELECT ROW(id, relfilenode, relnamespace, relname)::text
           FROM wanted JOIN pg_catalog.pg_class ON oid = id
-        UNION ALL SELECT ROW(id, attnum, attname)::text
+        UNION ALL SELECT ROW(id, attnum, attname, attnotnull)::text
           FROM wanted JOIN pg_catalog.pg_attribute ON attrelid = id
         UNION ALL SELECT ROW(id, ev_action)::text
           FROM wanted JOIN pg_catalog.pg_rewrite ON ev_class = id
-        UNION ALL SELECT ROW(id, inhrelid)::text
-          FROM wanted JOIN pg_catalog.pg_inherits ON inhparent = id)
+        UNION ALL SELECT ROW(id, rule.oid, convalidated)::text
+          FROM wanted JOIN pg_catalog.pg_constraint rule ON conrelid = id
+        UNION ALL SELECT ROW(id, polroles, polqual)::text
+          FROM wanted JOIN pg_catalog.pg_policy ON polrelid = id
+        UNION ALL SELECT ROW(id, inhrelid, link.xmin)::text
+          FROM wanted JOIN pg_catalog.pg_inherits link ON inhparent = id)
       SELECT sum(hashtext(fact))::text FROM facts""";
 
   private PostgresCatalog() {}
