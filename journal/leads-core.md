@@ -17,3 +17,4 @@
 | `CheckerBitesTest` | A run that must complete had 5 s. Seen again at a load of 115 on 32 cores | It has the usual patience, and the sound program must fail the run by itself |
 | `StoriesTest` | A held-up run had 2 s to reach the step that holds it up | The 2 s count from when it waits, and the clocks are then moved to its deadline |
 | `SimulationTest`, seeds 3 and 10 | At a load of up to 260 on 32 cores, in a cold JVM, followers took up to 2.6 s to answer against an election timeout of 300 ms, so no leader lasted before the first write. One of the two logs was read | Unchanged. No answer was wrong, and CI does not share its machine |
+| `AuthorityTest` | It closed a TLS socket while another thread still read the handshake. The JDK's close then waited for ever for bytes that were gone. Seen once, in a full run | It waits for that thread first |

@@ -3,6 +3,7 @@ package nearjoin.net.pki;
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -156,9 +157,12 @@ class AuthorityTest {
                     .getSocketFactory()
                     .createSocket(loopback, server.getLocalPort());
         SSLSocket accepted = (SSLSocket) server.accept()) {
-      Thread.startVirtualThread(accepted::getSession);
+      Thread handshake = Thread.startVirtualThread(accepted::getSession);
+      Throwable refusal = catchThrowable(client::startHandshake);
+      // A close beside a reading thread can wait for ever for bytes that the thread has taken.
+      handshake.join();
 
-      assertThatThrownBy(client::startHandshake).hasMessageContaining("name constraints");
+      assertThat(refusal).hasMessageContaining("name constraints");
     }
   }
 
