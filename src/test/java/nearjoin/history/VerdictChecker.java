@@ -137,7 +137,7 @@ final class VerdictChecker {
 
   /**
    * The rules that some complete runs brought in as they dropped this one or one of those, or with
-   * the settings that such a rule had when it was left out.
+   * the settings that such a rule had when it was left out, and not just renamed.
    */
   private Set<String> successors(String rule, LongPredicate among) {
     List<Long> runs =
@@ -154,9 +154,15 @@ final class VerdictChecker {
         List<String> absent = line.stream().filter(it -> !hasRule(run, it)).toList();
         for (ModelRule added : now.rules()) {
           List<Object> settings = added.settings(now.threshold());
+          boolean stillRuns =
+              line.stream()
+                  .anyMatch(it -> hasRule(before, it) && settings.equals(lastSettings.get(it)));
           if (!hasRule(before, added.name())
               && absent.stream()
-                  .anyMatch(it -> hasRule(before, it) || settings.equals(lastSettings.get(it)))) {
+                  .anyMatch(
+                      it ->
+                          hasRule(before, it)
+                              || (!stillRuns && settings.equals(lastSettings.get(it))))) {
             line.add(added.name());
           }
         }

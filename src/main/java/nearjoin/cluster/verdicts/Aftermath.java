@@ -21,6 +21,7 @@ final class Aftermath {
   private final Map<Long, BitSet> corrected = new HashMap<>();
   private @Nullable Map<Integer, List<Integer>> partners;
   private List<String> heldUnder = List.of();
+  private long lastHeld;
 
   /** For a word that has lapsed or returned. Only its records' partners stay known. */
   Aftermath anew() {
@@ -36,6 +37,7 @@ final class Aftermath {
       case Fact.Corrected(BitSet places) -> corrected.put(run, places);
       case Fact.FewPartners found -> partners = found.byPlace();
       case Fact.HeldUnder(List<String> rules) -> heldUnder = rules;
+      case Fact.LastHeld(long held) -> lastHeld = held;
     }
   }
 
@@ -54,6 +56,11 @@ final class Aftermath {
   /** Empty unless the word had passed to several rules. */
   List<String> heldUnder() {
     return heldUnder;
+  }
+
+  /** It is 0 if no kept run had the word when it lapsed. */
+  long lastHeld() {
+    return lastHeld;
   }
 
   boolean hasEverParted() {

@@ -35,18 +35,18 @@ record Corrections(OfficeAnswers answers, Matches matches, RunSubjects run, Befo
 
   /**
    * Those that the run has parted and that match none of their partners under the rules before, or
-   * under the judged ones. Empty until the offices have answered.
+   * under the last that had the verdict. Empty until the offices have answered.
    */
-  Optional<BitSet> among(Aftermath aftermath, List<MatchSettings> judgedRules) {
+  Optional<BitSet> among(Aftermath aftermath, List<MatchSettings> confirmedRules) {
     BitSet parted = (BitSet) aftermath.partedIn(run.number()).clone();
     parted.stream().filter(it -> !remains(it)).boxed().toList().forEach(parted::clear);
     Optional<BitSet> corrected = unmatched(parted, before.rules());
     if (matches.offices().anyMatch(this::hasJustGone)) {
       return combined(corrected, changedBesideTheGone(parted, aftermath), BitSet::and);
     }
-    return judgedRules.isEmpty()
+    return confirmedRules.isEmpty()
         ? corrected
-        : combined(corrected, unmatched(parted, judgedRules), BitSet::or);
+        : combined(corrected, unmatched(parted, confirmedRules), BitSet::or);
   }
 
   private Optional<BitSet> unmatched(BitSet places, List<MatchSettings> rules) {

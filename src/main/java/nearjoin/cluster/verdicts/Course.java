@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.cluster.verdicts.Word.Fit;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
@@ -40,12 +41,8 @@ final class Course {
     return word.event().size() > 2 && word.aftermath().hasEverParted();
   }
 
-  /**
-   * The next event that is due.
-   *
-   * @param triedRun the last run to which the verdicts had been carried
-   */
-  Optional<VerdictEvent> next(long triedRun) {
+  /** The next event that is due. */
+  Optional<VerdictEvent> next() {
     int since = kept.size();
     while (since > 0 && kept.get(since - 1).number() >= word.run() && !has(since - 1, Fit.HOLDS)) {
       since--;
@@ -64,7 +61,7 @@ final class Course {
     }
     return has(kept.size() - 1, Fit.UNKNOWN)
         ? Optional.empty()
-        : Optional.of(word.lapsedIn(kept.get(since), factsOfLapse(since, lastHeld > 0, triedRun)));
+        : Optional.of(word.lapsedIn(kept.get(since), factsOfLapse(since, lastHeld > 0)));
   }
 
   private Optional<VerdictEvent> carried() {
@@ -80,18 +77,19 @@ final class Course {
     for (int at = 0; at < kept.size(); at++) {
       RunSubjects run = kept.get(at);
       if (word.aftermath().isOpenIn(run.number())) {
-        RuleSuccession rules = dossier.view().succession();
         long before =
-            Math.max(
-                word.run(),
-                at > 0 ? kept.get(at - 1).number() : rules.completeBefore(run.number()));
+            !word.hasLapsedBy(run.number() - 1)
+                ? word.lastHeld()
+                : at > 0
+                    ? kept.get(at - 1).number()
+                    : dossier.view().succession().completeBefore(run.number());
         boolean follows = at > 0 && kept.get(at - 1).number() == before;
         tokens.findCorrected(
             word,
             run,
             new Corrections.Before(
                 rulesIn(before), follows ? kept.get(at - 1).report().cutoffs() : judgedCutoffs()),
-            rulesIn(word.run()));
+            rulesIn(word.lastHeld()));
       }
     }
   }
@@ -112,7 +110,7 @@ final class Course {
   }
 
   /** The first fact is always there, which tells such a lapse from one of 0.4.0. */
-  private List<Fact> factsOfLapse(int at, boolean heldBefore, long triedRun) {
+  private List<Fact> factsOfLapse(int at, boolean heldBefore) {
     if (!word.confirms()) {
       return List.of(new Fact.Excused(new BitSet()));
     }
@@ -136,10 +134,9 @@ final class Course {
         facts.add(new Fact.HeldUnder(held.stream().map(Sighting::rule).toList()));
       }
     }
-    long before = at > 0 ? kept.get(at - 1).number() : Math.min(triedRun, kept.getFirst().number());
-    boolean disturbed =
-        matches.mayBeParted(Math.max(before, word.run()), run, it -> hasLost(it, run))
-            && !keepsTheJudgedPairs(run, matches);
+    long lastHeld = Math.max(word.heldSince(), heldBefore ? kept.get(at - 1).number() : 0);
+    facts.add(new Fact.LastHeld(lastHeld));
+    boolean disturbed = !keepsTheConfirmedPairs(run, lastHeld, matches);
     if (disturbed || (at > 0 && !run.hasTheTermsOf(kept.get(at - 1)))) {
       BitSet matching = matches.matchedIn(run);
       facts.add(
@@ -148,9 +145,18 @@ final class Course {
     return facts;
   }
 
-  /** Whether the judged records would all still match in a run, had nobody touched them. */
-  private boolean keepsTheJudgedPairs(RunSubjects run, Matches matches) {
-    return !matches.mayBeParted(word.run(), run, it -> hasLost(it, run));
+  /**
+   * Whether a run has terms under which the records matched, so that only a change in them can have
+   * parted them. Terms from before the word last held count only if no edit can have gone unseen
+   * since: they differ in the threshold alone, or an edit under them has ended the word before.
+   */
+  private boolean keepsTheConfirmedPairs(RunSubjects run, long lastHeld, Matches matches) {
+    RuleSuccession rules = dossier.view().succession();
+    return Stream.concat(
+            Stream.of(lastHeld, word.run(), word.heldSince())
+                .filter(it -> it == lastHeld || !rules.mayEndPairs(word.event(), it, lastHeld)),
+            word.lastBeforeEdits().stream())
+        .anyMatch(from -> !matches.mayBeParted(from, run, it -> hasLost(it, run)));
   }
 
   /** Whether an office has accepted a loss since the judged result. */
@@ -180,6 +186,7 @@ final class Course {
                       : new BitSet();
               return word.noting(
                   word.unexaminedLapse().orElseThrow().run(),
+                  new Fact.LastHeld(held),
                   new Fact.Parted(parted, matching),
                   new Fact.Corrected(new BitSet()));
             });
@@ -200,14 +207,14 @@ final class Course {
         .anyMatch(it -> it.serial() > word.serial() && it.finding() == null);
   }
 
-  /** Once the judged terms are back, a parted record that still has no match has been fixed. */
+  /** Once the confirmed terms are back, a parted record that still has no match has been fixed. */
   private Optional<VerdictEvent> returnOfTerms(RunSubjects run) {
     if (!word.aftermath().hasEverParted() || word.aftermath().tellsOf(run.number())) {
       return Optional.empty();
     }
     Matches matches = new Matches(dossier, word);
     BitSet parted = matches.partedAsOf(run);
-    if (parted.isEmpty() || !keepsTheJudgedPairs(run, matches)) {
+    if (parted.isEmpty() || !keepsTheConfirmedPairs(run, word.lastHeld(), matches)) {
       return Optional.empty();
     }
     BitSet matching = matches.matchedIn(run);
@@ -244,7 +251,7 @@ final class Course {
                 .anyMatch(it -> run.hasLeftOrLost(it, before.report().cutoffs().get(it)));
     BitSet matching = matches.matchedIn(run);
     BitSet parted =
-        disturbed && !keepsTheJudgedPairs(run, matches)
+        disturbed && !keepsTheConfirmedPairs(run, word.lastHeld(), matches)
             ? without(matches.matchedIn(before), matching)
             : new BitSet();
     return Optional.of(word.noting(run.number(), new Fact.Parted(parted, matching)))

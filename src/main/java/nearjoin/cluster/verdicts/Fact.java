@@ -41,6 +41,7 @@ sealed interface Fact {
       case FewPartners.KIND -> FewPartners.read(in);
       case About.KIND -> new About(in.number());
       case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
+      case LastHeld.KIND -> new LastHeld(in.number());
       case Contested.KIND -> new Contested();
       case BesideOutdated.KIND -> new BesideOutdated();
       default -> throw ByteReader.malformed("an unknown fact of a verdict");
@@ -276,6 +277,16 @@ sealed interface Fact {
         byPlace.put(in.smallNumber(), in.list(in::smallNumber));
       }
       return new FewPartners(byPlace);
+    }
+  }
+
+  /** The last run in which a verdict was seen to hold. */
+  record LastHeld(long run) implements OfAftermath {
+    private static final int KIND = 15;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).number(run);
     }
   }
 

@@ -130,7 +130,7 @@ final class JudgedTokens {
    * they were judged, which the digests show in far fewer bytes.
    */
   void findCorrected(
-      Word word, RunSubjects run, Corrections.Before before, List<MatchSettings> judgedRules) {
+      Word word, RunSubjects run, Corrections.Before before, List<MatchSettings> confirmedRules) {
     List<Fact.Share> judged = word.basis().map(Fact.Basis::shares).orElse(List.of());
     if (judged.isEmpty()
         || before.rules().isEmpty()
@@ -146,7 +146,7 @@ final class JudgedTokens {
                     unchanged
                         ? Optional.of(new BitSet())
                         : new Corrections(answers, new Matches(dossier, word), run, before)
-                            .among(word.aftermath(), whole ? judgedRules : List.of()));
+                            .among(word.aftermath(), whole ? confirmedRules : List.of()));
     waits |= corrected.isEmpty();
     corrected.ifPresent(it -> learnt.add(word.noting(run.number(), new Fact.Corrected(it))));
   }

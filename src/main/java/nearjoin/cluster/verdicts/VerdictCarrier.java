@@ -76,8 +76,7 @@ final class VerdictCarrier {
     }
     ReadableResults readable = catchUp(now);
     Set<String> absent =
-        backlog.work(
-            readable, (dossier, tokens) -> next(dossier, tokens, readable, head.triedRun()));
+        backlog.work(readable, (dossier, tokens) -> next(dossier, tokens, readable));
     if (head.triedRun() < now.latest() || (absent.isEmpty() && head.carriedRun() < now.latest())) {
       log.append(new Entry.CarriedVerdicts(now.latest(), now.serial(), absent.isEmpty()));
     }
@@ -131,8 +130,7 @@ final class VerdictCarrier {
     return due.build();
   }
 
-  private List<VerdictEvent> next(
-      Dossier dossier, JudgedTokens tokens, ReadableResults readable, long triedRun) {
+  private List<VerdictEvent> next(Dossier dossier, JudgedTokens tokens, ReadableResults readable) {
     if (!settle(dossier, tokens, readable).isEmpty()) {
       return tokens.learnt();
     }
@@ -141,7 +139,7 @@ final class VerdictCarrier {
       if (word.verdict() != null) {
         Course course = new Course(dossier, word, readable);
         // Who is excused is told by places among all members, so those come first.
-        course.next(triedRun).filter(_ -> !tokens.locate(word)).ifPresent(events::add);
+        course.next().filter(_ -> !tokens.locate(word)).ifPresent(events::add);
         course.findCorrected(tokens);
         if (course.awaitsALaterRun() || Course.mayMatchAgainUnseen(word)) {
           watched.add(dossier.anchor());

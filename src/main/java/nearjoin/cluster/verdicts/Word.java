@@ -42,6 +42,9 @@ final class Word {
   /** The times before that, and those of the words to the same effect that it has replaced. */
   private final List<Span> heldEarlier = new ArrayList<>();
 
+  /** The runs after which it has lapsed before, and not through new terms. */
+  private final List<Long> lastBeforeEdits = new ArrayList<>();
+
   /** The latest run when one of its records was erased, if it had not lapsed by then. */
   private long heldUntil;
 
@@ -135,6 +138,15 @@ final class Word {
 
   long heldSince() {
     return heldSince;
+  }
+
+  /** For one that has lapsed, the last run in which it is known to have held. */
+  long lastHeld() {
+    return Math.max(heldSince, aftermath.lastHeld());
+  }
+
+  List<Long> lastBeforeEdits() {
+    return List.copyOf(lastBeforeEdits);
   }
 
   /**
@@ -257,6 +269,9 @@ final class Word {
     if (!later.isHidden()) {
       if (carries && lapse != null) {
         heldEarlier.add(new Span(heldSince, heldBefore()));
+        if (aftermath.lastHeld() > 0 && !aftermath.hasEverParted()) {
+          lastBeforeEdits.add(aftermath.lastHeld());
+        }
         heldSince = later.run();
       }
       lapse = carries ? null : numbered;

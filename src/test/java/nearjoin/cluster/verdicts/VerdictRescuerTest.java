@@ -19,6 +19,8 @@ import nearjoin.server.node.Review;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log refuses words here as it does when it replays them after their run has gone. */
 class VerdictRescuerTest {
@@ -61,11 +63,14 @@ class VerdictRescuerTest {
     assertThat(savedWords()).isEmpty();
   }
 
-  @Test
-  void wordsThatSplitVotersTookInOneSecondLeaveThePairPendingUntilItIsJudged() throws Exception {
-    takeOnEachSide(Review.duplicate("a slip"), DISTINCT);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wordsThatSplitVotersTookInOneSecondLeaveThePairPendingUntilItIsJudged(boolean oddCorrects)
+      throws Exception {
+    Verdict slip = Review.duplicate("a slip");
+    takeOnEachSide(oddCorrects ? DISTINCT : slip, oddCorrects ? slip : DISTINCT);
     assertThat(standing()).isEqualTo(Standing.PENDING);
-    assertThat(savedWords()).containsExactly(DISTINCT, Review.duplicate("a slip"));
+    assertThat(savedWords()).containsExactlyInAnyOrder(DISTINCT, slip);
 
     new VerdictWriter(voter.verdicts, judged).put(pair, DISTINCT, VerdictWriter.ANY, "ada");
     assertThat(standing().verdict()).isEqualTo(DISTINCT);

@@ -39,7 +39,12 @@ class FindingsTest {
 
   private static final String DUPLICATE = "{'finding':'duplicate'}";
 
-  /** It scores 8 of 11 with the first record of {@link AuditedCluster#putPairs}. */
+  private static final String TEXTS = "[{'name':'texts','fields':['text']}]";
+
+  /** The first record of {@link AuditedCluster#putPairs}. */
+  private static final String WORDS = "w0x0 w1x0 w2x0 w3x0 w4x0 w5x0 w6x0 w7x0";
+
+  /** It scores 8 of 11 with that. */
   private static final String NEARLY = "w0x0 w1x0 w2x0 w3x0 w4x0 w5x0 w6x0 one two";
 
   private static final String D1_D2 = "office_a=a&id_a=d1&office_b=b&id_b=d2";
@@ -248,6 +253,56 @@ class FindingsTest {
     cluster.nodes.completeRun("a");
     cluster.call(cluster.secret, "PUT verdicts?run=5&" + D1_D2, "{'finding':'distinct'}");
     assertThat(fixed()).containsExactly("d1", "d2", "d3");
+  }
+
+  @Test
+  void anEditThatDidNotCountIsNoFixUnderALaterThreshold() throws Exception {
+    confirmOnePair();
+    cluster.runUnder("[{'name':'all','fields':['text']}]");
+    cluster.put("a", "p0", "one of quite another kind", WORDS);
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).isEmpty();
+    cluster.runUnder("[{'name':'all','fields':['text'],'threshold':'0.95'}]");
+    assertThat(fixed()).isEmpty();
+  }
+
+  @Test
+  void aFixOutlastsATrialOfFieldsUnderWhichItsVerdictReturned() throws Exception {
+    confirmOnePair();
+    cluster.put("a", "p0", "one of quite another kind", WORDS);
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("p0", "p0");
+    cluster.runUnder("[{'name':'all','fields':['text']}]");
+    assertThat(fixed()).isEmpty();
+    cluster.runUnder("[]");
+    assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @Test
+  void aTrialIsTakenBackToTheSettingsUnderWhichTheVerdictLastHeld() throws Exception {
+    confirmOnePair();
+    runAt("0.85");
+    runAt("0.95");
+    assertThat(fixed()).isEmpty();
+    cluster.delete("a", "p0");
+    runAt("0.85");
+    assertThat(fixed()).containsExactly("p0", "p0");
+  }
+
+  @Test
+  void aVerdictThatCountsAgainAfterItsRunsAreGoneFixesNoUntouchedRecord() throws Exception {
+    keepTwoRuns();
+    cluster.put("a", "p0", "parcel", WORDS);
+    cluster.put("b", "p0", "parcel", NEARLY);
+    String pair = "&office_a=a&id_a=p0&office_b=b&id_b=p0";
+    cluster.runUnder("[{'name':'a','threshold':'0.6'},{'name':'c','fields':['text']}]");
+    cluster.call(cluster.secret, "PUT verdicts?run=2&rule=a" + pair, DUPLICATE);
+    cluster.runUnder("[{'name':'b','threshold':'0.6'},{'name':'c'}]");
+    cluster.call(cluster.secret, "PUT verdicts?run=3&rule=b" + pair, DUPLICATE);
+    for (String rules : List.of(TEXTS, TEXTS, TEXTS, "[]", "[]")) {
+      cluster.runUnder(rules);
+      assertThat(fixed()).isEmpty();
+    }
   }
 
   @Test

@@ -50,6 +50,10 @@ final class VerdictModel {
       return 100 * shared.size() >= percent * (2 * size - shared.size());
     }
 
+    boolean keepsThePairsOf(Night other) {
+      return withRemark == other.withRemark && percent <= other.percent;
+    }
+
     List<String> partners(String name) {
       return texts.keySet().stream().filter(it -> match(name, it)).sorted().toList();
     }
@@ -74,16 +78,17 @@ final class VerdictModel {
 
   /** A verdict, or with an empty finding a withdrawal. */
   record Word(
-      Map<String, Text> texts, String finding, String note, Night judged, List<Word> hidden) {
+      Map<String, Text> texts, String finding, String note, boolean withRemark, List<Word> hidden) {
     boolean isAbout(Set<String> subject, Night night) {
       return texts.keySet().equals(subject)
-          && subject.stream()
-              .allMatch(
-                  it ->
-                      texts
-                          .get(it)
-                          .tokens(night.withRemark())
-                          .equals(night.texts().get(it).tokens(night.withRemark())));
+          && subject.stream().allMatch(it -> hasTheTokensOf(it, night));
+    }
+
+    boolean hasTheTokensOf(String name, Night night) {
+      return texts
+          .get(name)
+          .tokens(night.withRemark())
+          .equals(night.texts().get(name).tokens(night.withRemark()));
     }
   }
 
@@ -103,10 +108,10 @@ final class VerdictModel {
             });
     List<Word> hidden =
         shown.stream()
-            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.judged().withRemark())
+            .filter(it -> !finding.isEmpty() && !night.withRemark() && it.withRemark())
             .toList();
     words.removeIf(it -> it.texts().equals(texts) || (shown.contains(it) && !hidden.contains(it)));
-    words.add(new Word(texts, finding, note, night, hidden));
+    words.add(new Word(texts, finding, note, night.withRemark(), hidden));
   }
 
   /** The finding and the note, or nothing. */
@@ -157,27 +162,17 @@ final class VerdictModel {
         .count();
   }
 
-  /** Whether two records would match now under the settings of each confirmation of the first. */
-  boolean matchAsConfirmed(String name, String other, Night now) {
+  /** Whether the tokens that count in a night are not those of a confirmation of two records. */
+  boolean differFromAConfirmation(String name, String other, Night now) {
     return about(name)
-        .filter(it -> it.finding().equals("duplicate"))
-        .map(Word::judged)
-        .allMatch(it -> new Night(now.texts(), it.withRemark(), it.percent()).match(name, other));
+        .filter(it -> it.finding().equals("duplicate") && it.texts().containsKey(other))
+        .flatMap(word -> Stream.of(name, other).filter(it -> !word.hasTheTokensOf(it, now)))
+        .findAny()
+        .isPresent();
   }
 
-  /** The records that were only ever confirmed, under settings no looser than a night's. */
-  Set<String> onlyConfirmedWithin(Night now) {
-    return words.stream()
-        .flatMap(it -> it.texts().keySet().stream())
-        .filter(
-            name ->
-                about(name)
-                    .allMatch(
-                        it ->
-                            it.finding().equals("duplicate")
-                                && it.judged().withRemark() == now.withRemark()
-                                && it.judged().percent() >= now.percent()))
-        .collect(Collectors.toSet());
+  boolean hasOneWord(String name) {
+    return about(name).count() == 1;
   }
 
   private Stream<Word> about(String name) {

@@ -51,6 +51,10 @@ class VerdictModelTest {
   /** The records on which something was said since the last complete run was checked. */
   private final Set<String> judged = new HashSet<>();
 
+  /** The last night in which each record had a finding, unless a word or erasure came since. */
+  private final Map<String, Night> lastConfirmed = new HashMap<>();
+
+  private final List<Night> nights = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
   private AuditedCluster cluster;
   private Random random;
@@ -89,6 +93,9 @@ class VerdictModelTest {
       TestCluster.await(
           "the digests are stored",
           () -> StoredWords.areAllRecorded(cluster.nodes.control("a").verdicts()));
+      for (String name : confirmed.keySet()) {
+        lastConfirmed.put(name, last.night());
+      }
       fixed = new HashSet<>(fixed);
       fixed.removeAll(judged);
       judged.clear();
@@ -153,6 +160,7 @@ class VerdictModelTest {
     story.add("erase " + name);
     texts.remove(name);
     originals.remove(name);
+    lastConfirmed.clear();
     TestCluster.await(
         "the erasure is complete",
         () -> cluster.nodes.control("a").eraser().erase(office(name), id(name), "root").complete());
@@ -211,6 +219,7 @@ class VerdictModelTest {
   private Shown completeRun() throws Exception {
     Shown shown = new Shown("run=" + cluster.nodes.completeRun("a").run(), tonight());
     story.add(shown.source());
+    nights.add(shown.night());
     return shown;
   }
 
@@ -246,6 +255,7 @@ class VerdictModelTest {
     story.add("%s on %s: %s %s".formatted(shown.source(), subject, finding, note));
     model.say(subject, shown.night(), finding, note);
     judged.addAll(subject);
+    lastConfirmed.keySet().removeAll(subject);
   }
 
   /** Whatever is not pending must be right at once, and nothing may stay pending. */
@@ -302,7 +312,8 @@ class VerdictModelTest {
     assertThat(fixed)
         .as("under the confirmed settings, whatever was tried meanwhile")
         .containsAll(
-            model.onlyConfirmedWithin(now).stream()
+            lastConfirmed.keySet().stream()
+                .filter(it -> model.hasOneWord(it) && now.keepsThePairsOf(lastConfirmed.get(it)))
                 .filter(it -> now.partners(it).isEmpty())
                 .toList());
     Night asBefore = new Night(now.texts(), before.withRemark(), before.percent());
@@ -312,9 +323,13 @@ class VerdictModelTest {
             return;
           } else if (partners.stream().anyMatch(it -> now.match(name, it))) {
             // An earlier verdict that returns to a pair overrules it as a later one does.
-            if (partners.stream()
-                .anyMatch(
-                    it -> now.match(name, it) && model.finding(Set.of(name, it), now).isEmpty())) {
+            // Only another confirmation can then have fixed the record.
+            if (model.confirmations(name) < 2
+                || partners.stream()
+                    .anyMatch(
+                        it ->
+                            now.match(name, it)
+                                && model.finding(Set.of(name, it), now).isEmpty())) {
               assertThat(fixed).as("%s still matches", name).doesNotContain(name);
             }
 
@@ -327,11 +342,17 @@ class VerdictModelTest {
           } else if (asBefore.partners(name).isEmpty() && now.partners(name).isEmpty()) {
             assertThat(fixed).contains(name);
           } else if (partners.stream()
-              .anyMatch(it -> asBefore.match(name, it) && model.matchAsConfirmed(name, it, now))) {
+              .anyMatch(it -> asBefore.match(name, it) && !mayBeCorrected(name, it, now))) {
             assertThat(fixed).as("only the settings parted %s", name).doesNotContain(name);
           }
         });
     return fixed.stream().filter(it -> now.partners(it).isEmpty()).collect(Collectors.toSet());
+  }
+
+  /** Earlier settings are back, and the two were edited in what counts under those. */
+  private boolean mayBeCorrected(String name, String other, Night now) {
+    return nights.stream().anyMatch(it -> it != now && now.keepsThePairsOf(it))
+        && model.differFromAConfirmation(name, other, now);
   }
 
   private Map<Set<String>, JsonNode> clusters(Shown shown) throws Exception {
