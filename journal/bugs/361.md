@@ -11,7 +11,7 @@ Fix: settings that keep every pair of the judged ones part nobody. Under others,
 Cost: where a parted record has changed since its verdict, its offices may send its tokens once more.
 
 Test: `FindingsTest.aFixOutlastsALooserThresholdThatIsOnlyTried`. `VerdictModelTest` now often takes a change of settings back, and asks that a record with no match under the confirmed settings is fixed.
-It no longer forbids a fix where only the run before, and not the confirmed settings, would still pair the records.
+Going by the judged run caused [383](383.md), which says what counts now.
 
 Script: exit 0 on the fix.
 

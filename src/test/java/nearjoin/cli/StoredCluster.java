@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.disk.Disk;
 import nearjoin.config.BootstrapConfig;
@@ -113,11 +114,14 @@ abstract class StoredCluster {
             .header("Authorization", "Bearer " + read(caller + ".token"))
             .method(method, BodyPublishers.ofString(body))
             .build();
-    HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
-    while (response.statusCode() == 503) {
-      Thread.sleep(10);
-      response = client.send(request, BodyHandlers.ofString());
-    }
+    AtomicReference<HttpResponse<String>> last = new AtomicReference<>();
+    TestCluster.await(
+        path + " is answered",
+        () -> {
+          last.set(client.send(request, BodyHandlers.ofString()));
+          return last.get().statusCode() != 503;
+        });
+    HttpResponse<String> response = last.get();
     assertThat(response.statusCode()).as(path + ": " + response.body()).isEqualTo(200);
     return response.body();
   }

@@ -1650,7 +1650,7 @@ components:
       type: object
       properties:
         verdict: {$ref: "#/components/schemas/Verdict"}
-        pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell, or those of former rules differ. Clusters and partners have it too."}
+        pending: {type: boolean, description: "An earlier verdict may hold, but the offices have yet to tell, or verdicts differ of which none is the newest. Clusters and partners have it too."}
         revision: {type: integer, description: "Changes with each verdict and withdrawal, and not with an assignment."}
         assignee: {type: [string, "null"]}
     Verdict:

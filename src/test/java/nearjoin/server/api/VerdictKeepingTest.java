@@ -1,5 +1,6 @@
 package nearjoin.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -335,16 +336,19 @@ class VerdictKeepingTest {
 
   @Test
   void aVerdictUnderFewerFieldsOnTheSameVersionsIsNotAboutTheWholeText() throws Exception {
-    call("PUT verdicts?run=1&" + PAIR, DUPLICATE);
+    // Results hold a record's kind, so only another field can change under one version's name.
+    String remarked =
+        "{\"id\":\"p0\",\"text\":\"" + WORDS + "\",\"kind\":\"parcel\",\"remark\":\"%s\"}";
+    cluster.put("a", remarked.formatted("filed").getBytes(UTF_8));
     cluster.runUnder("[{'name':'all'}]");
-    call("PUT verdicts?run=2&" + PAIR, "{'finding':'duplicate'}");
+    call("PUT verdicts?run=2&" + PAIR, DUPLICATE);
     cluster.runUnder("[{'name':'all','fields':['text']}]");
-    cluster.put("a", "p0", "edited", WORDS);
+    cluster.put("a", remarked.formatted("moved").getBytes(UTF_8));
     cluster.nodes.completeRun("a");
     call("PUT verdicts?run=4&" + PAIR, "{'finding':'distinct'}");
-
-    cluster.put("a", "p0", "parcel", WORDS);
+    cluster.put("a", remarked.formatted("filed").getBytes(UTF_8));
     cluster.runUnder("[{'name':'all'}]");
+
     for (String run : List.of("run=2", "run=5")) {
       TestCluster.await("it holds in " + run, () -> finding(run).equals("duplicate"));
     }
