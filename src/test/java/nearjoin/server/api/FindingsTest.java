@@ -290,15 +290,19 @@ class FindingsTest {
   }
 
   @Test
-  void aVerdictThatCountsAgainAfterItsRunsAreGoneFixesNoUntouchedRecord() throws Exception {
+  void aVerdictThatCountsAgainAfterItsRunsAreGoneFixesNoUntouchedRecord(@TempDir Path folder)
+      throws Exception {
+    // The first run must have rules.
+    cluster.close();
+    cluster = new AuditedCluster(folder, false);
     keepTwoRuns();
     cluster.put("a", "p0", "parcel", WORDS);
     cluster.put("b", "p0", "parcel", NEARLY);
     String pair = "&office_a=a&id_a=p0&office_b=b&id_b=p0";
     cluster.runUnder("[{'name':'a','threshold':'0.6'},{'name':'c','fields':['text']}]");
-    cluster.call(cluster.secret, "PUT verdicts?run=2&rule=a" + pair, DUPLICATE);
+    cluster.call(cluster.secret, "PUT verdicts?run=1&rule=a" + pair, DUPLICATE);
     cluster.runUnder("[{'name':'b','threshold':'0.6'},{'name':'c'}]");
-    cluster.call(cluster.secret, "PUT verdicts?run=3&rule=b" + pair, DUPLICATE);
+    cluster.call(cluster.secret, "PUT verdicts?run=2&rule=b" + pair, DUPLICATE);
     for (String rules : List.of(TEXTS, TEXTS, TEXTS, "[]", "[]")) {
       cluster.runUnder(rules);
       assertThat(fixed()).isEmpty();

@@ -225,18 +225,19 @@ class VerdictKeepingTest {
   @Test
   void anOldPairIsJudgedOnItsOldTextThoughItsCorrectedOfficeHasLeftToo() throws Exception {
 
-    cluster.put("c", "p0", "parcel", WORDS + " more");
-    cluster.put("a", "p0", "parcel", "Corrected");
+    cluster.put("c", "q", "parcel", CHAIN);
+    cluster.put("d", "q", "parcel", CHAIN);
     cluster.nodes.completeRun("a");
-    cluster.put("b", "p0", "parcel", WORDS + " more corrected");
-    cluster.put("b", "new", "parcel", "The sign that b has been heard");
-    cluster.put("d", "new", "parcel", "The sign that b has been heard");
-    cluster.awaitInterimWithout("c", 6);
-    cluster.nodes.stop("b");
+    cluster.put("d", "q", "parcel", CHAIN + "corrected");
+    cluster.put("b", "new", "parcel", "The sign that d has been heard");
+    cluster.put("d", "new", "parcel", "The sign that d has been heard");
+    cluster.awaitInterimWithout("c", 7);
+    // It owns no cell, so it counts as having reached that run.
+    cluster.nodes.stop("d");
     long run = cluster.nodes.startRun("a", Duration.ofMinutes(5));
     TestCluster.await(
         "the next interim result", () -> cluster.get("interim").at("/interim/run").asLong() == run);
-    String pair = "&office_a=b&id_a=p0&office_b=c&id_b=p0";
+    String pair = "&office_a=c&id_a=q&office_b=d&id_b=q";
     call(
         "PUT verdicts?interim=" + cluster.get("interim").at("/interim/id").asText() + pair,
         DUPLICATE);

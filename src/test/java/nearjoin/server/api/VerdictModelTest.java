@@ -351,7 +351,7 @@ class VerdictModelTest {
 
   /** Earlier settings are back, and the two were edited in what counts under those. */
   private boolean mayBeCorrected(String name, String other, Night now) {
-    return nights.stream().anyMatch(it -> it != now && now.keepsThePairsOf(it))
+    return nights.subList(0, nights.size() - 1).stream().anyMatch(now::keepsThePairsOf)
         && model.differFromAConfirmation(name, other, now);
   }
 
