@@ -15,3 +15,6 @@
 | Eight of 200 simulated seeds ran out of time, at a load of about 200 on 32 cores | No wrong result or lost write. Seven were under way together. In the one that was read through, followers took a second to answer, against an election timeout of 300 ms. All eight passed when they were run again |
 | A voter that joined during runs had a `set-aside` folder | [A bug](bugs/233.md) |
 | Surviving voters may be unable to move to a new authority | They move through a backup, with [`voter restore --adopt`](bugs/165.md) |
+| An only voter's check of its address goes by the wall clock | Rightly, since the other clock may stand still while a machine is suspended. If both do, the check comes within 30 s of waking, and requests do not wait for it. Not reproduced |
+| An only voter drops a member's answer about its replacement if that takes over 2 s | True, by the code. It asks again every 10 s, over the connection that the first call has opened. A member that always takes longer is as one that is not reached, in [334](bugs/334.md). Not reproduced |
+| `pending-check` is not in the mirror | True. It matters only if the data disk is lost and the run log goes back, both while the loss is unresolved. The runbook's table says so. Not mended |

@@ -6,9 +6,11 @@
 
 **Cause.** A running node checked its address again only for a record's write, or when its roster changed. An only voter's roster and quorum are its own.
 
-**Fix.** An only voter runs that check before a confirmed read, a client's entry or a request for a cutoff, at most every 30 s. All callers wait for it, and the member that last answered is asked first.
+**Fix.** An only voter runs that check every 30 s. After a pause, confirmed reads, clients' entries and requests for cutoffs wait for it.
 
-**Cost.** Every 30 s, an only voter's requests wait for a call to a member: about half a second by the code, and 2 s if none answers. It then goes on, so a former machine that is cut off, or whose successor is down, still answers.
+**Tried and failed.** The first fix began the check with a request, and held that for 2 s. That was too short for [381](381.md), and too long for [382](382.md).
+
+**Cost.** See 381. A former machine that is cut off, or whose successor is down, still answers.
 
 **Test.** `FormerVotersTest.aMovedOnlyVotersFormerMachineAnswersNothingOnceItWakes` failed before the fix. The script exits 0.
 

@@ -14,9 +14,16 @@ final class CopyKeeper implements AutoCloseable {
   private final KnownRoster roster;
   private final CredentialCopy credentials;
   private final WriteGate gate;
+  private final DuplicateGuard duplicates;
   private final BackgroundTask task;
 
-  CopyKeeper(NodeContext context, KnownRoster roster, CredentialCopy credentials, WriteGate gate) {
+  CopyKeeper(
+      NodeContext context,
+      KnownRoster roster,
+      CredentialCopy credentials,
+      WriteGate gate,
+      DuplicateGuard duplicates) {
+    this.duplicates = duplicates;
     this.context = context;
     this.roster = roster;
     this.credentials = credentials;
@@ -56,6 +63,7 @@ final class CopyKeeper implements AutoCloseable {
 
   private boolean step() throws InterruptedException {
     Thread.sleep(context.timing().patience().dividedBy(10));
+    duplicates.checkSoonAsOnlyVoter();
     gate.checkInIfDue();
     credentials.catchUp();
     roster.requireSaved();

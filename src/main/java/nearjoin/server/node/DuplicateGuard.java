@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The office may also be given to another machine while this one hangs or is cut off. So the
  * node asks again when the roster has another address for it, and now and then while it writes or
- * acts as the only voter.
+ * is the only voter.
  */
 final class DuplicateGuard implements AutoCloseable {
   /**
@@ -66,7 +65,7 @@ final class DuplicateGuard implements AutoCloseable {
   private volatile Optional<String> checkedAddress;
 
   private Check lastCheck;
-  private volatile String lastObserver = "";
+  private int failedAsks;
   private volatile CountDownLatch nextAnswer = new CountDownLatch(1);
 
   /**
@@ -77,7 +76,12 @@ final class DuplicateGuard implements AutoCloseable {
       @JsonProperty("process") long process,
       @JsonProperty("whereabouts") @Nullable String whereabouts) {}
 
-  private record Check(Instant at, long atNanos, CountDownLatch answer) {}
+  private record Check(Instant at, long atNanos, boolean overdue, CountDownLatch answer) {
+    /** The wait counts from when the check began, which may have been for another caller. */
+    void await(Duration wait) throws InterruptedException {
+      var _ = answer.await(wait.toNanos() - (System.nanoTime() - atNanos), TimeUnit.NANOSECONDS);
+    }
+  }
 
   private record Sighting(String whereabouts, long atNanos) {}
 
@@ -92,7 +96,8 @@ final class DuplicateGuard implements AutoCloseable {
     this.context = context;
     this.roster = roster;
     checkedAddress = address();
-    lastCheck = new Check(context.clock().instant(), System.nanoTime(), new CountDownLatch(0));
+    lastCheck =
+        new Check(context.clock().instant(), System.nanoTime(), false, new CountDownLatch(0));
     IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
     OBSERVE.serve(forMembers, this::observe);
     task =
@@ -113,22 +118,39 @@ final class DuplicateGuard implements AutoCloseable {
     var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /**
-   * Comes before a position is lodged, which would count against the real office's records, and
-   * before an only voter speaks for the cluster.
-   *
-   * @param wait from when the check began, which may have been for another caller
-   */
+  /** Comes before a position is lodged, which would count against the real office's records. */
   void checkAgainIfDue(Duration wait) throws InterruptedException {
-    Check check = beginCheckIfDue();
-    long leftNanos = wait.toNanos() - (System.nanoTime() - check.atNanos());
-    var _ = check.answer().await(leftNanos, TimeUnit.NANOSECONDS);
+    beginCheckIfDue().await(wait);
+  }
+
+  /** Call this every few seconds. Nothing else tells an only voter that it has moved. */
+  void checkSoonAsOnlyVoter() {
+    if (isOnlyVoter()) {
+      var _ = beginCheckIfDue();
+    }
+  }
+
+  /** An only voter that has missed a check was paused, and may have been moved meanwhile. */
+  void awaitCheckAfterPause() throws InterruptedException {
+    if (isOnlyVoter()) {
+      Check check = beginCheckIfDue();
+      if (check.overdue()) {
+        check.await(context.timing().patience());
+      }
+    }
+  }
+
+  private boolean isOnlyVoter() {
+    return roster.get().voters().equals(List.of(context.office()));
   }
 
   private synchronized Check beginCheckIfDue() {
     Instant now = context.clock().instant();
-    if (Duration.between(lastCheck.at(), now).abs().compareTo(context.timing().patience()) > 0) {
-      lastCheck = new Check(now, System.nanoTime(), nextAnswer);
+    Duration gap = Duration.between(lastCheck.at(), now).abs();
+    Duration period = context.timing().patience();
+    if (gap.compareTo(period) > 0) {
+      boolean overdue = gap.compareTo(period.multipliedBy(2)) > 0;
+      lastCheck = new Check(now, System.nanoTime(), overdue, nextAnswer);
       task.wake();
     }
     return lastCheck;
@@ -255,10 +277,10 @@ final class DuplicateGuard implements AutoCloseable {
     for (String observer : observers()) {
       try {
         ask(observer);
-        lastObserver = observer;
         return;
       } catch (NearjoinException e) {
         failure = e;
+        failedAsks++;
       }
     }
     if (failure != null) {
@@ -324,18 +346,21 @@ final class DuplicateGuard implements AutoCloseable {
     return checked.isPresent() && address().filter(it -> !it.equals(checked.get())).isPresent();
   }
 
-  /** The other voters, from the one that a check-in asks first. A lone voter takes any member. */
+  /**
+   * The other voters, from the one that a check-in asks first. A lone voter takes two members, and
+   * moves on from those that fail.
+   */
   private List<String> observers() {
     List<String> voters = new ArrayList<>(roster.get().voters());
     Collections.rotate(voters, context.office().hashCode());
     voters.remove(context.office());
-    return voters.isEmpty()
-        ? roster.get().members().keySet().stream()
-            .filter(member -> !member.equals(context.office()))
-            .limit(2)
-            .sorted(Comparator.comparing(member -> !member.equals(lastObserver)))
-            .toList()
-        : voters;
+    if (!voters.isEmpty()) {
+      return voters;
+    }
+    List<String> members = new ArrayList<>(roster.get().members().keySet());
+    members.remove(context.office());
+    Collections.rotate(members, -failedAsks);
+    return members.stream().limit(2).toList();
   }
 
   private String whereabouts() {

@@ -5,7 +5,6 @@ import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.ratis.RaftRoutes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.config.Timing;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
 
@@ -14,8 +13,7 @@ import nearjoin.net.transport.Transport;
  * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
  * An only voter is its own quorum, so nothing but a check of its address shows that it has moved.
  */
-record GuardedTransport(
-    Transport transport, DuplicateGuard guard, KnownRoster roster, Timing timing)
+record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster)
     implements Transport {
   @Override
   public String self() {
@@ -27,10 +25,8 @@ record GuardedTransport(
       throws InterruptedException {
     if (RaftRoutes.asksForVote(route) && !peer.equals(self())) {
       guard.checkUnlessKnown(peer);
-    } else if ((RaftRoutes.submitsEntry(route) || route.equals(OfficeCalls.CUTOFF.route()))
-        && roster.get().voters().size() == 1) {
-      // Shorter than a write's wait for its position, which is logged this way too.
-      guard.checkAgainIfDue(timing.patience().dividedBy(15));
+    } else if (RaftRoutes.submitsEntry(route) || route.equals(OfficeCalls.CUTOFF.route())) {
+      guard.awaitCheckAfterPause();
     }
     if (guard.refusal().isPresent()) {
       throw new NearjoinException(

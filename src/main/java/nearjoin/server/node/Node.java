@@ -88,8 +88,7 @@ public final class Node implements AutoCloseable {
                 new HomeMachine(context, !knownDisk),
                 strays,
                 new AuthorizingTransport(context.transport(), membersOnly)));
-    Transport guarded =
-        new GuardedTransport(context.transport(), duplicates, roster, context.timing());
+    Transport guarded = new GuardedTransport(context.transport(), duplicates, roster);
     AuthorizingTransport forMembers = new AuthorizingTransport(guarded, membersOnly);
     Joins joins;
     try {
@@ -104,7 +103,7 @@ public final class Node implements AutoCloseable {
         own(
             new WriteGate(
                 context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
-    CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate));
+    CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate, duplicates));
     positions = own(new PositionReporter(context, store, gate, voters, copies));
     credentials =
         new ClusterCredentials(

@@ -4,6 +4,7 @@ import static nearjoin.common.disk.Failures.assertFails;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,16 +145,38 @@ class FormerVotersTest {
     await("c knows", () -> votersKnownTo("c").equals(List.of("b")));
   }
 
-  /** A request then waits for the check for 20 seconds, however busy the machine is. */
+  /** A request then waits for the check for minutes, however busy the machine is. */
   @Test
   void aMovedOnlyVotersFormerMachineAnswersNothingOnceItWakes() throws Exception {
     Timing patient = Timing.of(Duration.ofSeconds(1), Duration.ofMinutes(5));
     cluster = new TestCluster(folder, 2, 1).withTiming(patient).up();
     DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("a"), (_, _) -> false);
 
-    cluster.shiftClock(Duration.ofMinutes(10));
+    cluster.shiftClock(Duration.ofMinutes(20));
 
     assertFails(ErrorCode.NOT_READY, "Another process", () -> cluster.control("a").revocations());
+  }
+
+  @Test
+  void andFindsOutWithoutARequestThoughTheFirstMembersAreDown() throws Exception {
+    found(4, 1);
+    cluster.stop("b");
+    cluster.stop("c");
+
+    DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("a"), (_, _) -> false);
+
+    await("a knows", () -> cluster.node("a").problem().orElse("").contains("Another process"));
+  }
+
+  @Test
+  void anOnlyVoterThatHasNotBeenPausedDoesNotWaitForItsCheck() throws Exception {
+    Timing patient = Timing.of(Duration.ofSeconds(1), Duration.ofHours(1));
+    cluster = new TestCluster(folder, 2, 1).withTiming(patient).up();
+    cluster.stop("b");
+
+    cluster.shiftClock(Duration.ofMinutes(70));
+
+    assertTimeoutPreemptively(Duration.ofMinutes(1), () -> cluster.control("a").revocations());
   }
 
   @ExpectedToFail(bug = 334)
