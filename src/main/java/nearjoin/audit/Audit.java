@@ -24,6 +24,9 @@ import nearjoin.records.tokens.MatchSettings;
 record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSupplier bytes) {
   private static final int MOST_DISAGREEMENTS_NAMED = 40;
 
+  /** Two of the 40,000 tokens of a long record get one hash under about one seed in 1,400. */
+  private static final int LOOKS_AT_A_DISAGREEMENT = 3;
+
   AuditReport perform() throws InterruptedException {
     long startNanos = System.nanoTime();
     long bytesBefore = bytes.getAsLong();
@@ -34,8 +37,7 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
     int sampled = size;
     for (PublishedRun rule : run.byRule()) {
       Choice choice = offices.compute(() -> Choice.of(rule, size, seed));
-      Comparison found = new Comparison(rule);
-      check(rule, choice, found);
+      Comparison found = compare(rule, choice);
       disagreements.addAll(found.disagreements());
       withPartners.addAll(found.withPartners());
       pairsFound += found.pairsFound();
@@ -59,6 +61,18 @@ record Audit(PublishedRun run, int size, long seed, OfficeCalls offices, LongSup
         bytes.getAsLong() - bytesBefore,
         total(Position::dataBytes),
         (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  /** A fault in the run shows under every seed of the hashes, and a collision does not. */
+  private Comparison compare(PublishedRun rule, Choice choice) throws InterruptedException {
+    Comparison found = new Comparison(rule);
+    check(rule, choice, found);
+    for (int look = 1; look < LOOKS_AT_A_DISAGREEMENT && !found.agrees(); look++) {
+      Comparison again = new Comparison(rule);
+      new Audit(run, size, seed + look, offices, bytes).check(rule, choice, again);
+      found.keepOnlyDisagreementsOf(again);
+    }
+    return found;
   }
 
   /** Long records take several parts, so that no message or heap has to hold them all. */

@@ -15,8 +15,11 @@ import nearjoin.audit.Sample.Drawn;
 
 /** Sets what the offices found against what was published. */
 final class Comparison {
+  /** The subject is an office, a record with another office, or a pair. */
+  private record Disagreement(List<String> subject, String text) {}
+
   private final PublishedRun run;
-  private final List<String> disagreements = new ArrayList<>();
+  private final List<Disagreement> disagreements = new ArrayList<>();
   private final Set<List<String>> withPartners = new HashSet<>();
   private final Set<String> miscounted = new HashSet<>();
   private long pairsFound;
@@ -33,8 +36,7 @@ final class Comparison {
               ScanAnswer scan = scans.get(office);
               if ((scan == null || scan.recordsScanned() != cutoff.records())
                   && miscounted.add(office)) {
-                disagreements.add(
-                    "count: " + office + " did not scan as many records as the run had");
+                note(List.of(office), "count: " + office + " did not scan as many records as the run had");
               }
             });
     List<Map<String, Partners>> published =
@@ -57,9 +59,21 @@ final class Comparison {
     return sampled;
   }
 
+  boolean agrees() {
+    return disagreements.isEmpty();
+  }
+
+  /** Takes a comparison of the same records. Its words may differ where two hashes collided. */
+  void keepOnlyDisagreementsOf(Comparison other) {
+    Set<List<String>> subjects =
+        other.disagreements.stream().map(Disagreement::subject).collect(Collectors.toSet());
+    disagreements.removeIf(it -> !subjects.contains(it.subject()));
+  }
+
   List<String> disagreements() {
     String rule = run.settings().rule();
     return disagreements.stream()
+        .map(Disagreement::text)
         .map(it -> rule.isEmpty() ? it : it + " (rule " + rule + ")")
         .toList();
   }
@@ -71,6 +85,10 @@ final class Comparison {
 
   long pairsFound() {
     return pairsFound;
+  }
+
+  private void note(List<String> subject, String text) {
+    disagreements.add(new Disagreement(subject, text));
   }
 
   private static Map<String, Partners> partnersOf(int probe, Map<String, ScanAnswer> scans) {
@@ -102,8 +120,7 @@ final class Comparison {
       nameExtra("missing: ", drawn, office, found, published);
       nameExtra("false: ", drawn, office, published, found);
     } else {
-      disagreements.add(
-          "different: %s %s has %d partners in %s, and the run's %d are not the same"
+      note(List.of(drawn.office(), drawn.record().id(), office), "different: %s %s has %d partners in %s, and the run's %d are not the same"
               .formatted(
                   drawn.office(), drawn.record().id(), found.count(), office, published.count()));
     }
@@ -114,8 +131,7 @@ final class Comparison {
     List<Partner> extra = new ArrayList<>(these.named());
     those.named().forEach(extra::remove);
     for (Partner one : extra) {
-      disagreements.add(
-          label
+      note(List.of(drawn.office(), drawn.record().id(), office), label
               + new AuditedPair(
                   drawn.office(),
                   drawn.record().id(),
@@ -127,10 +143,11 @@ final class Comparison {
   }
 
   private void rescore(AuditedPair pair, Sample sample) {
+    List<String> subject = List.of(pair.office(), pair.id(), pair.otherOffice(), pair.otherId());
     Optional<long[]> first = sample.tokensOf(pair.office(), pair.id());
     Optional<long[]> second = sample.tokensOf(pair.otherOffice(), pair.otherId());
     if (first.isEmpty() || second.isEmpty()) {
-      disagreements.add("false: " + pair + "; one of them did not exist at the cutoff");
+      note(subject, "false: " + pair + "; one of them did not exist at the cutoff");
       return;
     }
     Set<Long> held = Arrays.stream(first.get()).boxed().collect(Collectors.toSet());
@@ -140,7 +157,7 @@ final class Comparison {
         run.settings().threshold().isMetBy(overlap, union)
             && !pair.office().equals(pair.otherOffice());
     if (!matches || overlap != pair.overlap() || union != pair.union()) {
-      disagreements.add("false: " + pair + "; they share " + overlap + " of " + union);
+      note(subject, "false: " + pair + "; they share " + overlap + " of " + union);
     }
   }
 }

@@ -1,5 +1,6 @@
 package nearjoin.audit;
 
+import nearjoin.results.ResultHeap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,11 +13,12 @@ import nearjoin.audit.PublishedRun.Name;
 
 /** The tokens of the records of a {@link Choice}. */
 final class Sample {
-  /** The voter holds up to twice as many at once, at 8 bytes each. */
-  private static final long TOKEN_BUDGET = 1_500_000;
+  /** An office needs about 70 bytes for each, and the voter about 100: a third of a small heap. */
+  private static final long TOKENS_IN_A_SCAN =
+      Math.clamp(ResultHeap.OF_THIS_NODE.spareBytes() / 300, 20_000, 500_000);
 
-  /** An office needs about 70 bytes for each. */
-  private static final long TOKENS_IN_A_SCAN = 500_000;
+  /** The voter holds up to twice as many at once, at 8 bytes each. */
+  private static final long TOKEN_BUDGET = 3 * TOKENS_IN_A_SCAN;
 
   record Drawn(String office, HashedRecord record) {}
 

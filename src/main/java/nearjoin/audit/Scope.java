@@ -13,10 +13,10 @@ import nearjoin.records.tokens.TokenSet;
  * What every request of an audit starts with: which of an office's records to read, and how. Its
  * first bytes are a mark of the version of all the audit's messages.
  *
- * @param seed of the tokens' hashes, so that a collision does not repeat in the next audit
+ * @param seed of the tokens' hashes, so that a collision does not repeat at the next look
  */
 public record Scope(Position position, MatchSettings settings, long seed) {
-  /** Two tokens that a pair does not share are taken for one in about 1 of 10^10 pairs. */
+  /** Two tokens that are taken for one make a disagreement, which {@link Audit} looks at again. */
   static final int HASH_BYTES = 5;
 
   private static final MatchSettingsCodec SETTINGS = new MatchSettingsCodec("audit-1");

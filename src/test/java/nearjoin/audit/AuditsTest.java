@@ -27,6 +27,11 @@ import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.ValidRecord;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import nearjoin.common.json.Json;
+import nearjoin.records.tokens.Tokeniser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,6 +123,43 @@ class AuditsTest {
   void close() {
     nodes.forEach(Audits::close);
     stores.forEach(RecordStore::close);
+  }
+
+  @Test
+  void twoTokensWithOneHashMakeNoRightRunWrongAndHideNoFault(@TempDir Path folder)
+      throws Exception {
+    int words = 40_000;
+    long seed = 288;
+    String points =
+        IntStream.range(10_000, 10_000 + words)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(" "));
+    var survey = new ValidRecord("s", Json.bytes(Map.of("points", points)));
+    var timing = Timing.of(Duration.ofSeconds(10), Duration.ofMinutes(2));
+    List<RecordStore> opened = new ArrayList<>();
+    List<Audits> two = new ArrayList<>();
+    var own = new MemoryNetwork(1);
+    SortedMap<String, Position> positions = new TreeMap<>();
+    for (String office : List.of("a", "b")) {
+      var store = RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office)));
+      store.write(List.of(Change.put(survey)));
+      positions.put(office, store.position());
+      opened.add(store);
+      two.add(new Audits(own.join(office), store, own.traffic(office), timing));
+    }
+    var scope = new Scope(positions.get("a"), MatchSettings.DEFAULT, seed);
+    long[] hashes = scope.hashes(new Tokeniser(MatchSettings.DEFAULT).tokenise(Json.bytes(Map.of("points", points))));
+    assertThat(Arrays.stream(hashes).distinct().count()).isEqualTo(words - 1);
+
+    for (int overlap : List.of(words, words - 1)) {
+      var listed = new Listed(List.of(new AuditedPair("a", "s", "b", "s", overlap, words)));
+      var run = new PublishedRun(1, MatchSettings.DEFAULT, positions, listed);
+      AuditReport report =
+          two.getFirst().audit("key" + overlap, () -> run, 10, seed, Duration.ofMinutes(10)).orElseThrow();
+      assertThat(report.disagreements().isEmpty()).isEqualTo(overlap == words);
+    }
+    two.forEach(Audits::close);
+    opened.forEach(RecordStore::close);
   }
 
   @Test

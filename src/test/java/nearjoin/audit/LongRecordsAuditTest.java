@@ -28,8 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LongRecordsAuditTest {
-  private static final int RECORDS = 2_400;
-
   private record NoPairs() implements PublishedRun.Pairs {
     @Override
     public PublishedRun.Pairs ofRule(String rule) {
@@ -53,7 +51,20 @@ class LongRecordsAuditTest {
     SmallHeap.run(192, getClass(), "audit", folder);
   }
 
+  @Test
+  void aSmallerHeapTakesSmallerParts(@TempDir Path folder) throws Exception {
+    SmallHeap.run(64, getClass(), "auditFewer", folder);
+  }
+
   static void audit(Path folder) throws InterruptedException {
+    auditOf(2_400, folder);
+  }
+
+  static void auditFewer(Path folder) throws InterruptedException {
+    auditOf(600, folder);
+  }
+
+  private static void auditOf(int records, Path folder) throws InterruptedException {
     MemoryNetwork network = new MemoryNetwork(1);
     Timing timing = Timing.of(Duration.ofSeconds(10), Duration.ofMinutes(2));
     SortedMap<String, Position> cutoffs = new TreeMap<>();
@@ -61,8 +72,8 @@ class LongRecordsAuditTest {
     for (String office : List.of("a", "b")) {
       var store = RecordStore.open(Disk.REAL, Stamps.of(office), List.of(folder.resolve(office)));
       // The one record of b is a copy of the last of a.
-      int first = office.equals("a") ? 0 : RECORDS - 1;
-      store.write(IntStream.range(first, RECORDS).mapToObj(LongRecordsAuditTest::survey).toList());
+      int first = office.equals("a") ? 0 : records - 1;
+      store.write(IntStream.range(first, records).mapToObj(LongRecordsAuditTest::survey).toList());
       cutoffs.put(office, store.position());
       nodes.add(new Audits(network.join(office), store, network.traffic(office), timing));
     }
@@ -71,7 +82,7 @@ class LongRecordsAuditTest {
     AuditReport report =
         nodes.getFirst().audit("key", () -> run, 10_000, 7, Duration.ofMinutes(10)).orElseThrow();
 
-    assertThat(report.sampled()).isEqualTo(RECORDS + 1);
+    assertThat(report.sampled()).isEqualTo(records + 1);
     assertThat(report.disagreements()).hasSize(2).allMatch(line -> line.startsWith("missing: "));
   }
 
