@@ -36,7 +36,9 @@ final class Comparison {
               ScanAnswer scan = scans.get(office);
               if ((scan == null || scan.recordsScanned() != cutoff.records())
                   && miscounted.add(office)) {
-                note(List.of(office), "count: " + office + " did not scan as many records as the run had");
+                note(
+                    List.of(office),
+                    "count: " + office + " did not scan as many records as the run had");
               }
             });
     List<Map<String, Partners>> published =
@@ -120,7 +122,9 @@ final class Comparison {
       nameExtra("missing: ", drawn, office, found, published);
       nameExtra("false: ", drawn, office, published, found);
     } else {
-      note(List.of(drawn.office(), drawn.record().id(), office), "different: %s %s has %d partners in %s, and the run's %d are not the same"
+      note(
+          List.of(drawn.office(), drawn.record().id(), office),
+          "different: %s %s has %d partners in %s, and the run's %d are not the same"
               .formatted(
                   drawn.office(), drawn.record().id(), found.count(), office, published.count()));
     }
@@ -131,7 +135,9 @@ final class Comparison {
     List<Partner> extra = new ArrayList<>(these.named());
     those.named().forEach(extra::remove);
     for (Partner one : extra) {
-      note(List.of(drawn.office(), drawn.record().id(), office), label
+      note(
+          List.of(drawn.office(), drawn.record().id(), office),
+          label
               + new AuditedPair(
                   drawn.office(),
                   drawn.record().id(),

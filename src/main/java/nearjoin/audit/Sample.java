@@ -1,6 +1,5 @@
 package nearjoin.audit;
 
-import nearjoin.results.ResultHeap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import nearjoin.audit.DrawAnswer.HashedRecord;
 import nearjoin.audit.PublishedRun.Name;
+import nearjoin.results.ResultHeap;
 
 /** The tokens of the records of a {@link Choice}. */
 final class Sample {

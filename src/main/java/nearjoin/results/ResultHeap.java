@@ -18,10 +18,10 @@ public record ResultHeap(long heapBytes) {
   /** What an idle node holds. The sizes include a quarter for other work, which may be less. */
   private static final long NODE_BYTES = 32 << 20;
 
-  private static final int STRING_BYTES = 48;
+  public static final int STRING_BYTES = 48;
 
   /** What {@link #RECORD_BYTES} includes of a member's own tokens. */
-  private static final int USUAL_TEXT_BYTES = 130;
+  public static final long USUAL_TEXT_BYTES = 130;
 
   /** Beyond what any member was counted with. Its text is copied while its block is built. */
   public static long bytesFor(ResultDelta.Member member) {

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.Stamps;
+import nearjoin.common.json.Json;
 import nearjoin.config.Timing;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Oracle;
@@ -26,12 +30,8 @@ import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.records.tokens.ValidRecord;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import nearjoin.common.json.Json;
 import nearjoin.records.tokens.Tokeniser;
+import nearjoin.records.tokens.ValidRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -148,14 +148,18 @@ class AuditsTest {
       two.add(new Audits(own.join(office), store, own.traffic(office), timing));
     }
     var scope = new Scope(positions.get("a"), MatchSettings.DEFAULT, seed);
-    long[] hashes = scope.hashes(new Tokeniser(MatchSettings.DEFAULT).tokenise(Json.bytes(Map.of("points", points))));
+    long[] hashes =
+        scope.hashes(
+            new Tokeniser(MatchSettings.DEFAULT).tokenise(Json.bytes(Map.of("points", points))));
     assertThat(Arrays.stream(hashes).distinct().count()).isEqualTo(words - 1);
 
     for (int overlap : List.of(words, words - 1)) {
       var listed = new Listed(List.of(new AuditedPair("a", "s", "b", "s", overlap, words)));
       var run = new PublishedRun(1, MatchSettings.DEFAULT, positions, listed);
       AuditReport report =
-          two.getFirst().audit("key" + overlap, () -> run, 10, seed, Duration.ofMinutes(10)).orElseThrow();
+          two.getFirst()
+              .audit("key" + overlap, () -> run, 10, seed, Duration.ofMinutes(10))
+              .orElseThrow();
       assertThat(report.disagreements().isEmpty()).isEqualTo(overlap == words);
     }
     two.forEach(Audits::close);

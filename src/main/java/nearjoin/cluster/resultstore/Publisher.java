@@ -167,7 +167,7 @@ public record Publisher(ResultStore store, Waits waits) {
     return UpdateOptions.of(resultOf(from).ofRule(rule.rule()), delta, rule.threshold())
         .newSince(nightBefore(rerun).ofRule(rule.rule()))
         .newSince(nightBefore(false).ofRule(rule.rule()))
-        .comparingMembers(allAreUpgraded());
+        .withAllUpgraded(allAreUpgraded());
   }
 
   private boolean allAreUpgraded() {

@@ -25,15 +25,18 @@ import nearjoin.results.format.Columns.Name;
  * the differences that they share.
  */
 public final class TokenSets {
-  private final List<String> tokens;
+  private final List<String> pivot;
+  private final List<String> extras;
   private final int pivotSize;
   private final int[] starts;
   private final int[] differences;
   private final int[] missingCounts;
 
   private TokenSets(Builder built) {
-    tokens = built.tokens.texts();
+    List<String> tokens = built.tokens.texts();
+    pivot = built.pivot;
     pivotSize = built.pivotSize;
+    extras = List.copyOf(tokens.subList(pivotSize, tokens.size()));
     starts = built.starts.toArray();
     differences = built.differences.toArray();
     missingCounts = built.missingCounts.toArray();
@@ -44,7 +47,25 @@ public final class TokenSets {
   }
 
   public List<String> pivot() {
-    return tokens.subList(0, pivotSize);
+    return pivot;
+  }
+
+  /** The tokens that any member adds. */
+  public List<String> extras() {
+    return extras;
+  }
+
+  /** Of all members together. */
+  public int differenceCount() {
+    return differences.length;
+  }
+
+  private int tokenCount() {
+    return pivotSize + extras.size();
+  }
+
+  private String token(int number) {
+    return number < pivotSize ? pivot.get(number) : extras.get(number - pivotSize);
   }
 
   int missingCount(int member) {
@@ -68,13 +89,13 @@ public final class TokenSets {
   /** The tokens that it adds. With these, {@link Builder#add(int[], List)} numbers tokens alike. */
   public List<String> extra(int member) {
     return Arrays.stream(differences, starts[member] + missingCounts[member], starts[member + 1])
-        .mapToObj(tokens::get)
+        .mapToObj(this::token)
         .toList();
   }
 
   /** The same sets with no token that none of them has: a dead member's words must not stay. */
   public TokenSets withoutUnusedTokens() {
-    int[] counts = new int[tokens.size()];
+    int[] counts = new int[tokenCount()];
     Arrays.stream(differences).forEach(token -> counts[token]++);
     int[] used =
         IntStream.range(0, counts.length)
@@ -85,9 +106,9 @@ public final class TokenSets {
     }
     Builder sets =
         new Builder(
-            Arrays.stream(used).filter(it -> it < pivotSize).mapToObj(tokens::get).toList());
+            Arrays.stream(used).filter(it -> it < pivotSize).mapToObj(this::token).toList());
     sets.declare(
-        Arrays.stream(used).filter(it -> it >= pivotSize).mapToObj(tokens::get).toList(),
+        Arrays.stream(used).filter(it -> it >= pivotSize).mapToObj(this::token).toList(),
         sets.pivotSize);
     for (int member = 0; member < members(); member++) {
       sets.add(
@@ -134,7 +155,7 @@ public final class TokenSets {
     if (pivotSize > 0) {
       text.list(pivot(), text::text);
     }
-    text.list(tokens.subList(pivotSize, tokens.size()), text::text);
+    text.list(extras, text::text);
     int unused = pivotSize;
     for (int member = 0; member < members(); member++) {
       int extraFrom = starts[member] + missingCounts[member];
@@ -178,12 +199,15 @@ public final class TokenSets {
 
   public static final class Builder {
     private final Vocabulary tokens = new Vocabulary();
+    private final List<String> pivot;
     private final int pivotSize;
     private final IntArrayList starts = IntArrayList.from(0);
     private final IntArrayList differences = new IntArrayList();
     private final IntArrayList missingCounts = new IntArrayList();
 
+    /** Keeps the list itself, whose words need not be on the heap. It must not change. */
     public Builder(List<String> pivot) {
+      this.pivot = pivot;
       pivotSize = declare(pivot, 0);
     }
 
@@ -223,13 +247,13 @@ public final class TokenSets {
           toggle(
               IntStream.range(0, pivotSize).toArray(),
               source.pivot().stream().mapToInt(tokens::numberOf).sorted().toArray());
-      int[] numbers = new int[source.tokens.size()];
+      int[] numbers = new int[source.tokenCount()];
       Arrays.fill(numbers, -1);
       return member -> {
         int[] own = source.differences(member);
         for (int at = 0; at < own.length; at++) {
           if (numbers[own[at]] < 0) {
-            numbers[own[at]] = tokens.numberOf(source.tokens.get(own[at]));
+            numbers[own[at]] = tokens.numberOf(source.token(own[at]));
           }
           own[at] = numbers[own[at]];
         }

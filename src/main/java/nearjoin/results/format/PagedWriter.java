@@ -14,6 +14,7 @@ import nearjoin.common.error.NearjoinException;
 /** Builds a {@link PagedFile}. A {@link PagedReader} finds its sections in the same order. */
 public final class PagedWriter {
   private static final int MAX_BYTES = 2_000_000_000;
+  private static final int PIECE_BYTES = 1 << 16;
 
   private final List<byte[]> pieces = new ArrayList<>();
   private final ByteWriter directory = new ByteWriter();
@@ -46,9 +47,15 @@ public final class PagedWriter {
     int[] starts = new int[count + 1];
     ByteWriter piece = new ByteWriter();
     for (int at = 0; at < count; at++) {
-      piece.raw(stringAt.apply(at));
+      byte[] string = stringAt.apply(at);
+      if (piece.size() == 0 && string.length >= PIECE_BYTES) {
+        // A large block is not copied, as the heap may have no room for that.
+        append(string);
+      } else {
+        piece.raw(string);
+      }
       starts[at + 1] = length - start + piece.size();
-      if (piece.size() >= 1 << 16 || at == count - 1) {
+      if (piece.size() >= PIECE_BYTES || at == count - 1) {
         append(piece.toBytes());
         piece.clear();
       }

@@ -148,7 +148,7 @@ public final class Result {
 
       @Override
       public List<String> pivot(int block) {
-        return block(block).sets().pivot();
+        return new StoredPivot(() -> block(block).sets().pivot());
       }
     };
   }

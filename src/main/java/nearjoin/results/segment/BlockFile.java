@@ -59,6 +59,10 @@ public final class BlockFile {
     return IntStream.range(0, numbers.size()).map(numbers::getInt);
   }
 
+  public long blockBytes() {
+    return blocks.totalLength();
+  }
+
   /** A file with only these of its blocks. */
   public byte[] keeping(int[] wanted) {
     return encode(wanted, at -> blocks.get(placeOf(wanted[at])));
@@ -71,7 +75,7 @@ public final class BlockFile {
   CountedBlock block(int number) {
     int place = placeOf(number);
     Supplier<CountedBlock> decode = () -> CountedBlock.fromBytes(blocks.get(place));
-    return blocks.starts().get(place + 1) - blocks.starts().get(place) < BYTES_WORTH_REMEMBERING
+    return blocks.length(place) < BYTES_WORTH_REMEMBERING
         ? decode.get()
         : file.memo().get(number, CountedBlock.class, decode);
   }

@@ -37,6 +37,14 @@ public final class SegmentPairs {
     }
   }
 
+  public int count() {
+    return firsts.size();
+  }
+
+  public int count(int cluster) {
+    return clusterStarts.getInt(cluster + 1) - clusterStarts.getInt(cluster);
+  }
+
   /** Reports the pairs of the clusters from one number up to another, with records shifted. */
   public void forEach(int fromCluster, int toCluster, int shift, PairSink sink) {
     int end = clusterStarts.getInt(toCluster);

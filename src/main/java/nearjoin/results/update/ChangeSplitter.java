@@ -12,6 +12,7 @@ import nearjoin.results.DisjointSets;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.blocks.Block;
 import nearjoin.results.segment.Buckets;
 
@@ -32,15 +33,12 @@ final class ChangeSplitter {
     this.footprint = footprint;
     named = changes.records().size();
     indexInPart = new int[named];
-    int[] groupSizes = footprint.groupSizes();
-    partOf = connect(groupSizes.length, options.fromNothing());
-    int[] sizes = new int[partOf.length];
-    for (int node = 0; node < partOf.length; node++) {
-      sizes[partOf[node]] += node < named ? 1 : groupSizes[node - named];
-    }
+    partOf = connect(footprint.groupSizes().length, options.fromNothing());
+    long[] sizes = options.allUpgraded() ? weighed() : counted();
+    long filled = 0;
     // A root is the least of its set, so it has its part before the others ask for it.
-    for (int node = 0, filled = 0; node < partOf.length; node++) {
-      if (filled > 0 && sizes[node] > 0 && filled + sizes[node] > options.segmentRecords()) {
+    for (int node = 0; node < partOf.length; node++) {
+      if (filled > 0 && sizes[node] > 0 && filled + sizes[node] > options.segmentBytes()) {
         parts++;
         filled = 0;
       }
@@ -50,6 +48,9 @@ final class ChangeSplitter {
   }
 
   static boolean fits(Changes changes, Footprint footprint, UpdateOptions options) {
+    if (options.allUpgraded()) {
+      return footprint.bytesWith(changes) <= options.segmentBytes();
+    }
     return changes.records().size() + Arrays.stream(footprint.groupSizes()).asLongStream().sum()
         <= options.segmentRecords();
   }
@@ -57,6 +58,33 @@ final class ChangeSplitter {
   /** Each part is cut when it is read, so that the leader never holds all records twice. */
   static Iterator<Changes> split(Changes changes, Footprint footprint, UpdateOptions options) {
     return new ChangeSplitter(changes, footprint, options).split().iterator();
+  }
+
+  /** For each root, the heap that its set takes. */
+  private long[] weighed() {
+    long[] bytes = new long[partOf.length];
+    long[] groups = footprint.groupBytes();
+    for (int node = 0; node < partOf.length; node++) {
+      bytes[partOf[node]] +=
+          node < named
+              ? SegmentHeap.ofRecord(changes.records().storedId(node).length)
+              : groups[node - named];
+    }
+    changes.pairs().forEach((a, _, _, _) -> bytes[partOf[a]] += SegmentHeap.PAIR_BYTES);
+    for (Changes.Merge merge : changes.merges()) {
+      bytes[partOf[nodesOf(merge).findFirst().orElseThrow()]] += SegmentHeap.ofBlock(merge.added());
+    }
+    return bytes;
+  }
+
+  /** The same if all records are usual ones. So 0.4.0 cuts a {@link WholeResultFile}. */
+  private long[] counted() {
+    long[] bytes = new long[partOf.length];
+    int[] groups = footprint.groupSizes();
+    for (int node = 0; node < partOf.length; node++) {
+      bytes[partOf[node]] += ResultHeap.RECORD_BYTES * (node < named ? 1 : groups[node - named]);
+    }
+    return bytes;
   }
 
   private int[] connect(int groups, boolean fromNothing) {

@@ -1,12 +1,17 @@
 package nearjoin.results.update;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import nearjoin.results.ResultHeap;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
 
 /**
  * Chooses segments to rewrite as one: eight small ones of about one size, or else some that are
@@ -17,20 +22,52 @@ final class CompactionPolicy {
   private static final int TIER_BITS = 3;
   private static final int SEGMENTS_OF_A_TIER = 1 << TIER_BITS;
 
-  /** The records of the segment at some place, and how many of them live. */
-  record Size(int place, int records, int live) {
+  /**
+   * The records of the segment at some place, and how many of them live.
+   *
+   * @param weight as how many records the live ones count
+   */
+  private record Size(int place, int records, int live, long weight) {
     private int tier() {
-      return (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(live)) / TIER_BITS;
+      return (Long.SIZE - 1 - Long.numberOfLeadingZeros(weight)) / TIER_BITS;
     }
   }
 
-  private CompactionPolicy() {}
+  private final Segments base;
+  private final UpdateOptions options;
+
+  /** For each segment, the records that stay in it. */
+  private final int[] live;
+
+  /** Takes, for each segment, the clusters that the update takes out of it. */
+  CompactionPolicy(Segments base, Function<LiveSegment, BitSet> dying, UpdateOptions options) {
+    this.base = base;
+    this.options = options;
+    live =
+        base.all().stream()
+            .mapToInt(
+                it -> it.liveRecords() - dying.apply(it).stream().map(it.clusters()::size).sum())
+            .toArray();
+  }
+
+  /** False if a rewrite, chosen as voters of 0.4.0 do, would outweigh a segment. */
+  boolean isAffordable() {
+    return choose(Integer.MAX_VALUE).stream()
+        .allMatch(it -> it.stream().mapToLong(this::weight).sum() <= options.segmentRecords());
+  }
 
   /** The places for each rewrite. There are no more rewrites than new segments, or one. */
-  static List<Set<Integer>> choose(List<Size> segments, int mostRecords, int newSegments) {
-    List<Size> left = new ArrayList<>(segments);
-    left.removeIf(it -> it.live() == 0);
-    left.sort(Comparator.comparingInt(Size::live));
+  List<Set<Integer>> choose(int newSegments) {
+    int mostRecords = options.segmentRecords();
+    List<Size> left = new ArrayList<>();
+    for (LiveSegment segment : base.all()) {
+      int place = segment.place();
+      long weight = options.allUpgraded() ? weight(place) : live[place];
+      if (live[place] > 0 && (weight <= mostRecords || !options.allUpgraded())) {
+        left.add(new Size(place, segment.records().size(), live[place], weight));
+      }
+    }
+    left.sort(Comparator.comparingLong(Size::weight));
     List<Set<Integer>> rewrites = new ArrayList<>();
     while (rewrites.size() < Math.max(1, newSegments)) {
       Set<Integer> places = fitting(candidates(left, mostRecords), mostRecords);
@@ -43,9 +80,13 @@ final class CompactionPolicy {
     return rewrites;
   }
 
+  private long weight(int place) {
+    return SegmentHeap.ofShare(base.all().get(place), live[place]) / ResultHeap.RECORD_BYTES;
+  }
+
   private static List<Size> candidates(List<Size> segments, int mostRecords) {
     return segments.stream()
-        .filter(it -> it.live() <= mostRecords / SEGMENTS_OF_A_TIER)
+        .filter(it -> it.weight() <= mostRecords / SEGMENTS_OF_A_TIER)
         .collect(Collectors.groupingBy(Size::tier, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
@@ -59,7 +100,7 @@ final class CompactionPolicy {
     Set<Integer> places = new HashSet<>();
     long records = 0;
     for (Size size : candidates) {
-      records += size.live();
+      records += size.weight();
       if (places.isEmpty() || records <= mostRecords) {
         places.add(size.place());
       }

@@ -4,6 +4,7 @@ import static nearjoin.common.codec.ByteReader.malformed;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,6 +15,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import nearjoin.results.Blocks;
 import nearjoin.results.RecordTable;
+import nearjoin.results.blocks.Block;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Segments;
@@ -27,6 +29,7 @@ final class Footprint {
   private final int[] known;
   private final IntIntHashMap groupOfCluster = new IntIntHashMap();
   private final IntArrayList groupSizes = new IntArrayList();
+  private final LongArrayList groupBytes = new LongArrayList();
   private final List<BitSet> clusters = new ArrayList<>();
 
   Footprint(Result base, Changes changes, boolean fromNothing) {
@@ -71,15 +74,28 @@ final class Footprint {
     return groupSizes.toArray();
   }
 
-  /** How many records the touched clusters have. */
-  long records() {
-    return Arrays.stream(groupSizes()).asLongStream().sum();
+  /** In bytes of heap. */
+  long[] groupBytes() {
+    return groupBytes.toArray();
   }
 
-  /** How many records the touched clusters have together with those that the changes add. */
-  long recordsWith(Changes changes) {
-    long added = Arrays.stream(known).filter(it -> it == RecordTable.ABSENT).count();
-    return Math.max(records() + added, changes.records().size());
+  /** The heap for rewriting the touched clusters. */
+  long bytes() {
+    return Arrays.stream(groupBytes()).sum();
+  }
+
+  /** The same, with what the changes add. A record that the base has counts once. */
+  long bytesWith(Changes changes) {
+    long named = 0;
+    long added = 0;
+    for (int record = 0; record < known.length; record++) {
+      long bytes = SegmentHeap.ofRecord(changes.records().storedId(record).length);
+      named += bytes;
+      added += known[record] == RecordTable.ABSENT ? bytes : 0;
+    }
+    return Math.max(bytes() + added, named)
+        + SegmentHeap.PAIR_BYTES * changes.pairs().size()
+        + changes.merges().stream().mapToLong(it -> SegmentHeap.ofBlock(it.added())).sum();
   }
 
   int groupOfRecord(int record) {
@@ -96,13 +112,13 @@ final class Footprint {
     if (!home.live().contains(cluster)) {
       throw malformed("a record that the base no longer names");
     } else if (!clusters.get(home.place()).get(cluster)) {
-      groupSizes.add(gather(home, cluster));
+      gather(home, cluster);
     }
     return groupOfCluster.get(home.firstCluster() + cluster);
   }
 
-  /** Starts the next group, and returns its size. */
-  private int gather(LiveSegment home, int first) {
+  /** Adds the next group. */
+  private void gather(LiveSegment home, int first) {
     IntArrayList found = new IntArrayList(1);
     IntConsumer add =
         cluster -> {
@@ -112,20 +128,22 @@ final class Footprint {
           }
         };
     add.accept(first);
-    if (home.segment().blockCount() == 0) {
-      return home.clusters().size(first);
-    }
     Set<Integer> blocks = new HashSet<>();
     int size = 0;
+    long bytes = 0;
     for (int next = 0; next < found.size(); next++) {
+      bytes += SegmentHeap.ofCluster(home, found.get(next));
       for (int member : home.clusters().members(found.get(next))) {
         size++;
-        int block = home.segment().blockOf(member);
-        if (block != Blocks.NONE && blocks.add(block)) {
-          Arrays.stream(home.block(block).block().records()).map(home.clusters()::of).forEach(add);
+        int number = home.segment().blockOf(member);
+        if (number != Blocks.NONE && blocks.add(number)) {
+          Block block = home.block(number).block();
+          bytes += SegmentHeap.ofBlock(block);
+          Arrays.stream(block.records()).map(home.clusters()::of).forEach(add);
         }
       }
     }
-    return size;
+    groupSizes.add(size);
+    groupBytes.add(bytes);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.BlockFile;
@@ -90,19 +91,15 @@ final class ManifestEditor {
   }
 
   private void compact() {
-    List<CompactionPolicy.Size> sizes = new ArrayList<>();
-    for (LiveSegment segment : base.all()) {
-      int dead = dying.of(segment.item().serial()).stream().map(segment.clusters()::size).sum();
-      sizes.add(
-          new CompactionPolicy.Size(
-              segment.place(), segment.records().size(), segment.liveRecords() - dead));
-    }
-    for (Set<Integer> places :
-        CompactionPolicy.choose(sizes, options.segmentRecords(), added.size())) {
+    var policy = new CompactionPolicy(base, it -> dying.of(it.item().serial()), options);
+    for (Set<Integer> places : policy.choose(added.size())) {
       List<BitSet> clusters =
           base.all().stream()
               .map(it -> places.contains(it.place()) ? surviving(it) : new BitSet())
               .toList();
+      // The leader chose by its own heap.
+      ResultHeap.OF_THIS_NODE.require(
+          SegmentHeap.ofClusters(base, clusters), "The clusters that the run compacts");
       add(new GraphLoader(base, clusters).graph());
       remove(clusters);
     }

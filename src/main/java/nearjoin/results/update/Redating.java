@@ -101,8 +101,7 @@ public final class Redating {
       int first = segment.firstRecord();
       BitSet here = named.get(first, first + segment.records().size());
       Footprint touched = new Footprint(result, here.stream().map(it -> first + it));
-      ResultHeap.OF_THIS_NODE.require(
-          ResultHeap.RECORD_BYTES * touched.records(), "The clusters that the run changes");
+      ResultHeap.OF_THIS_NODE.require(touched.bytes(), "The clusters that the run changes");
       GraphLoader loader = new GraphLoader(result.segments(), touched.clusters());
       Graph graph = loader.graph();
       int[] numbers = loader.numbersInResult();

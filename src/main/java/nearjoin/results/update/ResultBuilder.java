@@ -45,8 +45,7 @@ final class ResultBuilder {
   SortedMap<Integer, BlockCounts> add(
       Changes changes, Footprint footprint, Map<Integer, BlockCounts> known) {
     ResultHeap.OF_THIS_NODE.require(
-        ResultHeap.RECORD_BYTES * footprint.recordsWith(changes),
-        "The clusters that the run changes");
+        footprint.bytesWith(changes), "The clusters that the run changes");
     GraphLoader loader = new GraphLoader(base.segments(), footprint.clusters());
     GraphMerge merge = new GraphMerge(loader, changes);
     Graph graph = merge.finish(options.threshold(), births(changes, footprint), known);
@@ -81,7 +80,7 @@ final class ResultBuilder {
     int[] roots = graph.roots();
     int[] sizes = new int[roots.length];
     Arrays.stream(roots).forEach(root -> sizes[root]++);
-    BitSet mixed = options.comparesMembers() ? mixedClusters(roots, predecessors) : new BitSet();
+    BitSet mixed = options.allUpgraded() ? mixedClusters(roots, predecessors) : new BitSet();
     Arrays.parallelSetAll(
         graph.clusterBirths(),
         record -> {

@@ -53,7 +53,14 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     Changes changes = DeltaCompiler.compile(base, delta, options.threshold());
     Footprint footprint = new Footprint(base, changes, options.fromNothing());
     Renaming.inheritBirths(base, changes, footprint, options.fromNothing(), judge);
-    return build(base, changes, footprint, options, files);
+    var policy =
+        new CompactionPolicy(base.segments(), it -> footprint.clusters().get(it.place()), options);
+    return build(
+        base,
+        changes,
+        footprint,
+        policy.isAffordable() ? options : options.withoutCompaction(),
+        files);
   }
 
   /** A voter's side. It takes the parts in their order. */

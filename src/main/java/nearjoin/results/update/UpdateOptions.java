@@ -13,11 +13,12 @@ import nearjoin.results.segment.Manifest;
  *
  * @param fromNothing whether nothing carries over from the base
  * @param newSince the generation of the night before, which decides what is new
- * @param segmentRecords the most records in a segment, unless one cluster has more
+ * @param segmentRecords the most records in a segment, unless one cluster has more. Once all are
+ *     upgraded, a segment holds only what takes as much heap as so many usual records
  * @param compacts whether older segments may be rewritten too
  * @param amends whether it corrects a published result, in which no cluster is to become new
- * @param comparesMembers whether a cluster is new if it has other records in the old number. Voters
- *     of 0.4.0 compare sizes only, and cannot read this
+ * @param allUpgraded whether a cluster is new if it has other records in the old number, and
+ *     segments are weighed by their heap. Voters of 0.4.0 only count records, and cannot read this
  */
 public record UpdateOptions(
     Threshold threshold,
@@ -26,12 +27,12 @@ public record UpdateOptions(
     int segmentRecords,
     boolean compacts,
     boolean amends,
-    boolean comparesMembers) {
+    boolean allUpgraded) {
   /** Building such a segment takes about 500 MB of heap. */
   public static final int SEGMENT_RECORDS = 2_000_000;
 
   private static final int AMENDS = 1;
-  private static final int COMPARES_MEMBERS = 2;
+  private static final int ALL_UPGRADED = 2;
 
   /** For a result whose base is that of the night before. */
   public static UpdateOptions of(Result base, ResultDelta delta, Threshold threshold) {
@@ -55,22 +56,26 @@ public record UpdateOptions(
     // Generations start again after a result was lost.
     int generation = Math.min(newSince, nightBefore.segments().manifest().generation());
     return new UpdateOptions(
-        threshold, fromNothing, generation, segmentRecords, compacts, amends, comparesMembers);
+        threshold, fromNothing, generation, segmentRecords, compacts, amends, allUpgraded);
   }
 
   public UpdateOptions withSegmentsOf(int records) {
     return new UpdateOptions(
-        threshold, fromNothing, newSince, records, compacts, amends, comparesMembers);
+        threshold, fromNothing, newSince, records, compacts, amends, allUpgraded);
   }
 
   public UpdateOptions withoutCompaction() {
     return new UpdateOptions(
-        threshold, fromNothing, newSince, segmentRecords, false, amends, comparesMembers);
+        threshold, fromNothing, newSince, segmentRecords, false, amends, allUpgraded);
   }
 
-  public UpdateOptions comparingMembers(boolean does) {
+  public UpdateOptions withAllUpgraded(boolean are) {
     return new UpdateOptions(
-        threshold, fromNothing, newSince, segmentRecords, compacts, amends, does);
+        threshold, fromNothing, newSince, segmentRecords, compacts, amends, are);
+  }
+
+  long segmentBytes() {
+    return segmentRecords * ResultHeap.RECORD_BYTES;
   }
 
   void write(ByteWriter out) {
@@ -79,7 +84,7 @@ public record UpdateOptions(
         .number(newSince)
         .number(segmentRecords)
         .flag(compacts)
-        .number((amends ? AMENDS : 0) | (comparesMembers ? COMPARES_MEMBERS : 0));
+        .number((amends ? AMENDS : 0) | (allUpgraded ? ALL_UPGRADED : 0));
   }
 
   static UpdateOptions read(ByteReader in) {
@@ -88,7 +93,7 @@ public record UpdateOptions(
     int newSince = in.smallNumber();
     int segmentRecords = in.smallNumber();
     boolean compacts = in.flag();
-    int bits = in.below(2 * COMPARES_MEMBERS);
+    int bits = in.below(2 * ALL_UPGRADED);
     return new UpdateOptions(
         threshold,
         fromNothing,
@@ -96,6 +101,6 @@ public record UpdateOptions(
         segmentRecords,
         compacts,
         (bits & AMENDS) != 0,
-        (bits & COMPARES_MEMBERS) != 0);
+        (bits & ALL_UPGRADED) != 0);
   }
 }

@@ -66,23 +66,31 @@ final class MemberFetch {
       List<MemberAnswers.Group> groups =
           MemberAnswers.decode(call.ask(request.encode()))
               .read(request, blocks.stream().map(Pending::pivot).toList(), office);
-      admit.accept(
-          groups.stream()
-              .flatMap(it -> it.members().stream())
-              .mapToLong(ResultHeap::bytesFor)
-              .sum());
       for (int i = blocks.size() - 1; i >= 0; i--) {
         Pending block = blocks.get(i);
         int done = i < groups.size() ? groups.get(i).members().size() : 0;
         putBack(i == groups.size() ? List.of() : block.pivot(), block.names(), done);
       }
-      groups.forEach(
-          group ->
-              group
-                  .members()
-                  .forEach(it -> fetched.add(new NamedVersions.Tokens(group.base(), it))));
+      for (int i = 0; i < groups.size(); i++) {
+        List<NamedVersions.Tokens> tokens = tokensOf(groups.get(i), blocks.get(i).pivot());
+        admit.accept(tokens.stream().mapToLong(it -> ResultHeap.bytesFor(it.member())).sum());
+        fetched.addAll(tokens);
+      }
     }
     return fetched;
+  }
+
+  /**
+   * Only a member's own words are counted, and each office has its own base for each block. So that
+   * is kept only if its members outnumber its words, or if several have no pivot to share instead.
+   */
+  private static List<NamedVersions.Tokens> tokensOf(
+      MemberAnswers.Group group, List<String> pivot) {
+    boolean keepsBase = group.members().size() > (pivot.isEmpty() ? 1 : group.base().size());
+    return group.members().stream()
+        .map(member -> new NamedVersions.Tokens(group.base(), member))
+        .map(it -> keepsBase ? it : new NamedVersions.Tokens(pivot, it.around(pivot)))
+        .toList();
   }
 
   private List<Pending> takeSome() {

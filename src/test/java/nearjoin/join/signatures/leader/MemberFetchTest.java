@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,6 +72,20 @@ class MemberFetchTest {
 
     assertAllComeBack();
     assertThat(requests).isEqualTo(2);
+  }
+
+  @Test
+  void aLongRecordSharesItsBlocksPivotOrIsCountedWithAllItsWords() throws InterruptedException {
+    List<String> pivot = words(2000);
+    add(pivot, edited(pivot, 2));
+    add(List.of(), pivot);
+    LongAdder counted = new LongAdder();
+
+    List<NamedVersions.Tokens> fetched =
+        new MemberFetch("a", 0, members).all(this::answer, counted::add);
+
+    assertThat(fetched).hasSize(2).allMatch(it -> it.pivot().isEmpty() || it.pivot().equals(pivot));
+    assertThat(counted.sum()).isBetween(2000L * 50, 2000L * 100);
   }
 
   @Test
