@@ -12,4 +12,6 @@
 
 **Test.** `LateWriteTest.aGuardFromBeforeACompaction...`. It fails with the fix taken out. There was no script.
 
+[395](395.md) narrows this to compactions that may have dropped a deletion.
+
 Status: fixed

@@ -14,6 +14,7 @@ import nearjoin.records.tokens.Fields;
 final class Commit {
   private final LogReader saved;
   private final LogEncoder encoder;
+  private final long lastDroppedDeletion;
 
   /** The records that this commit has changed, which the index does not know yet. */
   private final Map<String, Optional<Version>> unsaved = new HashMap<>();
@@ -21,9 +22,10 @@ final class Commit {
   private final LongLongHashMap unsavedSources = new LongLongHashMap();
   private Position position;
 
-  Commit(LogReader saved, LogEncoder encoder) {
+  Commit(LogReader saved, LogEncoder encoder, long lastDroppedDeletion) {
     this.saved = saved;
     this.encoder = encoder;
+    this.lastDroppedDeletion = lastDroppedDeletion;
     this.position = saved.index().position();
   }
 
@@ -34,6 +36,8 @@ final class Commit {
       return new Receipt(position.sequence(), false);
     } else if (old.isEmpty() && wasDeletedAfter(id, guard.after())) {
       return leaveOut();
+    } else if (old.isEmpty() && guard.after() < lastDroppedDeletion) {
+      return new Receipt(position.sequence(), false, true, true);
     }
     if (old.isPresent()) {
       long version = old.get().sequence();
@@ -75,12 +79,10 @@ final class Commit {
     }
   }
 
-  /** For a record that has no version. Beyond what retention has kept, any may have been. */
+  /** For a record that has no version. */
   private boolean wasDeletedAfter(String id, long sequence) {
     return sequence < position.sequence()
-        && (sequence < saved.index().horizon().sequence()
-            || unsaved.containsKey(id)
-            || saved.wasEndedAfter(id, sequence));
+        && (unsaved.containsKey(id) || saved.wasEndedAfter(id, sequence));
   }
 
   private void append(Change change, Optional<Version> old, long source) {

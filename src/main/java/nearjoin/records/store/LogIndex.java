@@ -2,6 +2,7 @@ package nearjoin.records.store;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ final class LogIndex {
   private final LongArrayList dictionaryOffsets = new LongArrayList();
   private final IdTable liveIds = new IdTable();
   private final LongArrayList deadInOrderOfDeath = new LongArrayList();
+  private final BitSet deathsByDeletion = new BitSet();
   private final DeathsById deathsById = new DeathsById();
   private final LongLongHashMap diedAt = new LongLongHashMap();
   private final Provenance provenance = new Provenance();
@@ -135,6 +137,12 @@ final class LogIndex {
     return countUpTo(sequence, diedAt.size(), death -> diedAt.get(deadInOrderOfDeath.get(death)));
   }
 
+  /** The number of the last deletion that the log holds up to this write, or 0. */
+  synchronized long lastDeletionUpTo(long sequence) {
+    int death = deathsByDeletion.previousSetBit(deathsUpTo(sequence) - 1);
+    return death < 0 ? 0 : diedAt.get(deadInOrderOfDeath.get(death));
+  }
+
   /** The versions that a write after {@code from}, up to and including {@code to}, has ended. */
   synchronized long[] diedBetween(long from, long to) {
     return IntStream.range(deathsUpTo(from), deathsUpTo(to))
@@ -179,6 +187,7 @@ final class LogIndex {
       if (!liveIds.remove(entry.idHash(), entry.target())) {
         throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
       }
+      deathsByDeletion.set(deadInOrderOfDeath.size(), entry.kind() == Block.Kind.DELETION);
       deadInOrderOfDeath.add(entry.target());
       deathsById.add(entry.idHash());
       diedAt.put(entry.target(), entry.sequence());

@@ -40,9 +40,13 @@ final class LogWriter implements AutoCloseable {
   private volatile @Nullable String lastFailure;
   private boolean closed;
 
+  /** No later deletion has been compacted away. After a start, only the horizon bounds it. */
+  private long lastDroppedDeletion;
+
   LogWriter(Log log) {
     this.folders = log.folders();
     this.log = log;
+    lastDroppedDeletion = log.index().horizon().sequence();
   }
 
   Log log() {
@@ -90,6 +94,8 @@ final class LogWriter implements AutoCloseable {
   /** Replaces the log by the synced pending files, which hold all that it holds. */
   void swapIn(LogIndex next) {
     Log old = log;
+    lastDroppedDeletion =
+        Math.max(lastDroppedDeletion, old.index().lastDeletionUpTo(next.horizon().sequence()));
     owed = () -> finishSwap(old, old.successor(next));
     settle();
   }
@@ -116,7 +122,7 @@ final class LogWriter implements AutoCloseable {
       encoder = new LogEncoder(folders.office(), log.index(), log.index());
     }
     try (LogReader saved = openReader()) {
-      Commit commit = new Commit(saved, encoder);
+      Commit commit = new Commit(saved, encoder, lastDroppedDeletion);
       work.accept(commit);
       commit.finish();
       return encoder.takeFrames();

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.records.sources.Source;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.sources.SourceTag;
@@ -93,7 +95,12 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
             source,
             others(),
             this::inRanges);
-    return attempt.write(() -> store.write(changes, guard));
+    List<Receipt> receipts = attempt.write(() -> store.write(changes, guard));
+    // A series renews its mark but not its 'after', and would blame these lines on other writers.
+    if (request.query("mark").isPresent() && receipts.stream().anyMatch(Receipt::inDoubt)) {
+      throw new NearjoinException(ErrorCode.RECORDS_LOST, Mark.HISTORY_IS_GONE);
+    }
+    return receipts;
   }
 
   @Override

@@ -13,6 +13,9 @@ import nearjoin.records.store.RecordStore;
  * number alone would not do: after a rollback, it is given out again.
  */
 final class Mark {
+  static final String HISTORY_IS_GONE =
+      "The office no longer keeps its history from when this began. Start again.";
+
   private Mark() {}
 
   static String of(Position position) {
@@ -26,10 +29,7 @@ final class Mark {
       store.requireHistory(seen);
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.STATE_LOST) {
-        throw new NearjoinException(
-            ErrorCode.RECORDS_LOST,
-            "The office no longer keeps its history from when this began. Start again.",
-            e);
+        throw new NearjoinException(ErrorCode.RECORDS_LOST, HISTORY_IS_GONE, e);
       } else if (e.code() != ErrorCode.RECORDS_LOST) {
         throw e;
       }

@@ -163,6 +163,27 @@ class WriteGuardTest {
     }
   }
 
+  @Test
+  void aDroppedDeletionStaysInDoubtThroughCompactionsErasureAndRestart() {
+    StoreFixture office = StoreFixture.in(root);
+    var guard =
+        new WriteGuard(OptionalLong.empty(), () -> false, 2, WriteGuard.NO_SOURCE, Set.of());
+    List<Change> revival = List.of(put("gone", "y"));
+    try (RecordStore store = office.open()) {
+      store.write(List.of(put("kept", "x"), put("gone", "x"), Change.delete("gone")));
+      assertThat(store.erase("gone", 3)).isEqualTo(1);
+      for (String text : List.of("y", "z")) {
+        store.write(List.of(put("kept", text)));
+        assertThat(store.retainFrom(store.position())).isTrue();
+        assertThat(store.write(revival, guard).getFirst().inDoubt()).isTrue();
+      }
+    }
+    try (RecordStore store = office.open()) {
+      assertThat(store.write(revival, guard).getFirst().inDoubt()).isTrue();
+      assertThat(store.get("gone")).isEmpty();
+    }
+  }
+
   private static WriteGuard under(long token) {
     return new WriteGuard(
         OptionalLong.of(token), () -> false, Long.MAX_VALUE, WriteGuard.NO_SOURCE, Set.of());

@@ -302,6 +302,34 @@ class LateWriteTest {
   }
 
   @Test
+  void aSeriesGoesOnAddingRecordsAfterACompactionThatDroppedNoLaterDeletion() throws Exception {
+    office.write(lines(2, "old"));
+    office.delete(List.of("1"));
+    Guard guard = Guard.after(office.size());
+    office.under(guard).write(lines(1, "new"));
+    assertThat(north.store().retainFrom(north.store().position())).isTrue();
+
+    office.under(guard).write(lines(3, "new"));
+    assertThat(guard.left()).isZero();
+    assertThat(north.records()).containsOnlyKeys("0", "1", "2");
+  }
+
+  @Test
+  void aSeriesFailsRatherThanLeaveOutRecordsThatMayNeverHaveBeenDeleted() throws Exception {
+    office.write(lines(2, "old"));
+    Guard guard = Guard.after(office.size());
+    office.delete(List.of("1"));
+    office.under(guard).write(lines(1, "new"));
+    assertThat(north.store().retainFrom(north.store().position())).isTrue();
+
+    office.under(guard).write(lines(1, "late"));
+    assertThat(guard.leftIds()).containsExactly("0");
+    assertThatThrownBy(() -> office.under(guard).write(lines(3, "new")))
+        .hasMessageContaining("no longer keeps its history");
+    assertThat(north.records()).containsOnlyKeys("0");
+  }
+
+  @Test
   void aLoadIsNotNotedUpToAWriteThatTheOfficeLacks() throws Exception {
     office.write(lines(2, "saved"));
     Target loads = Target.of("offices", "north", "loads");
