@@ -3,6 +3,7 @@ package nearjoin.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -200,6 +203,7 @@ class SyncPostgresTest extends SyncContract {
   @CsvSource({
     "attached, DELETE FROM rest; CREATE TABLE hill AS SELECT 1 AS id; ALTER TABLE deeds ATTACH PARTITION hill FOR VALUES IN (1)",
     "merged, DROP TABLE town; INSERT INTO rest VALUES (2)",
+    "renamed, INSERT INTO spare TABLE deeds; ALTER TABLE shown RENAME TO former; ALTER TABLE spare RENAME TO shown",
     "emptied, TRUNCATE town; INSERT INTO town VALUES (2)",
     "redefined, INSERT INTO spare TABLE deeds; CREATE OR REPLACE VIEW shown AS TABLE spare"
   })
@@ -213,7 +217,7 @@ class SyncPostgresTest extends SyncContract {
         "INSERT INTO deeds VALUES (1), (2)",
         "CREATE TABLE spare (id int)",
         "CREATE VIEW shown AS TABLE deeds");
-    syncBeside(change, "COMMIT", "SELECT * FROM shown").succeeded();
+    syncBeside(change, "COMMIT", inAFunction("SELECT * FROM shown")).succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
@@ -231,7 +235,7 @@ class SyncPostgresTest extends SyncContract {
         DELETE FROM recent; INSERT INTO archive VALUES (2);
         ALTER TABLE deeds ATTACH PARTITION archive FOR VALUES FROM (0) TO (3);
         ALTER TABLE deeds ATTACH PARTITION recent FOR VALUES FROM (3) TO (9)""";
-    syncBeside(change, "COMMIT", "SELECT * FROM deeds WHERE id <= 2").succeeded();
+    syncBeside(change, "COMMIT", inAFunction("SELECT * FROM deeds WHERE id <= 2")).succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
@@ -244,7 +248,7 @@ class SyncPostgresTest extends SyncContract {
         "INSERT INTO recent VALUES (2)");
     String change =
         "DELETE FROM recent; INSERT INTO deeds VALUES (2); ALTER TABLE recent ADD CHECK (id > 2)";
-    syncBeside(change, "COMMIT", "SELECT * FROM deeds WHERE id <= 2").succeeded();
+    syncBeside(change, "COMMIT", inAFunction("SELECT * FROM deeds WHERE id <= 2")).succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
@@ -293,8 +297,45 @@ class SyncPostgresTest extends SyncContract {
           "GRANT SELECT ON hill, town TO " + user);
       givenUser = user;
     }
-    syncBeside(change, "COMMIT", "SELECT id FROM hill UNION ALL SELECT id FROM town").succeeded();
+    syncBeside(change, "COMMIT", inAFunction("SELECT id FROM hill UNION ALL SELECT id FROM town"))
+        .succeeded();
     assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void aRefreshThatIsUnderWayCostsNoReading() throws Exception {
+    useNewDatabase("refreshed", "UTF8");
+    execute("CREATE MATERIALIZED VIEW deeds AS SELECT 1 AS id");
+    AtomicInteger readings = new AtomicInteger();
+    office.beforeEachCall(call -> readings.addAndGet(call.endsWith("/digests") ? 1 : 0));
+    syncBeside("REFRESH MATERIALIZED VIEW deeds", "COMMIT", "TABLE deeds").succeeded();
+    assertThat(readings).hasValue(1);
+    assertThat(office.records()).containsOnlyKeys("1");
+  }
+
+  @ExpectedToFail(bug = 394)
+  @Test
+  void aForeignTableThatIsRefilledInOneTransactionNeverLooksEmpty() throws Exception {
+    useNewDatabase("remote", "UTF8");
+    execute(
+        "CREATE TABLE hill AS SELECT 1 AS id",
+        "CREATE EXTENSION postgres_fdw",
+        "CREATE SERVER other FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'remote')"
+            .formatted(URI.create(ownUrl.substring("jdbc:".length())).getPort()),
+        "CREATE USER MAPPING FOR clerk SERVER other OPTIONS (user 'clerk', password '"
+            + PASSWORD
+            + "')",
+        "CREATE FOREIGN TABLE deeds (id int) SERVER other OPTIONS (table_name 'hill')");
+    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", "TABLE deeds").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1");
+  }
+
+  /** A pass then meets the query's locks only after its snapshot. */
+  private String inAFunction(String query) throws SQLException {
+    execute(
+        "CREATE FUNCTION ids() RETURNS TABLE (id int) LANGUAGE plpgsql AS $$BEGIN RETURN QUERY EXECUTE '%s'; END$$"
+            .formatted(query));
+    return "SELECT * FROM ids()";
   }
 
   /** A pass beside a transaction, which goes on once the pass waits for one of its locks. */

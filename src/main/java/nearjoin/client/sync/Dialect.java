@@ -89,6 +89,9 @@ interface Dialect {
   /** Runs first in the transaction. */
   default void prepare(Statement statement) throws SQLException {}
 
+  /** Runs before the snapshot is taken, and may begin the transaction anew. */
+  default void awaitTables(Statement statement, Relation relation) throws SQLException {}
+
   /** Runs last in the transaction. False if its snapshot may have shown what never was. */
   default boolean readOneState(Statement statement) throws SQLException {
     return true;

@@ -5,6 +5,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * PostgreSQL reads rows as of the transaction's snapshot, but always under the newest definitions.
@@ -18,44 +20,64 @@ final class PostgresCatalog {
       WHERE pid = pg_backend_pid() AND locktype = 'relation'""";
 
   /**
-   * Their files, names, columns, queries, constraints, policies and partitions. A partition gets
+   * Those that have another file or name than the snapshot shows; the functions give the present
+   * ones. This is asked under the locks, since a regular refill may be waiting behind them.
+   */
+  private static final String REPLACED =
+      """
+      SELECT count(*) FROM pg_catalog.pg_class WHERE oid = ANY (?::text::oid[])
+        AND (relfilenode NOT IN (0, pg_relation_filenode(oid))
+          OR quote_ident(relname) <> (pg_identify_object(tableoid, oid, 0)).name)""";
+
+  /**
+   * The schema, columns, query, constraints, policies and partitions of each. A partition gets
    * other bounds only by being attached again, which gives its row in pg_inherits another xmin.
    */
   private static final String DEFINITIONS =
       """
-      WITH wanted AS (SELECT unnest(?::text::oid[]) AS id), facts (fact) AS (
-        SELECT ROW(id, relfilenode, relnamespace, relname)::text
+      WITH wanted AS (SELECT unnest(?::text::oid[]) AS id), facts (id, fact) AS (
+        SELECT id, relnamespace::text
           FROM wanted JOIN pg_catalog.pg_class ON oid = id
-        UNION ALL SELECT ROW(id, attnum, attname, attnotnull)::text
+        UNION ALL SELECT id, ROW(attnum, attname, attnotnull)::text
           FROM wanted JOIN pg_catalog.pg_attribute ON attrelid = id
-        UNION ALL SELECT ROW(id, ev_action)::text
+        UNION ALL SELECT id, ROW(ev_action)::text
           FROM wanted JOIN pg_catalog.pg_rewrite ON ev_class = id
-        UNION ALL SELECT ROW(id, rule.oid, convalidated)::text
+        UNION ALL SELECT id, ROW(rule.oid, convalidated)::text
           FROM wanted JOIN pg_catalog.pg_constraint rule ON conrelid = id
-        UNION ALL SELECT ROW(id, polroles, polqual)::text
+        UNION ALL SELECT id, ROW(polroles, polqual)::text
           FROM wanted JOIN pg_catalog.pg_policy ON polrelid = id
-        UNION ALL SELECT ROW(id, inhrelid, link.xmin)::text
+        UNION ALL SELECT id, ROW(inhrelid, link.xmin)::text
           FROM wanted JOIN pg_catalog.pg_inherits link ON inhparent = id)
-      SELECT sum(hashtext(fact))::text FROM facts""";
+      SELECT ROW(id, sum(hashtext(fact)))::text FROM facts GROUP BY id""";
 
   private PostgresCatalog() {}
 
   /** Whether all that was read is still defined as the snapshot shows. Ends the transaction. */
   static boolean isAsInSnapshot(Statement statement) throws SQLException {
     Connection connection = statement.getConnection();
-    String relations = text(statement.executeQuery(RELATIONS_READ));
-    try (PreparedStatement definitions = connection.prepareStatement(DEFINITIONS)) {
-      definitions.setString(1, relations);
-      String then = text(definitions.executeQuery());
-      connection.commit();
-      return then.equals(text(definitions.executeQuery()));
+    String relations = texts(statement.executeQuery(RELATIONS_READ)).iterator().next();
+    Set<String> replaced = ask(connection, REPLACED, relations);
+    Set<String> then = ask(connection, DEFINITIONS, relations);
+    connection.commit();
+    // One that has gone was dropped only once its lock was released.
+    return replaced.contains("0") && then.containsAll(ask(connection, DEFINITIONS, relations));
+  }
+
+  private static Set<String> ask(Connection connection, String query, String relations)
+      throws SQLException {
+    try (PreparedStatement prepared = connection.prepareStatement(query)) {
+      prepared.setString(1, relations);
+      return texts(prepared.executeQuery());
     }
   }
 
-  private static String text(ResultSet result) throws SQLException {
+  private static Set<String> texts(ResultSet result) throws SQLException {
     try (result) {
-      result.next();
-      return result.getString(1);
+      Set<String> texts = new HashSet<>();
+      while (result.next()) {
+        texts.add(result.getString(1));
+      }
+      return texts;
     }
   }
 }

@@ -112,6 +112,14 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
     }
   }
 
+  /** A refill that is under way would spoil the reading. Planning the query waits for its locks. */
+  @Override
+  public void awaitTables(Statement statement, Relation relation) throws SQLException {
+    statement.execute("SELECT FROM " + relation.toFrom(statement) + " source LIMIT 0");
+    statement.getConnection().rollback();
+    prepare(statement);
+  }
+
   @Override
   public boolean readOneState(Statement statement) throws SQLException {
     return PostgresCatalog.isAsInSnapshot(statement);

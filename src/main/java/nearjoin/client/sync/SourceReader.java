@@ -92,6 +92,7 @@ final class SourceReader {
 
   private boolean readRows(Connection connection) throws SQLException {
     try (Statement statement = source.database().beginReading(connection)) {
+      source.database().dialect().awaitTables(statement, source.relation());
       differences.rowsAreOf(SourceTag.text(source.name(), source.database().origin(statement)));
       try (Rows rows = new Rows(statement, source)) {
         notes.addAll(rows.notes());
