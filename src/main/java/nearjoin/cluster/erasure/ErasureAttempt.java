@@ -73,7 +73,7 @@ final class ErasureAttempt {
     this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
     this.results = results;
-    this.notes = new NoteEraser(notes.store(), this::isNewerRun, this::isNewerWrite);
+    this.notes = new NoteEraser(notes.store(), this::isNewerRun, this::isNewerCutoff, this::isNewerWrite);
     this.clock = clock;
     this.name = name;
   }
@@ -351,7 +351,13 @@ final class ErasureAttempt {
     // A run that is no longer kept has lost its cutoffs, but one asked for later was cut later.
     return cutoff == null
         ? run.run() > newestAtDeletion && incarnationNow() == incarnation
-        : cutoff.incarnation() == incarnation && cutoff.sequence() >= deletion.sequence();
+        : isNewerCutoff(cutoff);
+  }
+
+  private boolean isNewerCutoff(Position cutoff) {
+    return deletion != null
+        && cutoff.incarnation() == incarnation
+        && cutoff.sequence() >= deletion.sequence();
   }
 
   private int incarnationNow() {

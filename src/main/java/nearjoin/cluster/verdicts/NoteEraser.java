@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
@@ -12,22 +13,24 @@ import nearjoin.cluster.log.VerdictLog;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
 
 /**
  * Blanks the notes on an erased record's pairs and clusters, since a note may quote it, and the
  * digests of their tokens.
  *
  * @param newerRuns those in which the record's id is a newer record's
+ * @param newerCutoffs those of its office as of which it is
  * @param newerWrites tells the same of an interim result, which has no one cutoff
  */
-public record NoteEraser(VerdictStore store, LongPredicate newerRuns, NewerWrites newerWrites) {
+public record NoteEraser(VerdictStore store, LongPredicate newerRuns, Predicate<Position> newerCutoffs, NewerWrites newerWrites) {
   /** The writes of the record's office that follow its deletion. */
   public interface NewerWrites {
     boolean include(int incarnation, long sequence);
   }
 
   public NoteEraser(VerdictStore store) {
-    this(store, _ -> false, (_, _) -> false);
+    this(store, _ -> false, _ -> false, (_, _) -> false);
   }
 
   /** Whether a word about the record is yet to be erased. It reads every verdict. */
@@ -128,15 +131,24 @@ public record NoteEraser(VerdictStore store, LongPredicate newerRuns, NewerWrite
                 .toList());
   }
 
-  /** An assignment repeats the note of an earlier word, which may be from another run. */
+  /**
+   * An assignment repeats the note of an earlier word, which may be from another run. A run's
+   * number alone does not tell: its interim results have it too, and may have had the old record.
+   */
   private boolean isOnANewerRecord(VerdictEvent word, Subject.Name name) {
-    return (newerRuns.test(word.run()) && newerRuns.test(word.runOnShow()))
-        || (word.run() == word.runOnShow()
-            && word.fact(Fact.BesideOutdated.class).isEmpty()
-            && word.fact(Fact.Basis.class).stream()
-                .flatMap(basis -> basis.shares().stream())
-                .filter(it -> it.office().equals(name.office()))
-                .anyMatch(it -> newerWrites.include(it.cutoff().incarnation(), it.newest())));
+    boolean inNewerRuns = newerRuns.test(word.run()) && newerRuns.test(word.runOnShow());
+    Optional<Fact.Basis> basis = word.fact(Fact.Basis.class);
+    if (basis.isEmpty()) {
+      return inNewerRuns;
+    }
+    return word.fact(Fact.BesideOutdated.class).isEmpty()
+        && basis.get().shares().stream()
+            .filter(it -> it.office().equals(name.office()))
+            .anyMatch(
+                it ->
+                    (inNewerRuns && newerCutoffs.test(it.cutoff()))
+                        || (word.run() == word.runOnShow()
+                            && newerWrites.include(it.cutoff().incarnation(), it.newest())));
   }
 
   /**

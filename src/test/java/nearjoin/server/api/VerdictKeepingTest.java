@@ -203,8 +203,10 @@ class VerdictKeepingTest {
     assertThat(cluster.get("findings?state=fixed").path("items")).isEmpty();
   }
 
-  @Test
-  void anErasureSparesAnInterimNoteThatIsOnlyAboutANewerRecord() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureSparesAnInterimNoteThatIsOnlyAboutANewerRecord(boolean theRunCompletes)
+      throws Exception {
     Retry.Request<ErasureReceipt> rest =
         cluster.nodes.control("a").eraser().begin("a", "d1", "root");
     cluster.put("a", "d1", "deed", AuditedCluster.DEED + "Meier anew");
@@ -214,6 +216,11 @@ class VerdictKeepingTest {
     call("PUT verdicts?" + interim() + "&" + withTheOldText, DUPLICATE);
     call("PUT verdicts?" + interim() + "&" + withTheNew, DUPLICATE);
     call("POST verdicts?kind=deed&" + interim(), DUPLICATE);
+    if (theRunCompletes) {
+      long run = cluster.get("interim").at("/interim/run").asLong();
+      cluster.nodes.up();
+      assertThat(cluster.nodes.awaitEnd("a", run).published()).isNotNull();
+    }
 
     assertThat(rest.make().notesErased()).as("the old pair's, and the cluster's").isEqualTo(2);
     cluster.nodes.up();
