@@ -255,10 +255,10 @@ public final class LogState {
     }
   }
 
-  /** Lost entries may have made any member a voter or an owner. */
+  /** Lost entries may have made any office a voter or an owner, even one that is no member now. */
   private void doubtRoles() {
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
-      roster.members().keySet().forEach(members::noteLostRole);
+      members.doubtRoles();
     }
   }
 
@@ -343,11 +343,11 @@ public final class LogState {
   }
 
   /**
-   * The offices that may have files from a time as a voter or owner. After a restore that is all,
-   * since no log shows who had a role between the backup and the loss.
+   * The offices that may have files from a time as a voter or owner. After a restore or a loss of
+   * entries that is all, since no log shows who had a role meanwhile.
    */
   public Set<String> possibleFormerRoles() {
-    return restoration.hasHappened() ? roster.members().keySet() : members.formerRoles();
+    return restoration.hasHappened() || members.areRolesInDoubt() ? roster.members().keySet() : members.formerRoles();
   }
 
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */

@@ -35,10 +35,11 @@ public final class MemberNotes {
   @JsonProperty("formerRoles")
   private final SortedSet<String> formerRoles = new TreeSet<>();
 
-  /**
-   * The offices that were or may have been voters or fit to own, and may still have files from
-   * then.
-   */
+  /** Since cluster version 2. Whether lost entries may have given a role to any office. */
+  @JsonProperty("rolesInDoubt")
+  private boolean rolesInDoubt;
+
+  /** The offices that were voters or fit to own, and may still have files from then. */
   public Set<String> formerRoles() {
     return Set.copyOf(formerRoles);
   }
@@ -71,6 +72,14 @@ public final class MemberNotes {
 
   void noteLostRole(String office) {
     formerRoles.add(office);
+  }
+
+  void doubtRoles() {
+    rolesInDoubt = true;
+  }
+
+  boolean areRolesInDoubt() {
+    return rolesInDoubt;
   }
 
   void noteRetired(String office, long atMillis) {

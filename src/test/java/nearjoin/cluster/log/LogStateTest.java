@@ -46,6 +46,17 @@ class LogStateTest {
   }
 
   @Test
+  void evenOneThatJoinedInThoseEntriesAndJoinsAgain() {
+    List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
+    state.endEpoch(1, 10, 100);
+    state = ControlCodec.decodeSnapshot(ControlCodec.encode(state));
+
+    apply(new Entry.PutMember(new Member("c", "", "", false, false)));
+
+    assertThat(state.possibleFormerRoles()).contains("c");
+  }
+
+  @Test
   void orInALogThatAllVotersHaveLost() {
     List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
     Roster known = state.roster();
