@@ -66,7 +66,8 @@ final class TrailCommand extends ClusterCall {
     if (!replies.failures().isEmpty()) {
       NearjoinException first = replies.failures().values().iterator().next();
       throw new NearjoinException(
-          first.code(),
+          // A node whose disks fail is missing, whether or not it had sent a line.
+          first.code() == ErrorCode.DISK_FAILED ? ErrorCode.UNREACHABLE : first.code(),
           "This lacks the trails of %s. %s"
               .formatted(String.join(", ", replies.failures().keySet()), first.getMessage()));
     } else if (!retired.isEmpty()) {

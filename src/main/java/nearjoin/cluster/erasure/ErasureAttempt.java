@@ -73,7 +73,8 @@ final class ErasureAttempt {
     this.withUnlistedNotes = withUnlistedNotes;
     this.context = context;
     this.results = results;
-    this.notes = new NoteEraser(notes.store(), this::isNewerRun, this::isNewerCutoff, this::isNewerWrite);
+    this.notes =
+        new NoteEraser(notes.store(), this::isNewerRun, this::isNewerCutoff, this::isNewerWrite);
     this.clock = clock;
     this.name = name;
   }

@@ -347,7 +347,9 @@ public final class LogState {
    * entries that is all, since no log shows who had a role meanwhile.
    */
   public Set<String> possibleFormerRoles() {
-    return restoration.hasHappened() || members.areRolesInDoubt() ? roster.members().keySet() : members.formerRoles();
+    return restoration.hasHappened() || members.areRolesInDoubt()
+        ? roster.members().keySet()
+        : members.formerRoles();
   }
 
   /** Whether no entry can have been lost or replaced since an earlier state of the same log. */

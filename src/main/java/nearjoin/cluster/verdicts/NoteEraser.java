@@ -23,7 +23,11 @@ import nearjoin.records.store.Position;
  * @param newerCutoffs those of its office as of which it is
  * @param newerWrites tells the same of an interim result, which has no one cutoff
  */
-public record NoteEraser(VerdictStore store, LongPredicate newerRuns, Predicate<Position> newerCutoffs, NewerWrites newerWrites) {
+public record NoteEraser(
+    VerdictStore store,
+    LongPredicate newerRuns,
+    Predicate<Position> newerCutoffs,
+    NewerWrites newerWrites) {
   /** The writes of the record's office that follow its deletion. */
   public interface NewerWrites {
     boolean include(int incarnation, long sequence);

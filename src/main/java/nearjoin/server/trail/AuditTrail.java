@@ -68,6 +68,7 @@ public final class AuditTrail {
   public void add(TrailEntry entry) {
     List<String> line = List.of(new String(Json.bytes(entry), UTF_8));
     List<Exception> failures = new ArrayList<>();
+    List<TrailCopy> failed = new ArrayList<>();
     appending.lock();
     try {
       for (TrailCopy copy : List.of(first, second)) {
@@ -75,7 +76,11 @@ public final class AuditTrail {
           copy.append(dayOf(entry.at()), line);
         } catch (IOException | NearjoinException e) {
           failures.add(e);
+          failed.add(copy);
         }
+      }
+      if (failed.size() == 1) {
+        failed.getFirst().noteMissed(dayOf(entry.at()));
       }
     } finally {
       appending.unlock();
@@ -147,11 +152,15 @@ public final class AuditTrail {
   }
 
   private void equalise(String day) throws IOException {
+    long missedByFirst = first.missedOn(day);
+    long missedBySecond = second.missedOn(day);
     if (!first.equalsOn(day, second)) {
       Day both = soFar(day);
       copyMissing(both.first(), both.second());
       copyMissing(both.second(), both.first());
     }
+    first.noteRepaired(day, missedByFirst);
+    second.noteRepaired(day, missedBySecond);
   }
 
   /** Between two entries, so that none seems to be missing only because it is on its way. */

@@ -7,9 +7,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.stream.Stream;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.PrivateFiles;
@@ -20,6 +25,9 @@ class TrailCopy {
   private static final String SUFFIX = ".jsonl";
 
   private final Path folder;
+
+  /** How many entries of each day went to the other copy alone, and are not yet repaired. */
+  private final ConcurrentMap<String, Long> missed = new ConcurrentHashMap<>();
 
   /** Takes lines one by one. */
   interface Lines {
@@ -44,16 +52,32 @@ class TrailCopy {
 
   /** Such as {@code 2027-01-31}, in no order. */
   List<String> days() throws IOException {
-    if (!Files.isDirectory(folder)) {
-      return List.of();
-    }
     try (Stream<Path> files = Files.list(folder)) {
       return files
           .map(file -> String.valueOf(file.getFileName()))
           .filter(name -> name.endsWith(SUFFIX))
           .map(name -> name.substring(0, name.length() - SUFFIX.length()))
           .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
     }
+  }
+
+  void noteMissed(String day) {
+    missed.merge(day, 1L, Long::sum);
+  }
+
+  long missedOn(String day) {
+    return missed.getOrDefault(day, 0L);
+  }
+
+  Set<String> daysMissed() {
+    return Set.copyOf(missed.keySet());
+  }
+
+  /** Does nothing if it has missed more than that by now. */
+  void noteRepaired(String day, long entries) {
+    missed.remove(day, entries);
   }
 
   /** Sizes alone would not do: each copy may have missed an entry of the same length. */
@@ -63,8 +87,14 @@ class TrailCopy {
         && (bytes == 0 || Files.mismatch(fileOf(day), other.fileOf(day)) < 0);
   }
 
+  /** {@link Files#isRegularFile} would take a failing disk for an empty one. */
   private long bytesOf(String day) throws IOException {
-    return Files.isRegularFile(fileOf(day)) ? Files.size(fileOf(day)) : 0;
+    try {
+      BasicFileAttributes file = Files.readAttributes(fileOf(day), BasicFileAttributes.class);
+      return file.isRegularFile() ? file.size() : 0;
+    } catch (NoSuchFileException _) {
+      return 0;
+    }
   }
 
   /** Returns once the lines are synced. */

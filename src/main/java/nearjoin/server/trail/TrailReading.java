@@ -39,7 +39,7 @@ final class TrailReading {
   void read(TrailCopy first, TrailCopy second) throws IOException {
     try {
       for (String day : daysOf(first, second).tailSet(AuditTrail.dayOf(since))) {
-        readDay(first.soFar(day), second.soFar(day));
+        readDay(day, first, second);
       }
     } catch (UncheckedIOException readersOwn) {
       throw readersOwn.getCause();
@@ -62,9 +62,10 @@ final class TrailReading {
     SortedSet<String> days = new TreeSet<>();
     int failures = 0;
     for (TrailCopy copy : List.of(first, second)) {
+      days.addAll(copy.daysMissed());
       try {
         days.addAll(copy.days());
-      } catch (IOException e) {
+      } catch (IOException | UncheckedIOException e) {
         LOG.log(Level.WARNING, "A copy of the audit trail cannot be listed: " + e);
         if (++failures == 2) {
           throw new NearjoinException(
@@ -75,17 +76,36 @@ final class TrailReading {
     return days;
   }
 
-  /** A copy stands in for one that cannot be read, unless it is the shorter. */
-  private void readDay(Prefix one, Prefix other) throws IOException {
+  private void readDay(String day, TrailCopy first, TrailCopy second) throws IOException {
     Set<Prefix> failed = new HashSet<>();
+    Prefix one = measure(first, day, failed);
+    Prefix other = measure(second, day, failed);
     LineSource.readBoth(
         asFarAsReadable(one, failed), this::take, asFarAsReadable(other, failed), this::take);
     if (!failed.isEmpty()) {
-      onUnreadableDay.accept(one.day());
+      onUnreadableDay.accept(day);
     }
-    long shorter = Math.min(one.bytes(), other.bytes());
-    if (failed.size() == 2 || failed.stream().anyMatch(it -> it.bytes() > shorter)) {
-      incompleteDays.add(one.day());
+    if (failed.size() == 2 || leavesAGap(one, other, failed) || leavesAGap(other, one, failed)) {
+      incompleteDays.add(day);
+    }
+  }
+
+  /** The other stands in for a copy that is unreadable or gone, unless it is known to lack some. */
+  private static boolean leavesAGap(Prefix copy, Prefix other, Set<Prefix> failed) {
+    boolean otherHasGaps = other.copy().missedOn(other.day()) > 0;
+    return failed.contains(copy)
+        ? otherHasGaps || other.bytes() == 0 || other.bytes() < copy.bytes()
+        : otherHasGaps && copy.bytes() == 0;
+  }
+
+  private static Prefix measure(TrailCopy copy, String day, Set<Prefix> failed) {
+    try {
+      return copy.soFar(day);
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "A copy of the audit trail cannot be measured: " + e);
+      Prefix nothing = new Prefix(copy, day, 0);
+      failed.add(nothing);
+      return nothing;
     }
   }
 

@@ -158,6 +158,47 @@ class AuditTrailTest {
   }
 
   @Test
+  void twoFoldersThatCannotBeEnteredAreNoEmptyTrail() throws IOException {
+    trail.add(refusal("one"));
+    for (Path copy : List.of(data, mirror)) {
+      Files.move(copy, away(copy));
+      Files.createSymbolicLink(copy, copy);
+    }
+
+    assertThatThrownBy(this::calls).hasMessageContaining("Neither disk");
+  }
+
+  @Test
+  void aDayWhoseLengthIsUnknownComesFromTheOtherCopyOrIsAnError() throws IOException {
+    Path day = Path.of("2020-01-01.jsonl");
+    trail.add(refusal("today"));
+    Files.createSymbolicLink(data.resolve(day), day);
+    Files.writeString(mirror.resolve(day), "\n");
+    assertThat(calls()).containsExactly("today");
+
+    Files.delete(mirror.resolve(day));
+    assertThatThrownBy(this::calls).hasMessageContaining("2020-01-01");
+
+    Files.createSymbolicLink(mirror.resolve(day), day);
+    assertThatThrownBy(this::calls).hasMessageContaining("2020-01-01");
+  }
+
+  @Test
+  void aCopyThatHasMissedEntriesStandsInForNoOther() throws IOException {
+    Files.createDirectory(mirror);
+    breakDown(mirror);
+    trail.add(refusal("only in data"));
+    mend(mirror);
+    breakDown(data);
+    assertThatThrownBy(this::calls).hasMessageContaining("Neither disk");
+
+    mend(data);
+    trail.catchUp();
+    breakDown(data);
+    assertThat(calls()).containsExactly("only in data");
+  }
+
+  @Test
   void aReaderThatFailsIsNotTakenForADisk() {
     trail.add(refusal("one"));
     IOException gone = new IOException("The client has left.");
