@@ -167,17 +167,28 @@ class OutsidersTest {
             }
             return MemoryNetwork.Verdict.DELIVER;
           });
-      for (int night = 1; night <= 8; night++) {
-        for (String office : List.of("a", "b", "new")) {
-          cluster.write(office, "deed" + night, night);
-        }
-        assertThat(cluster.completeRun("new").facts().pairs()).isEqualTo(3L * night);
-      }
+      runNights(cluster, 1, 8);
       // Those that follow the first night's roster may come late. One a night would make eight.
       assertThat(checkIns.values()).allMatch(count -> count <= 2);
       assertThat(votersQuestions).hasValueLessThan(8);
       assertThat(addressChecks).hasValueLessThan(8);
-      assertThat(rosterCalls).hasValue(0);
+
+      checkIns.clear();
+      votersQuestions.set(0);
+      addressChecks.set(0);
+      runNights(cluster, 9, 10);
+      assertThat(checkIns).isEmpty();
+      assertThat(List.of(votersQuestions, addressChecks, rosterCalls))
+          .allMatch(it -> it.get() == 0);
+    }
+  }
+
+  private static void runNights(TestCluster cluster, int first, int last) throws Exception {
+    for (int night = first; night <= last; night++) {
+      for (String office : List.of("a", "b", "new")) {
+        cluster.write(office, "deed" + night, night);
+      }
+      assertThat(cluster.completeRun("new").facts().pairs()).isEqualTo(3L * night);
     }
   }
 
