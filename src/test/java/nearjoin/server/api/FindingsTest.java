@@ -302,7 +302,10 @@ class FindingsTest {
     cluster.runUnder("[{'name':'a','threshold':'0.6'},{'name':'c','fields':['text']}]");
     cluster.call(cluster.secret, "PUT verdicts?run=1&rule=a" + pair, DUPLICATE);
     cluster.runUnder("[{'name':'b','threshold':'0.6'},{'name':'c'}]");
-    cluster.call(cluster.secret, "PUT verdicts?run=2&rule=b" + pair, DUPLICATE);
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=2&rule=b" + pair,
+        "{'finding':'duplicate','note':'again'}");
     for (String rules : List.of(TEXTS, TEXTS, TEXTS, "[]", "[]")) {
       cluster.runUnder(rules);
       assertThat(fixed()).isEmpty();
