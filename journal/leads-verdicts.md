@@ -12,6 +12,7 @@
 - `MetricsEndpoints.ofRuns` is [a bug](bugs/293.md).
 - An interim result that has a record in two versions lists a finding for each, with its own partner. The complete run has one.
 - An outdated record beside a newer one in an interim cluster is [a bug](bugs/370.md), and so is [a newer record's note there during an erasure](bugs/371.md).
+- `--unlisted-notes` with voters of 0.4.0 is [a bug](bugs/400.md).
 - A loss that was accepted under 0.4.0 did give wrong fixes. It is part of [316](bugs/316.md).
 - A cluster that is confirmed on an interim result and lapses in the first complete run fixes no record that had no finding, since [its pairs are stored at once](bugs/313.md): `VerdictKeepingTest.anInterimClusterThatLapsesAtOnceFixesNoRecordThatHadNoFinding`.
   By reading, they are missed if that result goes within moments of the verdict.

@@ -8,9 +8,10 @@ Cause: the interim result held the corrected record in both versions, and the su
 
 Fix: a cluster's subject has each record once, in its newest version.
 
-Cost: none.
+Cost: none, since a subject only leaves out versions that it has read anyway.
 
 Test: `VerdictKeepingTest.aVerdictOnAnInterimClusterThatHasTwoVersionsOfARecordHoldsInTheCompleteRun`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

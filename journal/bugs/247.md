@@ -8,9 +8,10 @@ Cause: an office that is behind was taken to have its records as of its own last
 
 Fix: in a subject that lags, every office's share has the first cutoff that includes its version.
 
-Cost: none.
+Cost: none, since those cutoffs are at hand.
 
 Test: `VerdictKeepingTest.anOldPairIsJudgedOnItsOldTextThoughItsCorrectedOfficeHasLeftToo`.
+The test fails with the fix taken out. It passed at first, since it stopped an owner, which counts as having reached only the base. It now stops another office.
 
 Script: exit 0 on the fix.
 

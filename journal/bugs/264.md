@@ -13,5 +13,6 @@
 **Cost.** Such ids get an apostrophe in a file.
 
 **Test.** `FormulaGuardTest.sumsAndCellsAfterASignAreGuarded`.
+The test fails with the fix taken out.
 
 Status: fixed

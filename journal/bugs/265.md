@@ -13,5 +13,6 @@
 **Cost.** Links that name a finding by its place open only the list.
 
 **Test.** `ChangingUsersTest`.
+The test fails with the fix taken out.
 
 Status: fixed

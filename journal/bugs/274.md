@@ -11,5 +11,6 @@ Fix: a verdict or assignment replaces only words whose fields it read too, and i
 Cost: such a pair's History may show a lapse twice.
 
 Test: `VerdictKeepingTest.anAssignmentUnderFewerFieldsLeavesTheVerdictOnTheWholeText`. `VerdictModel` had the same mistake, and is corrected.
+The test fails with the fix taken out.
 
 Status: fixed

@@ -9,8 +9,9 @@ And an erasure takes a subject out of earlier runs, so its lapse was dated back,
 
 Fix: a word knows the run in which it last returned, and the last in which it held before an erasure. A pair is excepted only by a verdict that held when its cluster's last did, or since.
 
-Cost: none.
+Cost: none, since both runs follow from the stored events.
 
 Test: `FindingsTest.aPairsVerdictOnAnotherTextDoesNotExceptItFromItsCluster` and `anErasureFixesTheConfirmationThatHeldAndNotAnEarlierVerdict`, and the seeds 1049, 1123, 1127, 1140, 1215, 1216 and 2016.
+Each of the two tests fails with the fix taken out.
 
 Status: fixed

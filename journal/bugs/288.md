@@ -11,5 +11,6 @@ Fix: it follows each word that stands under any rule with a history, or of the l
 Cost: a pair with words under several names is read once more for each rule.
 
 Test: `HandoverTest.aVerdictThatOneOfTwoRulesHasReplacedIsStillFixedUnderTheOther`.
+The test fails with the fix taken out.
 
 Status: fixed

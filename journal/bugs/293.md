@@ -11,5 +11,6 @@ Fix: it reads all runs since the latest complete one.
 Cost: one more small call to a voter for each scrape.
 
 Test: `MetricsEndpointsTest`.
+The test fails with the fix taken out.
 
 Status: fixed

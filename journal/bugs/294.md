@@ -14,6 +14,7 @@ Fix: the word is saved again as contested if the other has another finding. The 
 Cost: an auditor judges such a pair once more, also where the guess would have been right.
 
 Test: `VerdictRescuerTest.wordsThatSplitVotersTookInOneSecondLeaveThePairPendingUntilItIsJudged` and `aWordThatWasRefusedForItsRunHasLostNoRace`. They replace one that was expected to fail and asked for the correction, which no merge can give for both orders.
+Both fail with the fix taken out.
 
 Script: it asks for the correction too, and breaks off at a pending pair. A copy accepts a pair that is pending with both words, gives no finding and takes a new verdict. That exits 0.
 

@@ -10,7 +10,8 @@ Fix: each fact also names its word's run. In an older result a name counts only 
 
 Cost: two to four bytes in each of the leader's events.
 
-Test: `VerdictKeepingTest.aVerdictUnderFewerFieldsOnTheSameVersionsIsNotAboutTheWholeText`. It was not run without the fix; the script was.
+Test: `VerdictKeepingTest.aVerdictUnderFewerFieldsOnTheSameVersionsIsNotAboutTheWholeText`.
+The test fails with the fix taken out. It passed at first, since it edited `kind`, which gives a version another name. It now edits another field.
 
 Script: exit 0 on the fix.
 

@@ -8,9 +8,10 @@ Cause: the withdrawal followed the inherited word, and so replaced it under ever
 
 Fix: a merged rule's word never replaces one of the rule's own line.
 
-Cost: none.
+Cost: none, since it only compares words that are read anyway.
 
-Test: `HandoverTest.aDroppedRuleDoesNotUndoWhatItsSiblingInherited`. It was not run without the fix; the script was.
+Test: `HandoverTest.aDroppedRuleDoesNotUndoWhatItsSiblingInherited`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -8,9 +8,10 @@ Cause: each former rule's last finding counted, also where the present rule rank
 
 Fix: where a rule of the run has a word, only that rule's last finding counts, and its own line wins a tie.
 
-Cost: none.
+Cost: none, since it only ranks words that are read anyway.
 
-Test: `HandoverTest.aConfirmationThatAnotherRulesVerdictOutranksIsNeverFixed`. It was not run without the fix; the script was.
+Test: `HandoverTest.aConfirmationThatAnotherRulesVerdictOutranksIsNeverFixed`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -10,7 +10,8 @@ Fix: matches and exceptions are found under each heir. A lapse records the rules
 
 Cost: those rules' names in such a lapse.
 
-Test: `HandoverTest.aClustersFindingsGoOnUnderEachRuleThatItPassedTo`. It was not run without the fix; the script was.
+Test: `HandoverTest.aClustersFindingsGoOnUnderEachRuleThatItPassedTo`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

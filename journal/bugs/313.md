@@ -10,7 +10,8 @@ Fix: the leader records them moments after the verdict, with its digests, and ag
 
 Cost: one more event for each confirmed cluster of three or more.
 
-Test: `FindingsTest.anErasureFixesNoRecordThatHadNoFinding`. It was not run without the fix; the script was.
+Test: `FindingsTest.anErasureFixesNoRecordThatHadNoFinding`.
+The test fails with the fix taken out. Its wait for the stored pairs was taken out with it.
 
 Script: exit 0 on the fix.
 

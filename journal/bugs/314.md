@@ -10,7 +10,8 @@ Fix: after each run it looks at every confirmed cluster of three or more that ne
 
 Cost: a few look-ups each night for each such cluster, which was not timed.
 
-Test: `FindingsTest.recordsThatWerePartedAndThenReopenedCanStillBeFixed`. It was not run without the fix; the script was.
+Test: `FindingsTest.recordsThatWerePartedAndThenReopenedCanStillBeFixed`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -14,6 +14,7 @@ Tried or considered: going by the run before the lapse. A verdict that is given 
 Cost: one small event for each confirmation that 0.4.0 let lapse. A real fix under 0.4.0 stays unlisted if stricter settings came between its verdict and the upgrade, as it did there, or if one of its offices accepted a loss.
 
 Test: `FindingsTest.aPairThatWasReopenedAndThenPartedBeforeTheUpgradeIsNotFixed` and `aLossThatWasAcceptedBeforeTheUpgradeFixesNothing`. `aPairThatWasFixedBeforeTheUpgradeStaysSoUnderLaterSettings` holds the other side.
+The first two fail with the fix taken out.
 
 Script: exit 0 on the fix.
 

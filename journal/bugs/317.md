@@ -13,6 +13,7 @@ Tried or considered: trusting the lapses of 0.4.0. Some were wrong, and *Judge a
 Cost: during an upgrade, two followers may ask an office the same question. The log takes only the first answer.
 
 Test: `VerdictKeeperTest`. It replaces a test that was expected to fail, in which an absent office stood in for the old leader: there, pending is right.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

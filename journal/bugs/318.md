@@ -12,6 +12,7 @@ Among last words, those under the rule's own name come first, and then those und
 Cost: each voter indexes its verdicts anew once, where a rule has had another name. `VerdictChecker` now follows such a return too.
 
 Test: `RuleSuccessionTest.aRuleThatReturnsUnderAnotherNameAfterAPauseHasItsWords`, and the two tests of a pause in `RuleVerdictsTest`.
+All three fail with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -12,6 +12,7 @@ An untouched record that may still match the one that has gone is not. Nor is an
 Cost: in such a night, the other offices send the token hashes of each parted verdict's records for two cutoffs, 8 bytes a token.
 
 Test: `FindingsTest.aRetirementFixesOnlyTheRecordsThatWereCorrectedInItsNight`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

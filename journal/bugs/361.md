@@ -12,6 +12,7 @@ Cost: where a parted record has changed since its verdict, its offices may send 
 
 Test: `FindingsTest.aFixOutlastsALooserThresholdThatIsOnlyTried`. `VerdictModelTest` now often takes a change of settings back, and asks that a record with no match under the confirmed settings is fixed.
 Going by the judged run caused [383](383.md), which says what counts now.
+The first fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -11,6 +11,7 @@ Fix: the first run whose settings keep every pair of the judged ones ends it too
 Cost: one more event for such a verdict. After a run from nothing, the leader looks at every verdict that was ever parted.
 
 Test: `FindingsTest.aCorrectionAfterAThresholdWasTriedIsAFix`, and `VerdictModelTest`.
+The first fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

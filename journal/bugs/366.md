@@ -11,6 +11,7 @@ Fix: a word knows every span of runs in which it held, and takes over those of a
 Cost: none in storage, as the spans follow from the events.
 
 Test: `FindingsTest.aPairThatWasExceptedFromItsClusterStaysSoWhenItsVerdictReturnsOrIsRepeated`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix. The tester's search for operations that change no record, but change findings, found none in three seeds with 113 such operations.
 

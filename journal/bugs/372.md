@@ -11,6 +11,7 @@ Fix: words that a newer one follows drop out first, by the same code as for the 
 Cost: none, since it only orders words that are read anyway.
 
 Test: `FindingsTest.aVerdictThatANewerOneHidDoesNotDecideWhatIsFixed`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

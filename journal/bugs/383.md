@@ -16,6 +16,7 @@ Cost: two to four bytes in a confirmation's lapse.
 
 Test: `FindingsTest.anEditThatDidNotCountIsNoFixUnderALaterThreshold` and `aFixOutlastsATrialOfFieldsUnderWhichItsVerdictReturned`.
 `VerdictModelTest` again forbids a fix where the run before would still pair the records, unless earlier settings are back and the tokens that count under them are not the confirmed ones.
+The first fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -11,6 +11,7 @@ Fix: that of [383](383.md).
 Cost: none beyond that one's.
 
 Test: `FindingsTest.aTrialIsTakenBackToTheSettingsUnderWhichTheVerdictLastHeld`. `VerdictModelTest` goes by the last night in which a record had a finding.
+The first fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

@@ -11,6 +11,7 @@ Fix: a verdict is taken to have held only where it was seen to, and its records 
 Cost: if the leader misses every kept run in which a verdict held, it compares the records under the settings of the judged run.
 
 Test: `FindingsTest.aVerdictThatCountsAgainAfterItsRunsAreGoneFixesNoUntouchedRecord`.
+The test fails with the fix taken out.
 
 Script: exit 0 on the fix.
 

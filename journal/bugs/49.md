@@ -8,9 +8,10 @@ Cause: The write named the digest of the converted result, and the log has that 
 
 Fix: It names the logged digest.
 
-Cost: none.
+Cost: none, since that digest is at hand.
 
-Test: `ReleasedFilesTest` gives a verdict on each release's latest run. With the fix taken out of a copy it had not ended after five minutes.
+Test: `ReleasedFilesTest` gives a verdict on each release's latest run.
+The test fails with the fix taken out. It hung at first, asking again for ever, and now gives up.
 
 Script: exit 0 on the fix.
 

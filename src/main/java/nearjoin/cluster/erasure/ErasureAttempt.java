@@ -240,7 +240,7 @@ final class ErasureAttempt {
     List<String> behind = context.log().read(ErasureAttempt::votersNotUpgraded);
     ask(voters, ErasureCalls.SWEEP, context.log().applied()).forEach(this::note);
     noteFormerVoters(voters);
-    if (!behind.isEmpty() && notes.wasJudged(name, withTheRecord)) {
+    if (!behind.isEmpty() && (withUnlistedNotes || notes.wasJudged(name, withTheRecord))) {
       behind.forEach(
           it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
     }

@@ -193,6 +193,13 @@ class EraserTest {
     eraseAll("a", "d", "alone");
     assertThat(erase("a", "d", "pair").notReached().get("c")).contains("Upgrade it");
     assertThat(erase("a", "d", "pair").notReached()).containsOnlyKeys("c");
+    StoredWords.addUnlisted(cluster.control("a").verdicts(), "c", Review.duplicate("quoted"));
+    for (int repeat = 0; repeat < 2; repeat++) {
+      ErasureReceipt unlisted =
+          TestCluster.persistently(
+              () -> cluster.control("a").eraser().begin("d", "long gone", "root", true).make());
+      assertThat(unlisted.notReached().get("c")).contains("Upgrade it");
+    }
 
     log.submit(new Entry.NoteRelease("c", Release.THIS));
     eraseAll("a", "d", "pair");
