@@ -6,8 +6,12 @@
 
 **Cause.** That wrapper takes its remote snapshot before the remote locks, and gives an empty table to any client. The check of 325 sees only the local catalog.
 
-**Fix.** None. The wait of [393](393.md) does not reach the remote server, and the test fails with it. Left to try: confirm deletions by a second reading where a foreign table was read.
+**Fix.** In part. The wait of [393](393.md) reaches the remote server if the whole query is sent there, as for the foreign table itself. The tester's script then exits 0.
 
-**Test.** `SyncPostgresTest.aForeignTableThatIsRefilled...` is expected to fail.
+**What remains.** A query that is not sent whole, as behind a function, and a refill that begins just after the wait. Left to try: confirm deletions by a second reading where a foreign table was read.
+
+**Cost.** That of 393.
+
+**Test.** `SyncPostgresTest.aForeignTableThatIsRefilled...` reads through a function, and is expected to fail. Without the function it passed.
 
 Status: open

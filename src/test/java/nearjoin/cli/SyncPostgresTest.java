@@ -326,7 +326,8 @@ class SyncPostgresTest extends SyncContract {
             + PASSWORD
             + "')",
         "CREATE FOREIGN TABLE deeds (id int) SERVER other OPTIONS (table_name 'hill')");
-    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", "TABLE deeds").succeeded();
+    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", inAFunction("TABLE deeds"))
+        .succeeded();
     assertThat(office.records()).containsOnlyKeys("1");
   }
 
