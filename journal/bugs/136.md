@@ -33,4 +33,6 @@ Where the check lets a command work, all those hosts are within the limits, and 
 
 **Test.** `AuthorityTest.aCommandRefusesAHostOutsideTheRootsLimits` is expected to fail.
 
+**Cost.** None, since nothing was changed.
+
 Status: open (no fix exists that keeps the documented set-up working; docs/access.md states the limit)

@@ -160,7 +160,7 @@ class AuthorityTest {
       Thread handshake = Thread.startVirtualThread(accepted::getSession);
       Throwable refusal = catchThrowable(client::startHandshake);
       // A close beside a reading thread can wait for ever for bytes that the thread has taken.
-      handshake.join();
+      handshake.join(Duration.ofMinutes(1));
 
       assertThat(refusal).hasMessageContaining("name constraints");
     }
