@@ -12,3 +12,4 @@
 - Four kills of a posting owner while one task computes still fail that run ([bug 235](bugs/235.md)). A node that is killed, by an operator or by the kernel for its memory, leaves no trace of which it was, so any rule that spares the first lets a task that is too large end offices until the deadline. The last complete run stays readable, and the next run starts a new count. Owners now count their largest parts, but not all, so the rule stays, and docs/limits.md states it.
 - Records that are one word of 200,000 letters ended no node, under either protocol, with offices and an owner of 128 MB and a voter of 256 MB. We tried 1,000 lone pairs, and 50 clusters of 60. The clusters took 110 s under signatures on a loaded machine, 80 of them to code the blocks' words.
 - `Cells.moves` starting again with each leader, and `CellAccount.hasState` moving a cell too early, were real: see [bug 215](bugs/215.md).
+- Twice a run under postings on a small heap had not ended after two or three minutes, once in the phase `names` and once in `sketches`, the second on 0.4.0 too. No node exited. Whether they were slow or stalled is not known.
