@@ -121,7 +121,7 @@ public final class Loader {
       NamedIdColumn idColumn)
       throws InterruptedException {
     try {
-      Size seen = await(look);
+      // Before the office answers, so that a file that is rewritten during that wait is noticed.
       OfficeInput input = files.pin(options);
       FileCheck.Result found = FileCheck.of(input, checked);
       if (found.keptOwnIds() && found.faults().count() == 0) {
@@ -130,6 +130,7 @@ public final class Loader {
       if (found.faults().count() > 0) {
         return OfficeLoad.refused(office, found);
       }
+      Size seen = await(look);
       spellings.add(office, found.survey());
       if (found.files().isEmpty()) {
         return OfficeLoad.complete(office, found, Uploader.Totals.NOTHING, List.of());

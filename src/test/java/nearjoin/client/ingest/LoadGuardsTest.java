@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -27,6 +28,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
+import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,25 @@ class LoadGuardsTest {
 
     write(100, id -> id < 20 ? "sold" + id + ",z" + id : "first" + id + ",x" + id);
     assertThat(load(DEFAULT).error()).isNull();
+  }
+
+  @Test
+  void aFileThatIsRewrittenWhileTheOfficeIsSilentIsNotSavedInPart() throws Exception {
+    write(10, _ -> "Ann,x");
+    Loader loader = new Loader(cluster, DEFAULT);
+    FutureTask<List<OfficeLoad>> load =
+        new FutureTask<>(() -> loader.load(RecordFolder.scan(folder)));
+    office.pause();
+    try {
+      Thread.startVirtualThread(load);
+      TestCluster.await("the file is checked", () -> loader.checked() == 10);
+      write(4, _ -> "Ann,x");
+    } finally {
+      office.resume();
+    }
+
+    assertThat(load.get().getFirst().error()).isEqualTo(ErrorCode.BAD_INPUT);
+    assertThat(office.records()).isEmpty();
   }
 
   @Test

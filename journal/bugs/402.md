@@ -1,0 +1,15 @@
+# 402. A file that is rewritten while `load` waits for its office is saved in part
+
+**Found by** the script of [86](86.md), when all scripts were run again.
+
+**How it showed.** 401 of 1,000 rows were saved, the last with a cut value, and exit 0.
+
+**Cause.** The fix of [296](296.md) waited for the office's answer before it first read the file, so a change during that wait went unseen.
+
+**Fix.** The file is checked while the office is asked. The office's answer counts from the load's start either way.
+
+**Cost.** A large file is checked in vain if its office turns out to be away.
+
+**Test.** `LoadGuardsTest.aFileThatIsRewrittenWhileTheOfficeIsSilentIsNotSavedInPart`, which fails with the fix taken out. The script of 86 holds again.
+
+Status: fixed
