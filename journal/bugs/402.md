@@ -10,6 +10,7 @@
 
 **Cost.** A large file is checked in vain if its office turns out to be away.
 
-**Test.** `LoadGuardsTest.aFileThatIsRewrittenWhileTheOfficeIsSilentIsNotSavedInPart`, which fails with the fix taken out. The script of 86 holds again.
+**Test.** `LoadGuardsTest.aFileThatIsRewrittenWhileTheOfficeIsSilentIsNotSavedInPart`, which fails with the fix taken out. The script of 86 holds again, and so do those of 296 and 327.
+A test of 296 that required the old order is gone. No second reader has checked that.
 
 Status: fixed

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -367,16 +366,6 @@ class LoadGuardsTest {
     assertThat(load(DEFAULT).error()).isEqualTo(ErrorCode.OVER_LIMIT);
     Files.writeString(folder.resolve("north.deletes"), "recent\n");
     assertThat(load(DEFAULT).error()).isNull();
-  }
-
-  @Test
-  void theOfficeIsLookedAtBeforeItsFileIsRead() throws Exception {
-    write(1, _ -> "Ann,x");
-    Loader loader = new Loader(cluster, DEFAULT);
-    AtomicLong checkedAtFirstLook = new AtomicLong(-1);
-    office.beforeEachCall(_ -> checkedAtFirstLook.compareAndSet(-1, loader.checked()));
-    assertThat(loader.load(RecordFolder.scan(folder)).getFirst().error()).isNull();
-    assertThat(checkedAtFirstLook).hasValue(0);
   }
 
   @Test
