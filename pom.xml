@@ -6,7 +6,7 @@
 
   <groupId>nearjoin</groupId>
   <artifactId>nearjoin</artifactId>
-  <version>0.5.0-SNAPSHOT</version>
+  <version>0.5.0</version>
   <description>Finds every near-identical pair of records across offices, without moving the data.</description>
 
   <properties>
