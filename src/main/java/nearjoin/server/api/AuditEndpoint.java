@@ -27,7 +27,7 @@ record AuditEndpoint(AuditEndpoint.Results results, Audits audits) {
   private record Wanted(@Nullable Long run, @Nullable Integer sample, @Nullable Long seed) {}
 
   void addTo(Router router) {
-    router.post("/v1/audits", Access.ADMIN, this::audit);
+    router.post("/v1/audits", Access.ADMIN, this::audit).withReport();
   }
 
   private Response audit(Request request) throws IOException, InterruptedException {

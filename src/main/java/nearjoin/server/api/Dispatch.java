@@ -99,15 +99,13 @@ final class Dispatch {
     Request request = new Request(exchange, variables, permit, notes);
     route.requireKnown(exchange.query().keySet());
     Router.Handler handler;
-    if (writes) {
-      handler = route.handler();
-    } else if (changes) {
-      Router.Handler fenced = change -> clusterChanges.serve(route, change, exchange.segments());
+    if (changes && !writes) {
+      Router.Handler fenced =
+          change -> guarded(permit, route, clusterChanges.serve(route, change, exchange.segments()));
       // A copy of the credentials may have missed a revocation, and so authorises no change.
       handler = route.needsQuorum() ? unless(permit::confirm, fenced) : fenced;
     } else {
-      // A voter that was cut off may have caught up while the read waited for a quorum.
-      handler = read -> permit.guard(route.handler().handle(read));
+      handler = call -> guarded(permit, route, route.handler().handle(call));
     }
     if (route.touchesRecords()) {
       return unless(permit::refresh, handler).handle(request);
@@ -116,6 +114,15 @@ final class Dispatch {
     }
     JsonNode asked = route.carriesFile() ? null : request.peekJson();
     return notes.notingChange(caller.name(), asked, () -> handler.handle(request));
+  }
+
+  /** The credential may have ended while the call waited. A change that was made is still told. */
+  private static Response guarded(Permit permit, Route route, Response answer) {
+    if (!route.onlyShows() && answer.length() != Response.STREAMED) {
+      return answer;
+    }
+    permit.require();
+    return permit.guard(answer);
   }
 
   private static Router.Handler unless(Check check, Router.Handler handler) {

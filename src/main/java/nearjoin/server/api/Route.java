@@ -19,6 +19,7 @@ public final class Route {
   private boolean needsQuorum = true;
   private boolean carriesFile;
   private boolean touchesRecords;
+  private boolean reports;
 
   Route(String method, String path, Access access, Router.Handler handler) {
     this.method = method;
@@ -67,6 +68,16 @@ public final class Route {
 
   boolean touchesRecords() {
     return touchesRecords;
+  }
+
+  /** For a call that is no {@code GET}, and yet is made for what its answer shows. */
+  Route withReport() {
+    reports = true;
+    return this;
+  }
+
+  boolean onlyShows() {
+    return reports || method.equals("GET");
   }
 
   Route takes(List<String> names) {

@@ -40,7 +40,7 @@ record TrialEndpoint(Node node) {
       @Nullable Integer offices) {}
 
   void addTo(Router router) {
-    router.post("/v1/trials", Access.ADMIN, this::trial);
+    router.post("/v1/trials", Access.ADMIN, this::trial).withReport();
   }
 
   private Response trial(Request request) throws IOException, InterruptedException {

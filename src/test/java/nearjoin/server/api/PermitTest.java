@@ -115,6 +115,47 @@ class PermitTest {
   }
 
   @Test
+  void soDoesADownloadThatIsAskedForByPost() throws Exception {
+    Path file = folder.resolve("credentials.json");
+    String secret = CredentialFile.add(file, new Credential("ada", Role.ADMIN, null));
+    Router router = new Router();
+    router.post(
+        "/long",
+        Access.WRITE_RECORDS,
+        _ ->
+            Response.stream(
+                "text/plain",
+                out -> {
+                  out.write(new byte[100_000]);
+                  CredentialFile.revoke(file, "ada");
+                  out.write(new byte[100_000]);
+                }));
+    try (ApiServer server = serve(new CredentialFile(file), router)) {
+      assertThatThrownBy(() -> status(server, "POST", "/long", secret))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aReportIsWithheldAfterTheRevocationButAChangeIsAnswered() throws Exception {
+    Path file = folder.resolve("credentials.json");
+    String ada = CredentialFile.add(file, new Credential("ada", Role.ADMIN, null));
+    String bob = CredentialFile.add(file, new Credential("bob", Role.ADMIN, null));
+    Router.Handler revokedMeanwhile =
+        request -> {
+          CredentialFile.revoke(file, request.caller().name());
+          return Response.json(Map.of());
+        };
+    Router router = new Router();
+    router.post("/report", Access.ADMIN, revokedMeanwhile).withReport();
+    router.post("/change", Access.ADMIN, revokedMeanwhile);
+    try (ApiServer server = serve(new CredentialFile(file), router)) {
+      assertThat(status(server, "POST", "/report", ada)).isEqualTo(403);
+      assertThat(status(server, "POST", "/change", bob)).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aChangeNeedsMoreThanTheNodesCopy() throws Exception {
     Optional<Credential> ada = Optional.of(new Credential("ada", Role.ADMIN, null));
     Set<String> refreshed = ConcurrentHashMap.newKeySet();
