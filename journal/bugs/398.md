@@ -8,7 +8,7 @@
 
 **Fix.** Only `NoSuchFileException` means absence. A copy stands in for a failed one only if it has the day, and has missed no entry that still awaits its repair. `trail` exits 5 for such a node whether or not it had sent a line; it was 8 if not.
 
-**Cost.** A count in memory for each day with a gap. A restart forgets it, so a gap from before goes unnoticed if the other copy's length cannot be read either, as when that disk is lost.
+**Cost.** A count in memory for each day with a gap. A restart forgets it, so a gap from before [goes unnoticed](411.md) if the other copy's length cannot be read either, as when that disk is lost.
 
 **Test.** Three in `AuditTrailTest`, from `twoFoldersThatCannotBeEnteredAreNoEmptyTrail` on. All failed before the fix. The tester's script exits 0.
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,6 +197,20 @@ class AuditTrailTest {
     trail.catchUp();
     breakDown(data);
     assertThat(calls()).containsExactly("only in data");
+  }
+
+  @ExpectedToFail(bug = 411)
+  @Test
+  void norAfterARestart() throws IOException {
+    trail.add(refusal("both"));
+    breakDown(mirror);
+    trail.add(refusal("only in data"));
+    mend(mirror);
+    breakDown(data);
+
+    trail = new AuditTrail(data, mirror, gaps::incrementAndGet);
+
+    assertThatThrownBy(this::calls).hasMessageContaining("Neither disk");
   }
 
   @Test
