@@ -8,7 +8,7 @@
 
 **Fix.** An erasure leaves a mark that was set after a later run, and reads its last run from the runs.
 
-**Cost.** None: both are local reads. The mark is read just before the entry that removes it, so an erasure that begins between the two can still lose its mark. Closing that would change how the entry is applied.
+**Cost.** None: both are local reads. The mark is read just before the entry that removes it, which left [408](408.md).
 
 **Test.** `OverlappingErasureTest.anErasureDoesNotEndThatOfALaterRecordUnderItsId`. It failed before the fix. There is no script.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An erasure notes the newest run's number after its deletion. A complete run with a higher one is newer, unless the office has lost records since.
 
-**Cost.** One more confirmed read of the run log. A run that was asked for before the deletion and cut after it is still taken for older, once it is no longer kept.
+**Cost.** One more confirmed read of the run log. A run that was asked for before the deletion and cut after it was still taken for older, once it was no longer kept: see [409](409.md).
 
 **Test.** `WaitingErasureTest.aNoteOnALaterRecordOutlastsTheErasureThatTakesTheEarlierNote`, which failed before the fix with two and three later runs. The tester's script exits 0.
 

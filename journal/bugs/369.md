@@ -8,7 +8,7 @@
 
 **Fix.** At either event, all members of that time count as former voters. A restart of all voters does not count.
 
-**Cost.** That of 349, also after a `voter trust` that lost nothing: an erasure exits 5 while one of those offices is away. Lost entries that no voter can know of are not covered: an only voter begins no epoch, and all disks may have gone back together.
+**Cost.** That of 349, also after a `voter trust` that lost nothing: an erasure exits 5 while one of those offices is away. Lost entries that no voter can know of are [not covered](410.md): an only voter begins no epoch, and all disks may have gone back together.
 
 **Test.** `LogStateTest.anyMemberMayHaveHadARoleInEntriesThatWereLost…` and the test after it failed before the fix. There is no script.
 

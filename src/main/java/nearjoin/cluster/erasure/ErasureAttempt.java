@@ -11,9 +11,11 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.cluster.coordinator.Owners;
 import nearjoin.cluster.erasure.ErasureCalls.Deletion;
 import nearjoin.cluster.erasure.ErasureCalls.SetAside;
+import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
@@ -31,6 +33,7 @@ import nearjoin.common.concurrent.Replies;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
+import nearjoin.results.query.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,8 @@ final class ErasureAttempt {
   private final SortedSet<Long> rewrittenRuns = new TreeSet<>();
   private final SortedSet<Long> failedRuns = new TreeSet<>();
   private final SortedMap<String, String> notReached = new TreeMap<>();
+  private final long claimant = ThreadLocalRandom.current().nextLong();
+  private List<Long> coveredTries = List.of();
   private boolean retired;
   private @Nullable Deletion deletion;
   private final boolean withUnlistedNotes;
@@ -83,6 +88,7 @@ final class ErasureAttempt {
   void delete() throws InterruptedException {
     retired = context.log().readConfirmed(this::isRetired);
     latestBefore = latestRun();
+    coveredTries = openTries();
     DeletionStep step = DeletionStep.claim(context, name.office(), name.id());
     try {
       deletion = retired ? null : step.run();
@@ -221,7 +227,7 @@ final class ErasureAttempt {
 
   /** Returns the last run that may have the record. */
   private long begin() throws InterruptedException {
-    submitFailingRuns(new Entry.BeginErasure(name.office(), name.id(), clock.millis()));
+    submitFailingRuns(new Entry.BeginErasure(name.office(), name.id(), clock.millis(), claimant, coveredTries));
     return latestRun();
   }
 
@@ -244,9 +250,9 @@ final class ErasureAttempt {
       behind.forEach(
           it -> note(it, "Release 0.4.0 keeps erased notes in its run log. Upgrade it."));
     }
-    // One that has begun since, after a later run, may be of a newer record under the id.
-    if (notReached.isEmpty() && openErasure().orElse(0L) <= lastRun) {
-      context.log().submit(new Entry.EndErasure(name.office(), name.id()));
+    // Until the log tells tries apart, only a later run shows that one may be of a newer record.
+    if (notReached.isEmpty() && (!openTries().isEmpty() || openErasure().orElse(0L) <= lastRun)) {
+      context.log().submit(new Entry.EndErasure(name.office(), name.id(), claimant));
     }
   }
 
@@ -320,12 +326,30 @@ final class ErasureAttempt {
   }
 
   /** Runs may have completed while this waited for its turn, with a new record under the id. */
-  private long lastRunBeforeDeletion(long lastRun) {
-    return context.log().read(state -> state.runs().held()).stream()
-        .filter(run -> run.run() <= lastRun && !followsDeletion(run))
-        .mapToLong(RunReport::run)
-        .max()
-        .orElse(0);
+  private long lastRunBeforeDeletion(long lastRun) throws InterruptedException {
+    for (RunReport run : context.log().read(state -> state.runs().held()).reversed()) {
+      if (run.run() <= lastRun && !followsDeletion(run) && !hasANewerRecord(run)) {
+        return run.run();
+      }
+    }
+    return 0;
+  }
+
+  /** For a run that may have waited for its cutoff until after the deletion, and has lost that. */
+  private boolean hasANewerRecord(RunReport run) throws InterruptedException {
+    int itsIncarnation =
+        run.facts().losses().stream()
+            .filter(loss -> loss.office().equals(name.office()))
+            .mapToInt(AcceptedLoss::incarnation)
+            .max()
+            .orElse(0);
+    return run.run() > latestBefore
+        && run.cutoffs().isEmpty()
+        && results.result(run.facts().digest()).map(Result::records).stream()
+            .flatMapToLong(all -> all.versionsOf(name.office(), name.id()).mapToLong(all::sequence))
+            .min()
+            .stream()
+            .anyMatch(oldest -> isNewerWrite(itsIncarnation, oldest));
   }
 
   private boolean isNewerRun(long number) {
@@ -394,6 +418,10 @@ final class ErasureAttempt {
 
   private Optional<Long> openErasure() {
     return context.log().read(state -> state.openErasure(name.office(), name.id()));
+  }
+
+  private List<Long> openTries() {
+    return context.log().read(state -> state.openTries(name.office(), name.id()));
   }
 
   private static List<String> votersNotUpgraded(LogState state) {

@@ -174,12 +174,19 @@ public sealed interface Entry {
       @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") Position surviving)
       implements Entry {}
 
-  /** Follows the record's deletion. It fails the unfinished runs, whose cutoffs may have it. */
+  /**
+   * Follows the record's deletion. It fails the unfinished runs, whose cutoffs may have it.
+   *
+   * @param claimant names this try. Release 0.4.0 gives none
+   * @param covered the tries that were open before the deletion, and whose work this one does too
+   */
   @JsonTypeName("BeginErasure")
   record BeginErasure(
       @JsonProperty("office") String office,
       @JsonProperty("id") String id,
-      @JsonProperty("atMillis") long atMillis)
+      @JsonProperty("atMillis") long atMillis,
+      @JsonProperty("claimant") @Nullable Long claimant,
+      @JsonProperty("covered") @Nullable List<Long> covered)
       implements Entry {}
 
   /**
@@ -192,9 +199,9 @@ public sealed interface Entry {
       @JsonProperty("atMillis") long atMillis)
       implements Entry {}
 
-  /** Every node has done its part. */
+  /** Every node has done its part in one try. Another may be of a newer record, and stays open. */
   @JsonTypeName("EndErasure")
-  record EndErasure(@JsonProperty("office") String office, @JsonProperty("id") String id)
+  record EndErasure(@JsonProperty("office") String office, @JsonProperty("id") String id, @JsonProperty("claimant") @Nullable Long claimant)
       implements Entry {}
 
   /**

@@ -59,6 +59,10 @@ public final class LogState {
   @JsonProperty("openErasures")
   private final SortedMap<String, Long> openErasures = new TreeMap<>();
 
+  /** Since cluster version 2. For each of those, the claimants of the tries that keep it open. */
+  @JsonProperty("openTries")
+  private final SortedMap<String, SortedSet<Long>> openTries = new TreeMap<>();
+
   /** Kept for retired offices too, so that none can return under its name with other records. */
   @JsonProperty("positions")
   private final SortedMap<String, Position> positions = new TreeMap<>();
@@ -195,6 +199,10 @@ public final class LogState {
     return Optional.ofNullable(openErasures.get(office + "/" + id));
   }
 
+  public List<Long> openTries(String office, String id) {
+    return List.copyOf(openTries.getOrDefault(office + "/" + id, new TreeSet<>()));
+  }
+
   public boolean hasOpenErasures() {
     return !openErasures.isEmpty();
   }
@@ -295,12 +303,9 @@ public final class LogState {
       case Entry.RevokeCredential(String name) -> credentials.revoke(name, roster);
       case Entry.CredentialsDelivered told -> credentials.debts().settle(told.offices());
       case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
-      case Entry.BeginErasure(String office, String id, long at) -> {
-        openErasures.put(office + "/" + id, runs.latestComplete().map(RunReport::run).orElse(0L));
-        runs.failForErasure(at);
-      }
+      case Entry.BeginErasure begin -> beginErasure(begin);
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
-      case Entry.EndErasure(String office, String id) -> openErasures.remove(office + "/" + id);
+      case Entry.EndErasure end -> endErasure(end);
       case Entry.AppendVerdicts append -> appendVerdicts(append);
       case Entry.Restore part -> restore(part);
       case Entry.FlushVerdicts flush -> flushVerdicts(flush);
@@ -325,6 +330,7 @@ public final class LogState {
         apply(failure);
         runs.failRunning(failure.reason(), failure.atMillis());
         runs.skipNumbers(upTo);
+        doubtRoles();
       }
       case Entry.Fail(long run, String reason, long at) -> runs.fail(run, reason, at);
     }
@@ -450,6 +456,27 @@ public final class LogState {
     runs.request(request, settings.match());
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       ruleTimeline.remember(runs);
+    }
+  }
+
+  private void beginErasure(Entry.BeginErasure begin) {
+    String name = begin.office() + "/" + begin.id();
+    openErasures.put(name, runs.latestComplete().map(RunReport::run).orElse(0L));
+    if (begin.claimant() != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
+      SortedSet<Long> tries = openTries.computeIfAbsent(name, _ -> new TreeSet<>());
+      Optional.ofNullable(begin.covered()).ifPresent(tries::removeAll);
+      tries.add(begin.claimant());
+    }
+    runs.failForErasure(begin.atMillis());
+  }
+
+  private void endErasure(Entry.EndErasure end) {
+    String name = end.office() + "/" + end.id();
+    SortedSet<Long> tries = openTries.getOrDefault(name, new TreeSet<>());
+    tries.removeIf(it -> end.claimant() == null || it.equals(end.claimant()));
+    if (tries.isEmpty()) {
+      openTries.remove(name);
+      openErasures.remove(name);
     }
   }
 

@@ -131,7 +131,7 @@ public record NoteEraser(
             view.changedAfter(serial)
                 .filter(it -> mayHave(it, name, kept))
                 .flatMap(it -> it.histories().stream())
-                .filter(it -> it.hasAWordToErase(word -> isOnANewerRecord(word, name)))
+                .filter(it -> it.hasAWordToErase(word -> isOnANewerRecord(word, it, name)))
                 .toList());
   }
 
@@ -139,7 +139,7 @@ public record NoteEraser(
    * An assignment repeats the note of an earlier word, which may be from another run. A run's
    * number alone does not tell: its interim results have it too, and may have had the old record.
    */
-  private boolean isOnANewerRecord(VerdictEvent word, Subject.Name name) {
+  private boolean isOnANewerRecord(VerdictEvent word, VerdictHistory history, Subject.Name name) {
     boolean inNewerRuns = newerRuns.test(word.run()) && newerRuns.test(word.runOnShow());
     Optional<Fact.Basis> basis = word.fact(Fact.Basis.class);
     if (basis.isEmpty()) {
@@ -151,8 +151,18 @@ public record NoteEraser(
             .anyMatch(
                 it ->
                     (inNewerRuns && newerCutoffs.test(it.cutoff()))
-                        || (word.run() == word.runOnShow()
-                            && newerWrites.include(it.cutoff().incarnation(), it.newest())));
+                        || (newerWrites.include(it.cutoff().incarnation(), it.newest())
+                            && (word.run() == word.runOnShow()
+                                || repeatsANewerWord(word, history, name))));
+  }
+
+  private boolean repeatsANewerWord(VerdictEvent word, VerdictHistory history, Subject.Name name) {
+    Verdict said = word.verdict();
+    return said != null
+        && history
+            .words()
+            .filter(it -> it.run() == it.runOnShow() && said.differsOnlyInAssigneeFrom(it.verdict()))
+            .anyMatch(it -> isOnANewerRecord(it, history, name));
   }
 
   /**

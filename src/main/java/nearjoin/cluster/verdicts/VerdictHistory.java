@@ -90,7 +90,7 @@ public final class VerdictHistory {
     return words().findFirst().orElseThrow();
   }
 
-  private Stream<VerdictEvent> words() {
+  Stream<VerdictEvent> words() {
     return events.stream().map(Numbered::event).filter(VerdictEvent::isAWord);
   }
 }

@@ -236,7 +236,7 @@ class EraserTest {
               : MemoryNetwork.Verdict.DELIVER;
         });
     assertThat(erase("a", "d", "pair").notesErased()).isOne();
-    cluster.node("a").runLog().orElseThrow().submit(new Entry.EndErasure("d", "pair"));
+    cluster.node("a").runLog().orElseThrow().submit(new Entry.EndErasure("d", "pair", null));
 
     TestCluster.await(
         "the note is gone",
@@ -457,7 +457,7 @@ class EraserTest {
     RunReport.Published stale =
         facts.withResult(
             facts.digest(), facts.pairs(), facts.newPairs(), 1, facts.largestCluster());
-    log.submit(new Entry.BeginErasure("d", "pair", 0));
+    log.submit(new Entry.BeginErasure("d", "pair", 0, null, null));
     log.submit(
         new Entry.ReplaceResults(List.of(new ResultReplacement(2, facts.digest(), stale)), 0));
 

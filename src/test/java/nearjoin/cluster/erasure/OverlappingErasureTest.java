@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster changes in the midst of an erasure that a drives. The voters are a, b and c. */
 @SideBySide
@@ -65,9 +67,13 @@ class OverlappingErasureTest {
     assertThat(List.of(facts.pairs(), facts.newPairs(), facts.gonePairs())).containsOnly(0L);
   }
 
-  @Test
-  void anErasureDoesNotEndThatOfALaterRecordUnderItsId() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anErasureDoesNotEndThatOfALaterRecordUnderItsId(boolean afterARun) throws Exception {
     cluster.up();
+    await(
+        "all have checked in",
+        () -> cluster.control("a").status().clusterVersion() >= Release.SECOND_VERSION);
     writePair("deed", 1);
     cluster.completeRun("a");
     MemoryNetwork.Interceptor cIsNotSwept =
@@ -78,7 +84,9 @@ class OverlappingErasureTest {
             FORMER_FILES.route().id(),
             () -> {
               writePair("deed", 2);
-              cluster.completeRun("a");
+              if (afterARun) {
+                cluster.completeRun("a");
+              }
               return erase("b", "deed");
             },
             cIsNotSwept);

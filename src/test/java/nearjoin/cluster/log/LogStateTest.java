@@ -36,6 +36,29 @@ class LogStateTest {
   }
 
   @Test
+  void anErasureStaysOpenUntilEachTryHasEndedOrIsCoveredByOneThatHas() {
+    List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
+    apply(new Entry.BeginErasure("a", "id", 0, 1L, List.of()));
+    apply(new Entry.BeginErasure("a", "id", 0, 2L, List.of()));
+    state = ControlCodec.decodeSnapshot(ControlCodec.encode(state));
+    apply(new Entry.EndErasure("a", "id", 2L));
+    assertThat(state.openTries("a", "id")).containsExactly(1L);
+    assertThat(state.hasOpenErasures()).isTrue();
+
+    apply(new Entry.BeginErasure("a", "id", 0, 3L, List.of(1L)));
+    apply(new Entry.EndErasure("a", "id", 3L));
+    assertThat(state.hasOpenErasures()).isFalse();
+  }
+
+  @Test
+  void butAnyTryEndsItWhileAVoterMayRunTheLastRelease() {
+    apply(new Entry.BeginErasure("a", "id", 0, 1L, List.of()));
+    apply(new Entry.BeginErasure("a", "id", 0, 2L, List.of()));
+    apply(new Entry.EndErasure("a", "id", 1L));
+    assertThat(state.hasOpenErasures()).isFalse();
+  }
+
+  @Test
   void anyMemberMayHaveHadARoleInEntriesThatWereLostButARestartLosesNone() {
     List.of("a", "b").forEach(office -> apply(new Entry.NoteRelease(office, Release.THIS)));
     state.endEpochAtRestart(1, 10, 100);

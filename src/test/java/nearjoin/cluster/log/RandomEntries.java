@@ -73,7 +73,7 @@ final class RandomEntries {
       case 5 -> new Entry.RosterDelivered(Set.of(office()), state.roster().version());
       case 6 -> new Entry.ReportPositions(Map.of(office(), position()), Map.of(office(), 0));
       case 7 -> erasureStep();
-      case 8 -> new Entry.EndErasure(office(), "id");
+      case 8 -> new Entry.EndErasure(office(), "id", now % 3);
       case 9 ->
           new Entry.FlushVerdicts(verdicts.filesVersion(), verdicts.serial(), List.of("f" + now));
       case 10 -> {
@@ -95,7 +95,7 @@ final class RandomEntries {
     return switch (random.nextInt(3)) {
       case 0 -> new Entry.ClaimErasure(random.nextInt(20), random.nextInt(2));
       case 1 -> new Entry.BoundErasure(random.nextInt(20), position());
-      default -> new Entry.BeginErasure(office(), "id", now);
+      default -> new Entry.BeginErasure(office(), "id", now, now % 3, List.of(now % 2));
     };
   }
 

@@ -13,12 +13,15 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.erasure.ErasureCalls;
 import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.verdicts.RunSubjects;
 import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.VerdictWriter;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.store.Change;
@@ -173,6 +176,54 @@ class WaitingErasureTest {
           .as("the later record's pair is still in the night before the kept runs")
           .isZero();
     }
+  }
+
+  @Test
+  void aRunThatWaitedForItsCutoffKeepsTheLaterRecordsPairAsTheNightBefore() throws Exception {
+    Retry.Request<ErasureReceipt> rest = beginDuringARunThatThenHasALaterRecord();
+    long second = cluster.completeRun("a").run();
+    cluster.completeRun("a");
+
+    assertThat(rest.make().complete()).isTrue();
+
+    assertThat(cluster.control("a").watchRun(second, Duration.ZERO).report().facts().newPairs())
+        .isZero();
+  }
+
+  @Test
+  void aNoteFromSuchARunOutlastsItThoughAnAssignmentRepeatsIt() throws Exception {
+    Retry.Request<ErasureReceipt> rest = beginDuringARunThatThenHasALaterRecord();
+    Review.at(cluster, "a").judge("id", "later");
+    cluster.completeRun("a");
+    Review review = Review.at(cluster, "a");
+    new VerdictWriter(
+            cluster.control("a").verdicts(),
+            new RunSubjects(review.pinned().report(), review.pinned().result()))
+        .assign(review.withId("id"), "bob", "ada");
+    cluster.completeRun("a");
+    cluster.completeRun("a");
+
+    assertThat(rest.make().complete()).isTrue();
+
+    assertThat(Review.at(cluster, "a").noteOn("id")).contains("later");
+  }
+
+  /** The run is the first, and two are kept. */
+  private Retry.Request<ErasureReceipt> beginDuringARunThatThenHasALaterRecord() throws Exception {
+    cluster.control("a").changeSettings(old -> new Settings(old.match(), null, 2, 60));
+    cluster.write("c", "id", 2);
+    AtomicBoolean held = new AtomicBoolean(true);
+    cluster.network.intercept(
+        (_, callee, route) ->
+            held.get() && callee.equals("b") && route.equals(OfficeCalls.CUTOFF.route())
+                ? MemoryNetwork.Verdict.LOSE_REQUEST
+                : MemoryNetwork.Verdict.DELIVER);
+    long run = cluster.startRun("a", Duration.ofMinutes(5));
+    Retry.Request<ErasureReceipt> rest = begin("key", () -> false);
+    cluster.write("b", "id", 2);
+    held.set(false);
+    assertThat(cluster.awaitEnd("a", run).facts().pairs()).isOne();
+    return rest;
   }
 
   @Test
