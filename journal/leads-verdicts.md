@@ -20,3 +20,7 @@
 - `VerdictChecker` accepts two things that the one of 0.4.0 did not. Both are right, since docs/rules.md promises that the newest word under either of a rule's names counts, and a product that met the old check would lose corrections at a renaming.
   One is a note from the other name in place of the rule's own, also as the cause of a pending pair. That is accepted only if it had not been acknowledged when the own one was sent, and so may be the newer.
   The other is a successor's note in an older run, which is accepted only on that run's tokens. `VerdictCheckerTest` holds both bounds.
+- A verdict that is given after an accepted loss, on a run from before it, is pending in other runs from before it in which a record had changed. That is true: the office can no longer show those versions. On real processes it lapsed in the first run after the loss, and its findings were reopened. The manual now says so.
+- A fixed finding that vanishes when the threshold goes from 0.8 to 0.9 is what 0.4.0 does. On real processes it lost all 15, and this release kept all 16, also once the run of the fix was gone. They were edits, deletions and an erasure, in pairs and in clusters of 3 and 20.
+- A record that was fixed under 0.4.0 and is in no list after the upgrade is the cost of [316](bugs/316.md). In the same trial, all 15 stayed over an upgrade. After a stricter threshold under 0.4.0 they returned if a run from before it was still kept, and else stayed unlisted, as they were there.
+- `Course.keepsTheConfirmedPairs` leaves out earlier settings under which an edit may have gone unseen. A record that was edited only in a field that did not count, and is parted when that field counts again, is so in no list. That is the choice of [383](bugs/383.md), and the manual's rule. By reading only.
