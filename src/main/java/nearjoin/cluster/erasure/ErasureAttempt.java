@@ -227,7 +227,8 @@ final class ErasureAttempt {
 
   /** Returns the last run that may have the record. */
   private long begin() throws InterruptedException {
-    submitFailingRuns(new Entry.BeginErasure(name.office(), name.id(), clock.millis(), claimant, coveredTries));
+    submitFailingRuns(
+        new Entry.BeginErasure(name.office(), name.id(), clock.millis(), claimant, coveredTries));
     return latestRun();
   }
 

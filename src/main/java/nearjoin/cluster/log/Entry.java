@@ -201,7 +201,10 @@ public sealed interface Entry {
 
   /** Every node has done its part in one try. Another may be of a newer record, and stays open. */
   @JsonTypeName("EndErasure")
-  record EndErasure(@JsonProperty("office") String office, @JsonProperty("id") String id, @JsonProperty("claimant") @Nullable Long claimant)
+  record EndErasure(
+      @JsonProperty("office") String office,
+      @JsonProperty("id") String id,
+      @JsonProperty("claimant") @Nullable Long claimant)
       implements Entry {}
 
   /**

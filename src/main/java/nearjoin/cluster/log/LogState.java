@@ -463,8 +463,8 @@ public final class LogState {
     String name = begin.office() + "/" + begin.id();
     openErasures.put(name, runs.latestComplete().map(RunReport::run).orElse(0L));
     if (begin.claimant() != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
-      SortedSet<Long> tries = openTries.computeIfAbsent(name, _ -> new TreeSet<>());
-      Optional.ofNullable(begin.covered()).ifPresent(tries::removeAll);
+      Set<Long> tries = openTries.computeIfAbsent(name, _ -> new TreeSet<>());
+      Optional.ofNullable(begin.covered()).ifPresent(it -> it.forEach(tries::remove));
       tries.add(begin.claimant());
     }
     runs.failForErasure(begin.atMillis());
@@ -472,7 +472,7 @@ public final class LogState {
 
   private void endErasure(Entry.EndErasure end) {
     String name = end.office() + "/" + end.id();
-    SortedSet<Long> tries = openTries.getOrDefault(name, new TreeSet<>());
+    Set<Long> tries = openTries.getOrDefault(name, new TreeSet<>());
     tries.removeIf(it -> end.claimant() == null || it.equals(end.claimant()));
     if (tries.isEmpty()) {
       openTries.remove(name);

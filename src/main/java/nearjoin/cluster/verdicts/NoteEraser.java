@@ -161,7 +161,8 @@ public record NoteEraser(
     return said != null
         && history
             .words()
-            .filter(it -> it.run() == it.runOnShow() && said.differsOnlyInAssigneeFrom(it.verdict()))
+            .filter(
+                it -> it.run() == it.runOnShow() && said.differsOnlyInAssigneeFrom(it.verdict()))
             .anyMatch(it -> isOnANewerRecord(it, history, name));
   }
 

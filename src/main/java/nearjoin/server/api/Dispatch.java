@@ -101,7 +101,8 @@ final class Dispatch {
     Router.Handler handler;
     if (changes && !writes) {
       Router.Handler fenced =
-          change -> guarded(permit, route, clusterChanges.serve(route, change, exchange.segments()));
+          change ->
+              guarded(permit, route, clusterChanges.serve(route, change, exchange.segments()));
       // A copy of the credentials may have missed a revocation, and so authorises no change.
       handler = route.needsQuorum() ? unless(permit::confirm, fenced) : fenced;
     } else {

@@ -35,7 +35,10 @@ class ForgottenVoterTest {
     // An owner is asked in any case.
     List<Member> members =
         OFFICES.stream()
-            .map(it -> new Member(it, "localhost:1", "http://localhost:1", it.equals("a"), it.equals("a")))
+            .map(
+                it ->
+                    new Member(
+                        it, "localhost:1", "http://localhost:1", it.equals("a"), it.equals("a")))
             .toList();
     OFFICES.forEach(it -> cluster.giveFoundingFile(it, members));
     GivenUpCallTest.startUpgraded(cluster);
