@@ -14,7 +14,7 @@ The list of deletions now says when an erasure or a compaction has left it short
 
 The first form of this fix asked for `--new-files` on any change to a recent record, which would have stopped every nightly job.
 
-**Limits.** An old file passes for new if today's options give it an id that it never had, as `--quotes` or `--strip-zeros` on a key can, or if 0.4.0 misread its letters. An old deletion that then found no record can delete one written since.
+**Limits.** An old file passes for new if today's options give it an id that it never had, as another `--quotes` or `--encoding` can, or if 0.4.0 misread its letters. For `--strip-zeros` on a key, see [413](413.md). An old deletion that then found no record can delete one written since.
 
 **Cost.** One more reading of the file. Once the log has been compacted, a small file that corrects no old record may need `--new-files`. So may any file at a node that is still at 0.4.0.
 

@@ -10,6 +10,7 @@
 
 **Cost.** The files of an office that is down are not checked.
 
-**Test.** That of [327](327.md), which holds a load to its start. An earlier test required the office to be asked before the file is read, and that order caused [402](402.md). The tester's script exits 0.
+**Test.** That of [327](327.md), which holds a load to its start. `LoadGuardsTest.anOfficeIsLookedAtWhileItsFileStillWaits...` makes a correction while the file waits for a thread, and fails if the office is asked only then.
+An earlier test required the office to be asked before the file is read, and that order caused [402](402.md). The tester's script exits 0.
 
 Status: fixed

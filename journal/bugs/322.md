@@ -13,6 +13,7 @@ A compacted log does not show that. There the file passes if its rows and those 
 
 **What remains.** After a compaction, the first load's file can still pass if, during that load, another writer changed one of its rows and made more writes than it has rows. So can the file of a load that ran beside the first.
 Compaction leaves the same records under the same numbers as if the file had never been loaded, so only refusing every such file would stop that.
+A second reading found no narrower refusal: a small nightly file that corrects an old record gives the office the same evidence.
 
 **Cost.** The file is compared once, where it was up to twice. A new file whose only corrections are to records that had been replaced before, or in a compacted log to those just before the first load's end, now needs `--new-files`.
 

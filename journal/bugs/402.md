@@ -11,6 +11,7 @@
 **Cost.** A large file is checked in vain if its office turns out to be away.
 
 **Test.** `LoadGuardsTest.aFileThatIsRewrittenWhileTheOfficeIsSilentIsNotSavedInPart`, which fails with the fix taken out. The script of 86 holds again, and so do those of 296 and 327.
-A test of 296 that required the old order is gone. No second reader has checked that.
+A test of 296 that required the old order is gone. A second reader agrees that it had to go, since it required this bug's cause.
+But it alone had shown that the office is asked early, which a node of 0.4.0 needs. So the reader added the test that 296 now names.
 
 Status: fixed

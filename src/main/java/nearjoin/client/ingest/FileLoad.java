@@ -128,7 +128,7 @@ final class FileLoad {
     boolean isNew =
         file.input().records() == null
             ? older.showsNewDeletions(harm.rows())
-            : older.showsNewRecords(harm.rows());
+            : older.showsNewRecords(harm.rows(), file.input().options().rows());
     if (!isNew) {
       requireNoChange(harm, MAY_BE_OLD);
     }

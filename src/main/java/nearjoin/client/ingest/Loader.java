@@ -4,16 +4,19 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Size;
@@ -22,7 +25,7 @@ import nearjoin.common.error.NearjoinException;
 
 /** Loads a folder, several offices at a time. One office's failure does not stop the others. */
 public final class Loader {
-  private static final int OFFICES_AT_ONCE = 16;
+  static final int OFFICES_AT_ONCE = 16;
   private static final int LOOKS_AT_ONCE = 64;
 
   /** What a load may do. */
@@ -75,6 +78,9 @@ public final class Loader {
   /** Whatever is written from that start on is newer than the files, however long they wait. */
   List<OfficeLoad> load(RecordFolder folder, long startNanos) throws InterruptedException {
     List<Callable<OfficeLoad>> tasks = new ArrayList<>();
+    // Before any wait, for an address or for a thread, in which an export could begin anew.
+    Map<OfficeFiles, List<Optional<FileStamp>>> stamps = new HashMap<>();
+    folder.offices().values().forEach(files -> stamps.put(files, files.stamps()));
     NamedIdColumn idColumn = new NamedIdColumn(folder, options);
     if (!folder.others().isEmpty()) {
       folder.requireNoneLeftOut(cluster.knownOffices());
@@ -90,7 +96,8 @@ public final class Loader {
           (office, client) -> {
             Future<Size> look = looks.submit(() -> client.sizeAsOf(startNanos));
             OfficeFiles files = Objects.requireNonNull(folder.offices().get(office));
-            tasks.add(() -> loadOffice(office, files, client, look, idColumn));
+            BooleanSupplier unchanged = () -> files.stamps().equals(stamps.get(files));
+            tasks.add(() -> loadOffice(office, files, unchanged, client, look, idColumn));
           });
       List<OfficeLoad> loads = new ArrayList<>();
       for (Future<OfficeLoad> load : threads.invokeAll(tasks)) {
@@ -116,13 +123,16 @@ public final class Loader {
   private OfficeLoad loadOffice(
       String office,
       OfficeFiles files,
+      BooleanSupplier unchanged,
       OfficeClient client,
       Future<Size> look,
       NamedIdColumn idColumn)
       throws InterruptedException {
     try {
-      // Before the office answers, so that a file that is rewritten during that wait is noticed.
       OfficeInput input = files.pin(options);
+      if (!unchanged.getAsBoolean()) {
+        throw PinnedFile.changed();
+      }
       FileCheck.Result found = FileCheck.of(input, checked);
       if (found.keptOwnIds() && found.faults().count() == 0) {
         idColumn.explainLackIn(files, found);

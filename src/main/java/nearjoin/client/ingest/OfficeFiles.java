@@ -2,6 +2,10 @@ package nearjoin.client.ingest;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,10 @@ public record OfficeFiles(@Nullable Path records, @Nullable Path deletions) {
         records == null ? null : new PinnedFile(records),
         deletions == null ? null : new PinnedFile(deletions),
         options);
+  }
+
+  List<Optional<FileStamp>> stamps() {
+    return Stream.of(records, deletions).filter(Objects::nonNull).map(FileStamp::of).toList();
   }
 
   OfficeFiles withRecords(Path file) {

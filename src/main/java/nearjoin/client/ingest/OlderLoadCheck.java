@@ -47,11 +47,12 @@ final class OlderLoadCheck implements ReplacementCheck.Filter {
     return changesOriginal || (compacted && changesVersionFromBeforeTheLoad(rows));
   }
 
-  boolean showsNewRecords(long rows) {
+  /** That release stripped no zeros from an id, so a stripped one that is absent shows nothing. */
+  boolean showsNewRecords(long rows, RowOptions options) {
     long leftOut = Math.min(possibleFooters, Novelty.MAX_FOOTERS);
+    boolean hasNewIds = neverHeld > leftOut || additions > mostDeletions + leftOut;
     return showsNewDeletions(rows)
-        || neverHeld > leftOut
-        || additions > mostDeletions + leftOut
+        || (hasNewIds && !options.stripsIds())
         || (compacted && needsMoreWritesThanTheLoadEndedAt(rows));
   }
 

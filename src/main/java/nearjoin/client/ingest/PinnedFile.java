@@ -47,6 +47,12 @@ final class PinnedFile {
     return new Reading(Files.newInputStream(path));
   }
 
+  static NearjoinException changed() {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        "The file changed while it was being loaded. Wait until it is written in full.");
+  }
+
   private static long hash(byte[] block, int length) {
     return Hashing.xxh3_64().hashBytesToLong(block, 0, length);
   }
@@ -87,9 +93,7 @@ final class PinnedFile {
       if (position == limit && blocksRead < blockHashes.size()) {
         int length = readBlock();
         if (hash(block, length) != blockHashes.get(blocksRead)) {
-          throw new NearjoinException(
-              ErrorCode.BAD_INPUT,
-              "The file changed while it was being loaded. Wait until it is written in full.");
+          throw changed();
         }
         blocksRead++;
         position = 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,8 +13,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -87,6 +90,24 @@ class LoadGuardsTest {
     }
 
     assertThat(load.get().getFirst().error()).isEqualTo(ErrorCode.BAD_INPUT);
+    assertThat(office.records()).isEmpty();
+  }
+
+  @Test
+  void aFileThatIsRewrittenWhileItsOfficeIsSoughtIsNotSavedInPart() throws Exception {
+    Path file = write(10, _ -> "Ann,x");
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/node")) {
+            assertDoesNotThrow(() -> Files.writeString(file, "id,owner,note\n0,Ann,x\n"));
+          }
+        });
+    URI up = URI.create("http://127.0.0.1:" + office.port());
+    try (var seeking =
+        new ClusterClient(Map.of(), List.of(up), office.secret(), null, Patience.DEFAULT)) {
+      assertThat(new Loader(seeking, DEFAULT).load(RecordFolder.scan(folder)).getFirst().error())
+          .isEqualTo(ErrorCode.BAD_INPUT);
+    }
     assertThat(office.records()).isEmpty();
   }
 
@@ -355,6 +376,25 @@ class LoadGuardsTest {
     assertThat(load(DEFAULT).error()).isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
   }
 
+  /** Release 0.4.0 left the zeros in an id. */
+  @ParameterizedTest
+  @CsvSource({"ID, false", "note, true"})
+  void anIdThatMayHaveLostItsZerosMakesNoOldFileNew(String stripped, boolean isNew)
+      throws Exception {
+    north.put("09", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
+    north.put("10", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
+    change("10", "corrected");
+
+    String rows = isNew ? "11,Ann,\n10,Ann,\n" : "09,Ann,\n10,Ann,\n";
+    Files.writeString(folder.resolve("north.csv"), "id,owner,note\n" + rows);
+    var cells = new CellRules(List.of(), null, List.of(), false, List.of(stripped));
+    var options = new RowOptions(IdRule.DEFAULT, List.of(), cells);
+
+    assertThat(load(new FileOptions(options, DEFAULT.csv(), UTF_8, false)).error())
+        .isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
+  }
+
   @Test
   void aFileOfDeletionsIsSuspectOnlyIfOneOfItsRecordsWasDeletedBefore() throws Exception {
     correct("again");
@@ -378,6 +418,40 @@ class LoadGuardsTest {
         new Loader(cluster, DEFAULT).load(RecordFolder.scan(folder), longAgo).getFirst();
 
     assertThat(load.error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");
+  }
+
+  /** A node of release 0.4.0, or one that restarts meanwhile, could not say later how it stood. */
+  @Test
+  void anOfficeIsLookedAtWhileItsFileStillWaitsForItsTurn() throws Exception {
+    write(2, _ -> "Ann,x");
+    CountDownLatch hasAnswered = new CountDownLatch(1);
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/sequence")) {
+            hasAnswered.countDown();
+          }
+        });
+    URI up = URI.create("http://127.0.0.1:" + office.port());
+    Map<String, URI> offices = new HashMap<>(Map.of("north", up));
+    Patience once = new Patience(Duration.ofHours(1), Duration.ZERO, _ -> {});
+    ServerSocket silent = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
+    for (int n = 0; n < Loader.OFFICES_AT_ONCE; n++) {
+      Files.writeString(folder.resolve("east" + n + ".csv"), "id,owner\n1,Ann\n");
+      offices.put("east" + n, URI.create("http://127.0.0.1:" + silent.getLocalPort()));
+    }
+    try (var all = new ClusterClient(offices, List.of(up), office.secret(), null, once)) {
+      Loader loader = new Loader(all, DEFAULT);
+      FutureTask<List<OfficeLoad>> load =
+          new FutureTask<>(() -> loader.load(RecordFolder.scan(folder)));
+      try (silent) {
+        Thread.startVirtualThread(load);
+        TestCluster.await("north has answered", () -> hasAnswered.getCount() == 0);
+        assertThat(loader.checked()).isLessThanOrEqualTo(Loader.OFFICES_AT_ONCE);
+        correct("0");
+      }
+      assertThat(load.get().getLast().error()).isEqualTo(ErrorCode.OVER_LIMIT);
+    }
     assertThat(office.records()).containsEntry("0", CORRECTED).containsKey("1");
   }
 
