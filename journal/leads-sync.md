@@ -19,3 +19,6 @@
 | Two overlapping passes both get through the last check | [A bug](bugs/367.md) |
 | `--dates` rewrites `10-12-2001` beside `10-12-045A` | [A bug](bugs/368.md) |
 | The `sync` of 0.4.0 ends with a stack trace at a new node | The changelog was wrong, and now says so. It fails at its first call and changes nothing. At a node with no source yet it makes one good pass, and the new `sync` then names that source for `--replaces`. The node cannot tell it from other programs that use the same calls |
+| `ALTER SCHEMA RENAME`, or a replaced function, during a PostgreSQL pass | [A bug](bugs/412.md) |
+| A user who may not read `pg_locks` gets exit 4 | Left. Release 0.4.0 passed there, but without that view no pass can tell a [refilled table](bugs/325.md) from an empty one. Nothing is changed, the message names the view, and the manual and the changelog name the right |
+| A chunked upload got 503 on a cold node | Not repeated: six of 300,000 lines passed on a node that had just started, at a load of over 180. With the node paused for 3 s, one got it beside a clerk of one of its records, and passed when sent again; alone or beside other records it passed. That is the cost of [320](bugs/320.md) |

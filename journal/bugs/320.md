@@ -13,5 +13,6 @@
 **Cost.** A feed without a token that pauses may get `NOT_READY` beside clerks. A client that gives up within 2 s is still a case of [16](16.md).
 
 **Test.** `LateWriteTest.aLongStreamThatHasStalledDoesNotLandOnAWriteFromMeanwhile`. The test fails with the fix taken out. The tester's script exits 0.
+Its set-up later changed to more lines than the sockets hold, since a stall now counts from the body's first byte. A second reader found it as strict: its waits and assertions are the same, its body is still under the 5 MiB that are held back, and it still fails with the watch taken out.
 
 Status: fixed

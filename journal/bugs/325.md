@@ -11,7 +11,7 @@
 **Tried and failed.** Reading under READ COMMITTED, as 0.4.0 did, takes the snapshot after the locks, but brought back [373](373.md) and [374](374.md).
 `LOCK TABLE` serves no query, and needs a right to the whole table. Locks on a second connection deadlock with a `TRUNCATE` that queues between the two.
 
-**Limit.** A function that is replaced during a pass is not noticed, nor is a change behind a [foreign table](394.md).
+**Limit.** A change behind a [foreign table](394.md) is not noticed. Schemas and functions were [412](412.md).
 
 **Cost.** A few more queries, which need the catalog's default rights. A pass that such a change overtakes reads again, and fails after three readings; see [393](393.md).
 

@@ -6,12 +6,15 @@
 
 **Cause.** That wrapper takes its remote snapshot before the remote locks, and gives an empty table to any client. The check of 325 sees only the local catalog.
 
-**Fix.** In part. The wait of [393](393.md) reaches the remote server if the whole query is sent there, as for the foreign table itself. The tester's script then exits 0.
+**Fix.** In part. The wait of [393](393.md) reaches the remote server if the whole query is sent there. And a reading that used a foreign table deletes only what a second reading lacks too.
+If the second has such a row, the pass starts again. The third time it takes those rows from the second reading, since in a busy view some may always come back.
 
-**What remains.** A query that is not sent whole, as behind a function, and a refill that begins just after the wait. Left to try: confirm deletions by a second reading where a foreign table was read.
+**Tried or considered.** Refusing all deletions would stop every such source from following its table. Asking in the snapshot whether the foreign table is empty misses one remote partition, needs a right to that table, and under another user mapping could deadlock with a waiting refill.
 
-**Cost.** That of 393.
+**What remains.** A refill that meets both readings. One that empties only a joined table, so that values go and no rows. And `dblink`, which shows no foreign table. The last two are known from reading the code.
 
-**Test.** `SyncPostgresTest.aForeignTableThatIsRefilled...` reads through a function, and is expected to fail. Without the function it passed.
+**Cost.** That of 393. A pass that has something to delete reads such a source twice, and at worst six times.
 
-Status: open
+**Test.** `SyncPostgresTest.aForeignTableThatIsRefilledInOneTransaction...` and `aRowThatAnyReading...`, which fail without the second reading. On real processes, a foreign table beside a local one lost 50 records before, and now only that of a row that was gone.
+
+Status: open. `aForeignTableThatIsRefilledDuringEachReading...` is expected to fail.

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -313,22 +314,103 @@ class SyncPostgresTest extends SyncContract {
     assertThat(office.records()).containsOnlyKeys("1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "other_schema, TABLE live.hill, ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live",
+    "other_function, SELECT hill(), CREATE OR REPLACE FUNCTION hill() RETURNS SETOF int LANGUAGE sql AS 'TABLE next.hill'"
+  })
+  void aNameThatMovesToATableWhichWasJustFilledNeverLooksEmpty(
+      String database, String hill, String move) throws Exception {
+    useNewDatabase(database, "UTF8");
+    execute(
+        "CREATE SCHEMA live",
+        "CREATE SCHEMA next",
+        "CREATE TABLE live.hill AS SELECT 1 AS id",
+        "CREATE TABLE next.hill (id int)",
+        "CREATE TABLE town AS SELECT 2 AS id",
+        "CREATE FUNCTION hill() RETURNS SETOF int LANGUAGE sql AS 'TABLE live.hill'");
+    String change = "LOCK town; INSERT INTO next.hill VALUES (1); " + move;
+    syncBeside(change, "COMMIT", inAFunction("TABLE town UNION ALL " + hill)).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  /** The lock on the catalog only puts the second rebuild right after the reading's commit. */
+  @Test
+  void aTableThatIsMadeAnewBeforeAndAfterItIsReadNeverLooksEmpty() throws Exception {
+    useNewDatabase("rebuilt_twice", "UTF8");
+    execute("CREATE TABLE hill AS SELECT 1 AS id", "CREATE TABLE town AS SELECT 2 AS id");
+    String rebuild = "DROP TABLE hill; CREATE TABLE hill AS SELECT 1 AS id";
+    String query = inAFunction("SELECT 0 FROM pg_policy UNION ALL TABLE hill UNION ALL TABLE town");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = connect();
+        Connection next = connect();
+        Statement first = job.createStatement();
+        Statement second = next.createStatement()) {
+      first.execute("BEGIN; " + rebuild);
+      Future<Cli.Outcome> pass = threads.submit(() -> sync("--query", query));
+      awaitWaiters(1, pass);
+      Future<Boolean> queued =
+          threads.submit(() -> second.execute("BEGIN; LOCK pg_policy; " + rebuild + "; COMMIT"));
+      awaitWaiters(2, pass);
+      first.execute("COMMIT");
+      queued.get();
+      pass.get().succeeded();
+    }
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void aJobThatKeepsReplacingAFunctionStopsNoPass() throws Exception {
+    useNewDatabase("generated", "UTF8");
+    String stamp = "CREATE OR REPLACE FUNCTION stamp() RETURNS int LANGUAGE sql AS 'SELECT %d'";
+    execute("CREATE TABLE town AS SELECT 2 AS id", stamp.formatted(0));
+    syncBesideEachReading(
+            round -> "LOCK town; " + stamp.formatted(round), inAFunction("TABLE town"))
+        .succeeded();
+    assertThat(office.records()).containsOnlyKeys("2");
+  }
+
+  @Test
+  void aForeignTableThatIsRefilledInOneTransactionLosesOnlyTheRowsThatAreGone() throws Exception {
+    String query = followAForeignTable("remote");
+    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1), (4)", "COMMIT", query).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "3", "4");
+  }
+
+  @Test
+  void aRowThatAnyReadingOfAForeignTableShowsKeepsItsRecord() throws Exception {
+    String query = followAForeignTable("remote_and_busy");
+    // The first of each two readings meets a refill, and the second only a lock.
+    syncBesideEachReading(
+            round -> round % 2 == 1 ? "TRUNCATE hill; INSERT INTO hill VALUES (1)" : "LOCK hill",
+            query)
+        .succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "3");
+  }
+
   @ExpectedToFail(bug = 394)
   @Test
-  void aForeignTableThatIsRefilledInOneTransactionNeverLooksEmpty() throws Exception {
-    useNewDatabase("remote", "UTF8");
+  void aForeignTableThatIsRefilledDuringEachReadingNeverLooksEmpty() throws Exception {
+    String query = followAForeignTable("restless");
+    syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+  }
+
+  /** Makes a first pass of the rows 1 and 2 of the remote table hill, and a local 3. */
+  private String followAForeignTable(String database) throws Exception {
+    useNewDatabase(database, "UTF8");
     execute(
-        "CREATE TABLE hill AS SELECT 1 AS id",
+        "CREATE TABLE hill AS SELECT generate_series(1, 2) AS id",
         "CREATE EXTENSION postgres_fdw",
-        "CREATE SERVER other FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'remote')"
-            .formatted(URI.create(ownUrl.substring("jdbc:".length())).getPort()),
+        "CREATE SERVER other FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname '%s')"
+            .formatted(URI.create(ownUrl.substring("jdbc:".length())).getPort(), database),
         "CREATE USER MAPPING FOR clerk SERVER other OPTIONS (user 'clerk', password '"
             + PASSWORD
             + "')",
         "CREATE FOREIGN TABLE deeds (id int) SERVER other OPTIONS (table_name 'hill')");
-    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", inAFunction("TABLE deeds"))
-        .succeeded();
-    assertThat(office.records()).containsOnlyKeys("1");
+    String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
+    sync("--query", query).succeeded();
+    return query;
   }
 
   /** A pass then meets the query's locks only after its snapshot. */
@@ -346,14 +428,40 @@ class SyncPostgresTest extends SyncContract {
         Statement statement = clerk.createStatement()) {
       statement.execute("BEGIN; " + first);
       Future<Cli.Outcome> pass = thread.submit(() -> sync("--query", query));
-      awaitWaiter(pass);
+      awaitWaiters(1, pass);
       statement.execute(then);
       return pass.get();
     }
   }
 
-  private void awaitWaiter(Future<?> unlessDone) throws Exception {
-    String waiters = "SELECT FROM pg_locks WHERE NOT granted";
+  /**
+   * A pass of which each reading waits for a transaction, counted from 1. The next one queues for
+   * its lock behind the reading, and so has it before the next reading can.
+   */
+  private Cli.Outcome syncBesideEachReading(IntFunction<String> change, String query)
+      throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection odd = connect();
+        Connection even = connect();
+        Statement first = odd.createStatement();
+        Statement second = even.createStatement()) {
+      first.execute("BEGIN; " + change.apply(1));
+      Future<Cli.Outcome> pass = threads.submit(() -> sync("--query", query));
+      for (int round = 1; !pass.isDone(); round++) {
+        Statement next = round % 2 == 1 ? second : first;
+        String sql = "BEGIN; " + change.apply(round + 1);
+        awaitWaiters(1, pass);
+        Future<Boolean> queued = threads.submit(() -> next.execute(sql));
+        awaitWaiters(2, pass);
+        (round % 2 == 1 ? first : second).execute("COMMIT");
+        queued.get();
+      }
+      return pass.get();
+    }
+  }
+
+  private void awaitWaiters(int count, Future<?> unlessDone) throws Exception {
+    String waiters = "SELECT FROM pg_locks WHERE NOT granted OFFSET " + (count - 1);
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       while (!unlessDone.isDone() && !statement.executeQuery(waiters).next()) {
@@ -363,11 +471,12 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
-  void aServerThatHidesItsIdentifierIsFollowed() throws Exception {
+  void aServerThatHidesItsIdentifierAndItsFunctionsIsFollowed() throws Exception {
     useNewDatabase("discreet", "UTF8");
     execute(
         "CREATE TABLE deeds AS SELECT 1 AS id",
         "REVOKE EXECUTE ON FUNCTION pg_control_system FROM PUBLIC",
+        "REVOKE SELECT ON pg_proc FROM PUBLIC",
         "CREATE USER outsider PASSWORD '" + PASSWORD + "'",
         "GRANT SELECT ON deeds TO outsider");
     givenUser = "outsider";

@@ -62,6 +62,15 @@ interface Dialect {
   /** A query whose first columns are the wanted ones, and a getter for each of those. */
   record Selection(String sql, List<Getter> getters) {}
 
+  /**
+   * What is known of a reading once it is over.
+   *
+   * @param ofOneState false if its snapshot may have shown what never was
+   * @param doubtful whether something changed that it may or may not have used
+   * @param foreign whether it read another server's table, whose changes cannot be seen
+   */
+  record Reading(boolean ofOneState, boolean doubtful, boolean foreign) {}
+
   /** {@code again} says that the database changed under the last session. */
   Session connect(Properties login, boolean again) throws SQLException, InterruptedException;
 
@@ -92,9 +101,9 @@ interface Dialect {
   /** Runs before the snapshot is taken, and may begin the transaction anew. */
   default void awaitTables(Statement statement, Relation relation) throws SQLException {}
 
-  /** Runs last in the transaction. False if its snapshot may have shown what never was. */
-  default boolean readOneState(Statement statement) throws SQLException {
-    return true;
+  /** Runs last in the transaction. */
+  default Reading judge(Statement statement) throws SQLException {
+    return new Reading(true, false, false);
   }
 
   /** Reads no row. */

@@ -109,6 +109,18 @@ final class Differences implements AutoCloseable {
     }
   }
 
+  /** Whether the id's record is this source's own, and no row has been seen for it. */
+  boolean wouldDelete(String id) {
+    try {
+      find.setString(1, id);
+      try (ResultSet known = find.executeQuery()) {
+        return known.next() && !known.getBoolean(3) && self().equals(known.getString(2));
+      }
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
   Share shareOf(String owner) {
     return shares.getOrDefault(owner, Share.NONE);
   }

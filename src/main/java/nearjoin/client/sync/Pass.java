@@ -88,7 +88,7 @@ public final class Pass {
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
     boolean spoilt = false;
-    for (int reading = 0; reading < MAX_READINGS; reading++) {
+    for (int reading = 1; reading <= MAX_READINGS; reading++) {
       startNanos = System.nanoTime();
       rowsRead.reset();
       messages.clear();
@@ -101,9 +101,15 @@ public final class Pass {
         if (spoilt) {
           continue;
         }
-        messages.addAll(reader.messages());
+        List<String> replaced = ownership.takeOver(differences, mode.adopt);
+        // A doubt can arise at every reading of a sound source, so it must not fail the pass.
+        spoilt = !reader.confirmDeletions() || (reader.isDoubtful() && reading < MAX_READINGS);
+        if (spoilt) {
+          continue;
+        }
+        messages.addAll(reader.finish());
         Guard guard = Guard.forSource(differences.self(), seen);
-        Optional<SyncPlan> plan = carryOut(differences, ownership, guard, mode);
+        Optional<SyncPlan> plan = carryOut(differences, ownership, replaced, guard, mode);
         if (plan.isPresent()) {
           plan.get().note().ifPresent(messages::add);
           ownership.note(mode.followed).ifPresent(messages::add);
@@ -144,9 +150,8 @@ public final class Pass {
    * the one that ends last starts again.
    */
   private Optional<SyncPlan> carryOut(
-      Differences differences, Ownership ownership, Guard guard, Mode mode)
+      Differences differences, Ownership ownership, List<String> replaced, Guard guard, Mode mode)
       throws SQLException, InterruptedException {
-    List<String> replaced = ownership.takeOver(differences, mode.adopt);
     SyncPlan plan = differences.plan();
     if (mode.dryRun) {
       return Optional.of(plan);

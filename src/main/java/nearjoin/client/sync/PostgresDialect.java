@@ -121,8 +121,8 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
   }
 
   @Override
-  public boolean readOneState(Statement statement) throws SQLException {
-    return PostgresCatalog.isAsInSnapshot(statement);
+  public Reading judge(Statement statement) throws SQLException {
+    return PostgresCatalog.judge(statement);
   }
 
   /** A statement that is only prepared needs no right to the columns that will be left out. */

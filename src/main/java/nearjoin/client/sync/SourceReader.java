@@ -19,7 +19,7 @@ import nearjoin.records.sources.SourceTag;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads all rows of a source once, in one transaction, and compares each with the office's. */
+/** Reads all rows of a source in one transaction, and compares each with the office's. */
 final class SourceReader {
   private final SourceTable source;
   private final Differences differences;
@@ -33,7 +33,10 @@ final class SourceReader {
 
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
   private final Findings badRows = new Findings();
-  private final List<String> notes = new ArrayList<>();
+  private List<String> notes = List.of();
+  private boolean foreign;
+  private boolean doubtful;
+  private boolean confirming;
 
   SourceReader(SourceTable source, Differences differences, LongAdder rowsRead) {
     this.source = source;
@@ -66,12 +69,31 @@ final class SourceReader {
     }
   }
 
+  /**
+   * A foreign table looks empty if it is refilled as it is read, and only another reading can show
+   * that. The rows that it finds for records that would be deleted then count. False as for {@link
+   * #read}.
+   */
+  boolean confirmDeletions() throws InterruptedException {
+    confirming = foreign && differences.plan().deleted() > 0;
+    return !confirming || read(false);
+  }
+
+  /** Whether there is a sign, but no proof, that the reading missed rows. */
+  boolean isDoubtful() {
+    return doubtful;
+  }
+
   long skipped() {
     return badRows.count();
   }
 
-  List<String> messages() {
+  /** Judges the dates of all rows, and returns what the user should know. */
+  List<String> finish() {
     List<String> all = new ArrayList<>(notes);
+    if (namedDates != null) {
+      all.addAll(namedDates.finish());
+    }
     all.addAll(badRows.lines());
     return all;
   }
@@ -93,22 +115,36 @@ final class SourceReader {
   private boolean readRows(Connection connection) throws SQLException {
     try (Statement statement = source.database().beginReading(connection)) {
       source.database().dialect().awaitTables(statement, source.relation());
-      differences.rowsAreOf(SourceTag.text(source.name(), source.database().origin(statement)));
-      try (Rows rows = new Rows(statement, source)) {
-        notes.addAll(rows.notes());
-        while (rows.next()) {
-          rowsRead.increment();
-          compare(rows);
-        }
-      }
-      if (!source.database().dialect().readOneState(statement)) {
+      String owner = SourceTag.text(source.name(), source.database().origin(statement));
+      if (confirming && !owner.equals(differences.self())) {
         return false;
       }
+      differences.rowsAreOf(owner);
+      try (Rows rows = new Rows(statement, source)) {
+        notes = rows.notes();
+        while (rows.next()) {
+          if (!confirming || wasMissed(rows)) {
+            doubtful |= confirming;
+            rowsRead.increment();
+            compare(rows);
+          }
+        }
+      }
+      Dialect.Reading reading = source.database().dialect().judge(statement);
+      foreign = reading.foreign();
+      doubtful |= reading.doubtful();
+      return reading.ofOneState();
     }
-    if (namedDates != null) {
-      notes.addAll(namedDates.finish());
+  }
+
+  private boolean wasMissed(Rows rows) {
+    String id;
+    try {
+      id = rows.id();
+    } catch (NearjoinException namedByTheFirstReading) {
+      return false;
     }
-    return true;
+    return differences.wouldDelete(id);
   }
 
   private void compare(Rows rows) {

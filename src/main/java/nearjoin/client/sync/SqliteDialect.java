@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import nearjoin.client.ingest.Columns.Numbers;
+import nearjoin.client.ingest.FileStamp;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,10 @@ record SqliteDialect(String url) implements Dialect {
   @Override
   public Session connect(Properties login, boolean again)
       throws SQLException, InterruptedException {
-    if (!isInWalMode() || (again && makesFilesAsOwner())) {
-      return new Session(locking());
+    if (!isInWalMode()) {
+      return connectWithoutWal();
+    } else if (again && makesFilesAsOwner()) {
+      return new Session(locking(/* inTransaction= */ false));
     }
     try {
       SqliteSharedLock lock = new SqliteSharedLock(file());
@@ -54,6 +56,18 @@ record SqliteDialect(String url) implements Dialect {
   }
 
   /**
+   * SQLite writes nothing to the file while a transaction reads it, so a change is a copy that
+   * ignores the lock. A file that is renamed into its place leaves the one that is read as it is.
+   */
+  private Session connectWithoutWal() throws SQLException {
+    Connection connection = locking(/* inTransaction= */ true);
+    Optional<FileStamp> before = FileStamp.of(file());
+    Optional<Object> inode = inode();
+    return new Session(
+        connection, () -> FileStamp.of(file()).equals(before) || !inode().equals(inode), () -> {});
+  }
+
+  /**
    * A reader of an idle database in WAL mode creates its -wal and -shm files and leaves them, and
    * the application's user may then be unable to write. So SQLite is let near those files only if
    * they are there, and the lock keeps them there. Otherwise the database is read as a plain file.
@@ -66,14 +80,14 @@ record SqliteDialect(String url) implements Dialect {
     while (true) {
       boolean late = System.nanoTime() - deadline > 0;
       if (lock.tryToHold()) {
-        Optional<List<Object>> before = sizeAndTime();
+        Optional<FileStamp> before = FileStamp.of(file());
         if (!exists("-wal")) {
           if (!again || late) {
             Connection plain = open(SCHEME + file().toUri() + "?immutable=1");
-            return new Session(plain, () -> sizeAndTime().equals(before), lock);
+            return new Session(plain, () -> FileStamp.of(file()).equals(before), lock);
           }
         } else if (exists("-shm") || makesFilesAsOwner()) {
-          return new Session(locking(), () -> true, lock);
+          return new Session(locking(/* inTransaction= */ false), () -> true, lock);
         }
       }
       if (late) {
@@ -86,9 +100,10 @@ record SqliteDialect(String url) implements Dialect {
   }
 
   /** From its first read on, a connection keeps the -wal file from being removed. */
-  private Connection locking() throws SQLException {
+  private Connection locking(boolean inTransaction) throws SQLException {
     Connection connection = open(url);
     try (Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(!inTransaction);
       statement.execute("PRAGMA schema_version");
     } catch (SQLException e) {
       connection.close();
@@ -182,10 +197,9 @@ record SqliteDialect(String url) implements Dialect {
     }
   }
 
-  private Optional<List<Object>> sizeAndTime() {
+  private Optional<Object> inode() {
     try {
-      BasicFileAttributes file = Files.readAttributes(file(), BasicFileAttributes.class);
-      return Optional.of(List.of(file.size(), file.lastModifiedTime()));
+      return Optional.of(Files.getAttribute(file(), "unix:ino"));
     } catch (IOException e) {
       return Optional.empty();
     }

@@ -2,8 +2,11 @@ package nearjoin.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -12,6 +15,8 @@ import java.sql.Statement;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqliteDialectTest {
   @Test
@@ -43,6 +48,37 @@ class SqliteDialectTest {
         saveInAnotherProcess(url, "INSERT INTO visits VALUES (zeroblob(50000))");
         assertThat(session.unchanged().getAsBoolean()).isTrue();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportSpoilsAReadingOnlyIfItIsWrittenOverItsFile(boolean renamed, @TempDir Path folder)
+      throws Exception {
+    Path live = folder.resolve("live.db");
+    Path next = folder.resolve("next.db");
+    save("jdbc:sqlite:" + live, "CREATE TABLE visits (text)");
+    save("jdbc:sqlite:" + next, "CREATE TABLE visits AS SELECT zeroblob(50000) AS text");
+
+    try (var session = new SqliteDialect("jdbc:sqlite:" + live).connect(new Properties(), false)) {
+      if (renamed) {
+        Files.move(next, live, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.write(live, Files.readAllBytes(next));
+      }
+      assertThat(session.unchanged().getAsBoolean()).isEqualTo(renamed);
+    }
+  }
+
+  @Test
+  void withoutWalASaveWaitsForAReadingAndCannotSpoilIt(@TempDir Path folder) throws Exception {
+    String url = "jdbc:sqlite:" + folder.resolve("registry.db");
+    save(url, "CREATE TABLE visits (text)");
+
+    try (Dialect.Session session = new SqliteDialect(url).connect(new Properties(), false)) {
+      assertThatThrownBy(() -> save(url + "?busy_timeout=0", "INSERT INTO visits VALUES (1)"))
+          .hasMessageContaining("SQLITE_BUSY");
+      assertThat(session.unchanged().getAsBoolean()).isTrue();
     }
   }
 
