@@ -29,5 +29,10 @@ public record ResultDelta(
   public record BlockChange(List<Integer> baseBlocks, List<String> pivot, List<Member> added) {}
 
   /** A record whose tokens are the pivot's, less those at the ascending indexes, plus the extra. */
-  public record Member(RecordRef record, int[] missing, List<String> extra) {}
+  public record Member(RecordRef record, int[] missing, List<String> extra) {
+    public Member {
+      // A leader holds millions, and a list that can grow takes more than its words.
+      extra = List.copyOf(extra);
+    }
+  }
 }

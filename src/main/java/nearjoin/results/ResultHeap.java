@@ -1,5 +1,6 @@
 package nearjoin.results;
 
+import java.util.List;
 import java.util.Locale;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -12,25 +13,51 @@ import nearjoin.config.MachineSize;
 public record ResultHeap(long heapBytes) {
   public static final ResultHeap OF_THIS_NODE = new ResultHeap(Runtime.getRuntime().maxMemory());
 
-  /** For each record of a block, or of a segment that is being built. */
+  /** For each record of a segment that is being built. */
   public static final long RECORD_BYTES = 250;
+
+  /**
+   * For each record that a run adds to a block. The leader holds it as it arrived, at about 400
+   * bytes, and as a change, until its segment is built.
+   */
+  private static final long MEMBER_BYTES = 800;
+
+  /** As it arrived, in the result's table, and in the update for the voters. */
+  private static final long ID_COPIES = 3;
+
+  /** The number of a token that a member lacks: as it arrived, as a change, and in its segment. */
+  private static final long MISSING_BYTES = 16;
 
   /** What an idle node holds. The sizes include a quarter for other work, which may be less. */
   private static final long NODE_BYTES = 32 << 20;
 
   public static final int STRING_BYTES = 48;
 
+  /** For the number that a member's own word has in its block's tables. */
+  private static final long EXTRA_BYTES = 40;
+
   /** What {@link #RECORD_BYTES} includes of a member's own tokens. */
   public static final long USUAL_TEXT_BYTES = 130;
 
   /** Beyond what any member was counted with. Its text is copied while its block is built. */
   public static long bytesFor(ResultDelta.Member member) {
-    long text = member.extra().stream().mapToLong(it -> STRING_BYTES + 4L * it.length()).sum();
-    return Math.max(0, text - USUAL_TEXT_BYTES);
+    long differences =
+        EXTRA_BYTES * member.extra().size() + MISSING_BYTES * member.missing().length;
+    return Math.max(0, bytesFor(member.extra()) + differences - USUAL_TEXT_BYTES)
+        + bytesFor(member.record());
+  }
+
+  public static long bytesFor(List<String> words) {
+    return words.stream().mapToLong(it -> STRING_BYTES + 4L * it.length()).sum();
+  }
+
+  /** Beyond what any record was counted with, which includes an id as long as a UUID. */
+  public static long bytesFor(RecordRef record) {
+    return ID_COPIES * Math.max(0, record.id().length() - StoredIds.UUID_CHARACTERS);
   }
 
   public static long bytesFor(long pairs, long blockMembers) {
-    return (long) (pairs * MachineSize.HEAP_BYTES_FOR_A_PAIR) + blockMembers * RECORD_BYTES;
+    return (long) (pairs * MachineSize.HEAP_BYTES_FOR_A_PAIR) + blockMembers * MEMBER_BYTES;
   }
 
   /** What an idle node leaves of it. */

@@ -93,7 +93,7 @@ final class JoinPass implements AutoCloseable {
     }
 
     long pairs = verified.stream().mapToLong(it -> it.matches().overlaps().length).sum();
-    AtomicLong held = new AtomicLong(ResultHeap.bytesFor(pairs, members));
+    AtomicLong held = new AtomicLong(ResultHeap.bytesFor(pairs, 0) + heapOf(decided.second()));
     requireHeap(held.get());
 
     progress.enter("ledger");
@@ -207,6 +207,13 @@ final class JoinPass implements AutoCloseable {
     int build = (int) answer.fixed(Integer.BYTES);
     earlierBuilds.forEach(earlier -> offices.requireSameIndex(init.plan().name(), earlier, build));
     return OfficeChecksums.read(answer);
+  }
+
+  private static long heapOf(List<ResultDelta.BlockChange> blocks) {
+    return blocks.stream()
+        .flatMap(block -> block.added().stream())
+        .mapToLong(member -> ResultHeap.bytesFor(0, 1) + ResultHeap.bytesFor(member))
+        .sum();
   }
 
   private void requireHeap(long bytes) {

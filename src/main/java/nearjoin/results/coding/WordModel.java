@@ -48,7 +48,9 @@ public final class WordModel {
       int state = (matches & 0xf) << 1 | (inList ? 1 : 0);
       predict(Fields.WORD_ENDS, prefix, recent, similar, guess, state);
       if (coder.given(at, other.length, state).bit(at == truth.length)) {
-        return new String(word.toBytes(), UTF_8);
+        String coded = new String(word.toBytes(), UTF_8);
+        // A writer keeps a block's words, and must not hold each twice.
+        return coded.equals(given) ? given : coded;
       }
       predict(Fields.WORD_BYTE, prefix, recent, similar, guess, state);
       int next = coder.given(recent & 0xffffff).oneByte(byteOf(truth, at) & 0xff);

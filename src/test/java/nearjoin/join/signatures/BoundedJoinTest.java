@@ -46,16 +46,16 @@ class BoundedJoinTest {
 
   @Test
   void aRunWithTooManyPairsFailsAndNamesTheHeap() {
-    requireFailureInASmallHeap(6000, BoundedJoinTest::deed);
+    requireFailureInASmallHeap(6000, 34, BoundedJoinTest::deed);
   }
 
   @Test
   void soDoesOneWithTooLargeACluster() {
     requireFailureInASmallHeap(
-        4000, at -> deed(1) + " " + deed(2) + " " + Registry.word("own", at));
+        4000, 37, at -> deed(1) + " " + deed(2) + " " + Registry.word("own", at));
   }
 
-  private void requireFailureInASmallHeap(int records, IntFunction<String> text) {
+  private void requireFailureInASmallHeap(int records, int neededMb, IntFunction<String> text) {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
       rig.heap = new ResultHeap(33 << 20);
       for (String office : TWO) {
@@ -64,7 +64,7 @@ class BoundedJoinTest {
       }
       assertThatThrownBy(() -> pairsOfARun(rig))
           .rootCause()
-          .hasMessageContaining("need at least 34 MB of heap");
+          .hasMessageContaining("need at least " + neededMb + " MB of heap");
     }
   }
 

@@ -30,12 +30,6 @@ public record RecordQueryClient(
   private static final int RECORDS_PER_REQUEST = 8192;
   private static final int REQUEST_BYTES = 4 << 20;
 
-  /** The sizes of {@link ResultHeap} include an id of this length. */
-  private static final int UUID_CHARACTERS = 36;
-
-  /** As it arrived, in the result's table, and in the update for the voters. */
-  private static final long ID_COPIES = 3;
-
   /**
    * Answers go straight into columns, since there may be tens of millions. {@code admit} hears of
    * the heap that each id takes beyond a usual one's, on any thread, and may throw.
@@ -52,7 +46,7 @@ public record RecordQueryClient(
                   names,
                   PlainRecordQuery.questions(names.length),
                   record -> {
-                    admit.accept(ID_COPIES * Math.max(0, record.id().length() - UUID_CHARACTERS));
+                    admit.accept(ResultHeap.bytesFor(record));
                     records.add(record);
                   });
               return records.build();
@@ -70,7 +64,8 @@ public record RecordQueryClient(
 
   public List<List<String>> tokens(long[] names, LongConsumer admit) throws InterruptedException {
     List<List<String>> noPivot = Collections.nCopies(names.length, List.of());
-    return differences(names, noPivot, admit).stream().map(Member::extra).toList();
+    Consumer<Member> words = member -> admit.accept(ResultHeap.bytesFor(member.extra()));
+    return ask(new Differences(), names, noPivot, words).stream().map(Member::extra).toList();
   }
 
   <Q, A> List<A> ask(RecordQuery<Q, A> query, long[] names, List<Q> questions)

@@ -199,8 +199,10 @@ final class DeltaBuilder {
 
   private ResultDelta.Member memberOf(long version, List<String> pivot) {
     ResultDelta.Member member = Objects.requireNonNull(tokensOf(version)).around(pivot);
-    return new ResultDelta.Member(
-        names.inResult(version, member.record()), member.missing(), member.extra());
+    return names.isRenamed(version)
+        ? new ResultDelta.Member(
+            names.inResult(version, member.record()), member.missing(), member.extra())
+        : member;
   }
 
   private NamedVersions.@Nullable Tokens tokensOf(long version) {
