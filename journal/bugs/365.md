@@ -12,6 +12,6 @@
 
 **Cost.** That office's renewals wait for the upgrade. Where 0.4.0 enrols it, or it runs 0.4.0 itself, no code of this release takes part, and it must enrol again. So the changelog says that this voter cannot go back after a revocation.
 
-**Test.** `CertificateRenewerTest`, of the new check alone. The tester's script needed the renewal to succeed; a copy that allows its refusal, and still demands a complete run, exits 0.
+**Test.** `CertificateRenewerTest` has a running node renew with a stand-in for that voter, and finds both certificates kept. It fails with the check taken out. The tester's script needed the renewal to succeed; a copy that allows its refusal, and still demands a complete run, exits 0.
 
 Status: fixed

@@ -11,6 +11,6 @@ The follower throws, and the leader repeats a request that throws for as long as
 
 **Cost.** None, but for one snapshot that was due anyway.
 
-**Test.** `RaftLinkTest.anAppendWhosePreviousEntryWasPurgedIsAMiss`, which failed before with the simulation's message. It checks the answer; what a leader then does is from Ratis's source.
+**Test.** `RaftLinkTest.anAppendWhosePreviousEntryWasPurgedIsAMiss`, which failed before with the simulation's message. In the test after it, a real leader purges the entry while its first call is held, and the voter must catch up. That fails with the fix taken out.
 
 Status: fixed

@@ -84,7 +84,7 @@ public final class CertificateRenewer implements AutoCloseable {
   }
 
   /** Release 0.4.0 signs every certificate as the first generation, which may be revoked. */
-  static void requireSameGeneration(X509Certificate present, X509Certificate renewed) {
+  private static void requireSameGeneration(X509Certificate present, X509Certificate renewed) {
     if (Certificates.generation(renewed) < Certificates.generation(present)) {
       throw new NearjoinException(
           ErrorCode.NOT_READY,

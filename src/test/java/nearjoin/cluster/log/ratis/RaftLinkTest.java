@@ -1,22 +1,37 @@
 package nearjoin.cluster.log.ratis;
 
+import static nearjoin.server.node.TestCluster.await;
+import static nearjoin.server.node.TestCluster.persistently;
 import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult.NOT_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogSizes;
 import nearjoin.common.concurrent.Parallel;
+import nearjoin.faults.Folders;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.Test;
 
 class RaftLinkTest extends ScriptedLeader {
+  private static final List<String> VOTERS = List.of("a", "b", "c");
+
   /** A request that its sender has given up may still be under way when the next one arrives. */
   @Test
   void appendsThatOverlapAreAcknowledgedOnlyOnceStored() throws Exception {
@@ -41,6 +56,53 @@ class RaftLinkTest extends ScriptedLeader {
       assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.INCONSISTENCY);
       assertThat(reply.getNextIndex()).isZero();
       assertThat(follower.status(false).last()).isEqualTo(new LogPosition(TERM, 0));
+    }
+  }
+
+  /** The first entry is of an earlier term, so it has a file of its own, and goes alone. */
+  @Test
+  void soAVoterCatchesUpThoughItsLastEntryIsPurgedWhileItIsCalled() throws Exception {
+    CompletableFuture<Verdict> firstCall = new CompletableFuture<>();
+    LogSetup setup =
+        new LogSetup(folder.resolve("c"), VOTERS, true, TIMING, new LogSizes(4, 1 << 20), 0, true);
+    RaftProperties settings = RatisSettings.of(setup);
+    // The pause after a failed call would be a minute.
+    RaftServerConfigKeys.Rpc.setSleepTime(settings, TimeDuration.ONE_MILLISECOND);
+    try (RatisServer behind = follower();
+        RatisServer next =
+            new RatisServer(
+                "c",
+                setup,
+                settings,
+                link(network.join("c")),
+                new LogStateMachine(disk),
+                TIMING.leaderWait());
+        RatisServer _ = server("a", VOTERS, leader)) {
+      append(0, 0);
+      RaftRpcRequestProto toNext =
+          header().toBuilder().setReplyId(ByteString.copyFromUtf8("c")).build();
+      leader.appendEntries(appendAt(0).setServerRequest(toNext).addEntries(barrier(0)).build());
+      network.intercept(
+          (_, callee, route) ->
+              callee.equals("b") && route.equals(RaftRoutes.APPEND) && !firstCall.isDone()
+                  ? firstCall.join()
+                  : Verdict.DELIVER);
+      try {
+        leader.startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(toNext)
+                .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(TERM).setIndex(0))
+                .build());
+        await("c leads", next::leads);
+        for (int entry = 0; entry < 8; entry++) {
+          persistently(() -> next.write(ControlCodec.encode(new Entry.Barrier())));
+        }
+        await("entry 0 is purged", () -> Folders.named(folder.resolve("c"), "log_0").isEmpty());
+      } finally {
+        firstCall.complete(Verdict.LOSE_REQUEST);
+      }
+
+      await("b has caught up", () -> behind.status(false).last().equals(next.status(false).last()));
     }
   }
 
