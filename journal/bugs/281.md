@@ -14,7 +14,7 @@ A rerun is compared with an older night than the next night is. An old birth the
 
 **Cost.** A rerun, and the night after one, ask for two digests of each paired record that was corrected since the night before. It holds once every node is upgraded.
 
-Three cases still mark too much, and none too little. As for any renamed record, an office that does not answer counts as changed, and an interim result asks none. And in a rerun, a record whose edit was undone keeps its own mark if its cluster is new anyway, as a cluster is as young as its youngest record.
+Two cases still mark too much, and none too little: [406](406.md) and [407](407.md).
 
 **Test.** `RerunsTest` holds seeded nights and reruns to brute force; 400 seeds pass. It and three cases of `NewClustersTest` fail with the fix taken out. The tester's script exits 0.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An only voter checks every 30 s in the background, and moves on from members that fail. If it has missed a check, it was paused, and requests wait for the next for up to 30 s.
 
-**Cost.** Two small calls every 30 s in a cluster with one voter, also when idle. A former machine that ran on while cut off, or was paused for under a minute, answers until its next check succeeds.
+**Cost.** Two small calls every 30 s in a cluster with one voter, also when idle. A former machine that ran on while cut off, or was paused for under a minute, answers until its next check succeeds ([414](414.md)).
 
 **Test.** `FormerVotersTest.andFindsOutWithoutARequestThoughTheFirstMembersAreDown` failed before the fix. The script exits 0, also on slow links.
 

@@ -157,6 +157,18 @@ class FormerVotersTest {
     assertFails(ErrorCode.NOT_READY, "Another process", () -> cluster.control("a").revocations());
   }
 
+  @ExpectedToFail(bug = 414)
+  @Test
+  void norAfterAPauseThatIsTooShortToNotice() throws Exception {
+    Timing patient = Timing.of(Duration.ofSeconds(1), Duration.ofMinutes(5));
+    cluster = new TestCluster(folder, 2, 1).withTiming(patient).up();
+    DuplicateGuard.IDENTIFY.serve(cluster.network.takeOver("a"), (_, _) -> false);
+
+    cluster.shiftClock(Duration.ofMinutes(1));
+
+    assertFails(ErrorCode.NOT_READY, "Another process", () -> cluster.control("a").revocations());
+  }
+
   @Test
   void andFindsOutWithoutARequestThoughTheFirstMembersAreDown() throws Exception {
     found(4, 1);

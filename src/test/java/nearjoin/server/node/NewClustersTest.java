@@ -11,8 +11,11 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
+import nearjoin.issues.ExpectedToFail;
+import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Rule;
@@ -64,14 +67,52 @@ class NewClustersTest extends ScheduledCluster {
 
   @Test
   void anEditThatOnlyARerunSawMakesNothingNew() throws Exception {
-    try (TestCluster cluster = afterTwoNights()) {
-      put(cluster, "e", "id1", "a slip", "");
-      cluster.completeRun("a");
-      cluster.write("e", "id1", 1);
+    try (TestCluster cluster = afterAnEditThatWasUndone()) {
       filePair(cluster, 3);
       assertThat(newIn(cluster, cluster.completeRun("a"))).containsExactly("id2", "id3");
 
       assertThat(newIn(cluster, night(cluster))).containsExactly("id3");
+    }
+  }
+
+  @ExpectedToFail(bug = 406)
+  @Test
+  void alsoIfItsOfficeLeavesBeforeItIsAsked() throws Exception {
+    try (TestCluster cluster = afterAnEditThatWasUndone()) {
+      cluster.network.intercept(
+          (_, _, route) ->
+              route.equals(TokenDigests.CALL.route()) ? Verdict.LOSE_REQUEST : Verdict.DELIVER);
+
+      assertThat(newIn(cluster, night(cluster))).isEmpty();
+    }
+  }
+
+  @ExpectedToFail(bug = 406)
+  @Test
+  void andInAnInterimResult() throws Exception {
+    try (TestCluster cluster = afterAnEditThatWasUndone()) {
+      cluster.stop("f");
+
+      beginNight(cluster);
+      await("there is an interim result", () -> hasInterim(cluster));
+
+      assertThat(newIn(persistently(cluster.node("a")::openInterim).result())).isEmpty();
+    }
+  }
+
+  @ExpectedToFail(bug = 407)
+  @Test
+  void norIsItsRecordNewInARerunThatAddsToItsCluster() throws Exception {
+    try (TestCluster cluster = afterAnEditThatWasUndone()) {
+      cluster.write("f", "id1", 1);
+
+      long rerun = cluster.completeRun("a").run();
+
+      Result result =
+          persistently(() -> cluster.node("a").openResult(OptionalLong.of(rerun))).result();
+      assertThat(List.of("d", "e", "f"))
+          .filteredOn(office -> result.isFresh(result.records().withId(office, "id1").orElseThrow()))
+          .containsExactly("f");
     }
   }
 
@@ -167,6 +208,15 @@ class NewClustersTest extends ScheduledCluster {
       filePair(cluster, deed);
       night(cluster);
     }
+    return cluster;
+  }
+
+  /** A rerun has seen the edit. */
+  private TestCluster afterAnEditThatWasUndone() throws Exception {
+    TestCluster cluster = afterTwoNights();
+    put(cluster, "e", "id1", "a slip", "");
+    cluster.completeRun("a");
+    cluster.write("e", "id1", 1);
     return cluster;
   }
 
