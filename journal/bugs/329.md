@@ -8,7 +8,7 @@
 
 **Fix.** While the run log is behind that position, the office goes on refusing writes and cutoffs, and lodges it. It can then be restored, or the loss accepted, as usual.
 
-**Cost.** A position that a wrongly trusted foreign log has shown to an office also stands, until the loss is accepted or the office's file `pending-check` is deleted. A note from a later incarnation than the log's cannot be lodged, and is still dropped if the store passes the log's position.
+**Cost.** A position that a wrongly trusted foreign log has shown to an office also stands, until the loss is accepted or the office's file `pending-check` is deleted. The note was still dropped or replaced in two cases, which are [403](403.md).
 
 **Test.** `RestoredPositionsTest.anOfficeThatKnowsOfItsLossTellsVotersWhoHaveForgottenIt` failed before the fix. There is no script.
 

@@ -12,7 +12,7 @@
 
 **Cost.** One small synced write when an office begins to write without the voters. A snapshot from such a time makes the stated loss begin too early, since the office cannot tell it from a diverged one; more clusters are then new. A repeat of `accept-loss` is now also known by its reason.
 
-A loss that a node of 0.4.0 takes part in is stated as before. So is one after which the `data` folder was lost too, or a backup of the diverged store restored.
+What it left is [404](404.md), [405](405.md) and [417](417.md).
 
 **Test.** `UnconfirmedWritesTest`. It fails with the fix taken out. The tester's script exits 0, and shows the interim result.
 

@@ -348,6 +348,11 @@ public final class LogState {
     return restoration.isDoneFrom(backup);
   }
 
+  /** The digest of the backup that was restored last. */
+  public Optional<String> lastRestore() {
+    return restoration.last();
+  }
+
   /**
    * The offices that may have files from a time as a voter or owner. After a restore or a loss of
    * entries that is all, since no log shows who had a role meanwhile.

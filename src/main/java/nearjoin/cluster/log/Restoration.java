@@ -47,6 +47,10 @@ final class Restoration {
     return restored != null && restored.startsWith(backup);
   }
 
+  Optional<String> last() {
+    return Optional.ofNullable(restored);
+  }
+
   boolean hasHappened() {
     return restored != null;
   }

@@ -8,7 +8,7 @@ import java.util.Comparator;
 public final class Positions {
   public static final Comparator<Position> ORDER =
       Comparator.comparingInt(Position::incarnation).thenComparingLong(Position::sequence);
-  static final Position START = new Position(0, 0, 0, 0, 0);
+  public static final Position START = new Position(0, 0, 0, 0, 0);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private Positions() {}

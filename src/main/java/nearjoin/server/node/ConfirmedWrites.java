@@ -1,15 +1,13 @@
 package nearjoin.server.node;
 
-import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Positions;
@@ -30,7 +28,7 @@ final class ConfirmedWrites {
   private static final System.Logger LOG = System.getLogger(ConfirmedWrites.class.getName());
   private static final FileFormat FORMAT = new FileFormat("confirmed writes", 1);
 
-  private final SealedFile file;
+  private final NoteOnBothDisks file;
   private Position last;
 
   /** The position in the file, if there is one. */
@@ -40,23 +38,23 @@ final class ConfirmedWrites {
    * @param isInHistory false for the position of a store that a restore has replaced since
    */
   ConfirmedWrites(NodeContext context, Position start, Predicate<Position> isInHistory) {
-    file = new SealedFile(context.disk(), context.data().resolve("confirmed-writes"), FORMAT);
+    file = new NoteOnBothDisks(context, "confirmed-writes", FORMAT);
     last = start;
-    if (file.exists()) {
-      saved = start;
-      try {
-        ByteReader in = new ByteReader(file.read());
-        Position noted = Position.read(in);
-        saved = Position.read(in);
+    try {
+      Optional<ByteReader> in = file.read().map(ByteReader::new);
+      if (in.isPresent()) {
+        Position noted = Position.read(in.get());
+        saved = Position.read(in.get());
         if (isInHistory.test(saved)) {
           last = noted;
         } else {
           delete();
         }
-      } catch (NearjoinException e) {
-        LOG.log(Level.WARNING, "No write counts as confirmed: {0}", e.getMessage());
-        last = new Position(0, 0, 0, 0, 0);
       }
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "No write counts as confirmed: {0}", e.getMessage());
+      saved = start;
+      last = Positions.START;
     }
   }
 
@@ -90,23 +88,16 @@ final class ConfirmedWrites {
     }
   }
 
-  /** A full disk takes no writes either, and the next call tries again. */
+  /** After a failure, the next call tries again. */
   private void write(Position now) {
-    try {
-      file.write(now.write(last.write(new ByteWriter())).toBytes());
+    if (file.write(now.write(last.write(new ByteWriter())).toBytes())) {
       saved = now;
-    } catch (NearjoinException e) {
-      LOG.log(Level.WARNING, e.getMessage());
     }
   }
 
   private void delete() {
-    try {
-      file.disk().delete(file.path());
-      file.disk().syncFolder(Objects.requireNonNull(file.path().getParent()));
+    if (file.delete()) {
       saved = null;
-    } catch (IOException e) {
-      LOG.log(Level.WARNING, "Cannot delete {0}: {1}", file.path(), e);
     }
   }
 }

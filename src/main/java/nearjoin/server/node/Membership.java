@@ -1,6 +1,7 @@
 package nearjoin.server.node;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -108,7 +109,7 @@ final class Membership {
         new AcceptedLoss(
             office,
             left.position().incarnation(),
-            logged.sequence(),
+            Objects.requireNonNullElse(left.lacking(), logged).sequence(),
             survived,
             reason,
             context.clock().millis());

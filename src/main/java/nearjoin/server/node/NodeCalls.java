@@ -53,9 +53,10 @@ final class NodeCalls {
    * What an office holds after a loss. Release 0.4.0 sends and reads only the position.
    *
    * @param confirmed see {@link ConfirmedWrites}
+   * @param lacking the position that it gives up, which a run log that went back may not know
    */
   record Remainder(
-      @JsonUnwrapped Position position, @JsonProperty("confirmed") @Nullable Position confirmed) {
+      @JsonUnwrapped Position position, @JsonProperty("confirmed") @Nullable Position confirmed, @JsonProperty("lacking") @Nullable Position lacking) {
     Position lastConfirmed() {
       return confirmed == null ? position : confirmed;
     }
@@ -116,13 +117,15 @@ final class NodeCalls {
    *
    * @param displaced see {@link nearjoin.cluster.log.LogState#displacedPosition}
    * @param credentials the tag of its share; null from release 0.4.0
+   * @param restore see {@link nearjoin.cluster.log.LogState#lastRestore}; null from release 0.4.0
    */
   record CheckIn(
       @JsonProperty("member") boolean member,
       @JsonProperty("logged") @Nullable Position logged,
       @JsonProperty("displaced") @Nullable Position displaced,
       @JsonProperty("news") RosterNews news,
-      @JsonProperty("credentials") @Nullable Integer credentials) {
+      @JsonProperty("credentials") @Nullable Integer credentials,
+      @JsonProperty("restore") @Nullable String restore) {
     boolean leavesUnread(@Nullable Long written) {
       return written != null && written > (logged == null ? 0 : logged.sequence());
     }

@@ -141,17 +141,18 @@ final class OfficeRpcHandlers {
     return question.answer(store);
   }
 
-  /** Begins the incarnation after the logged one, with the records that are left. */
+  /** Begins the incarnation after the lost one, with the records that are left. */
   private NodeCalls.Remainder giveUpOn(Position logged) throws InterruptedException {
     // The request may be late, or come from a log that has yet to be told of the accepted losses.
     gate.checkIn();
-    if (!gate.hasRefused() || gate.lossAgainst(logged) == null) {
+    Position lacking = gate.latestLacking(logged, null);
+    if (!gate.hasRefused() || lacking == null) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           office + " holds every write that the run log knows of, so there is no loss to accept.");
     }
     gate.noteUnconfirmed();
-    store.beginIncarnation(logged.incarnation() + 1);
-    return new NodeCalls.Remainder(store.position(), gate.lastConfirmed());
+    store.beginIncarnation(lacking.incarnation() + 1);
+    return new NodeCalls.Remainder(store.position(), gate.lastConfirmed(lacking), lacking);
   }
 }

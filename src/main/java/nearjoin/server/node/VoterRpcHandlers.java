@@ -70,7 +70,8 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                         state.position(office).orElse(null),
                         state.displacedPosition(office).orElse(null),
                         KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
-                        Standing.credentialsOf(state, office)));
+                        Standing.credentialsOf(state, office),
+ state.lastRestore().orElse(null)));
     if (!answer.member() && answer.leavesUnread(hello.written())) {
       strays.note(
           office,

@@ -39,6 +39,7 @@ final class WriteGate implements AutoCloseable {
   private final KnownLosses losses;
   private final PendingCheck pending;
   private final ConfirmedWrites confirmed;
+  private final ConfirmingLog confirmer;
   private final BackgroundTask checkingIn;
   private final CountDownLatch unchecked = new CountDownLatch(1);
   private final boolean knownDisk;
@@ -74,6 +75,7 @@ final class WriteGate implements AutoCloseable {
     if (!knownDisk) {
       pending.note(null);
     }
+    confirmer = new ConfirmingLog(context);
     Position start = store.position();
     confirmed =
         new ConfirmedWrites(
@@ -108,9 +110,12 @@ final class WriteGate implements AutoCloseable {
     confirmed.save(store.position());
   }
 
-  /** The last write that is known to be no substitute for a lost one. */
-  Position lastConfirmed() {
-    return confirmed.last();
+  /** The last write that is known to be no substitute for one that was lost up to a position. */
+  Position lastConfirmed(Position lacking) {
+    Position last = confirmer.limit(confirmed.last());
+    // A store that has reached the number and still lacks the write has diverged, who knows where.
+    boolean diverged = last.incarnation() == lacking.incarnation() && !Positions.precedes(last, lacking);
+    return diverged ? Positions.START : last;
   }
 
   Optional<NearjoinException> obstacle() {
@@ -187,7 +192,7 @@ final class WriteGate implements AutoCloseable {
 
   /** Closes the gate, and throws, unless the store's history passes through the positions. */
   void requireHistory(@Nullable Position logged, @Nullable Position displaced) {
-    Position lacking = firstLacking(logged, displaced);
+    Position lacking = latestLacking(logged, displaced);
     NearjoinException loss = lossAgainst(lacking);
     if (loss == null && losses.explain(logged, store.position())) {
       checkingIn.wake();
@@ -229,12 +234,14 @@ final class WriteGate implements AutoCloseable {
       credentials.compareConfirmed(answer.credentials());
     }
     Position logged = answer.logged();
-    Position lacking = answer.member() ? firstLacking(logged, answer.displaced()) : null;
+    Position lacking = answer.member() ? latestLacking(logged, answer.displaced()) : null;
     NearjoinException found = answer.member() ? lossAgainst(lacking) : roster.outsider();
     if (found == null) {
       pending.passed();
+      confirmer.passed(answer, confirmed.last());
       confirmed.confirm(now);
     } else if (answer.member()) {
+      confirmer.refused(answer);
       noteLoss(lacking);
     }
     refusal = found;
@@ -252,16 +259,32 @@ final class WriteGate implements AutoCloseable {
     }
   }
 
+  /** A loss that was found earlier stands, although the run log has gone back to before it. */
+  @Nullable Position latestLacking(@Nullable Position logged, @Nullable Position displaced) {
+    Optional<Position> forgotten =
+        pending.lacking().filter(it -> logged == null || Positions.precedes(logged, it));
+    return Stream.of(Optional.ofNullable(displaced), Optional.ofNullable(logged), forgotten)
+        .flatMap(Optional::stream)
+        .filter(position -> lossAgainst(position) != null)
+        .max(Positions.ORDER)
+        .orElse(null);
+  }
+
   /** Null if the store's history passes through the position. */
   @Nullable NearjoinException lossAgainst(@Nullable Position logged) {
+    if (logged == null) {
+      return null;
+    }
     try {
-      if (logged != null) {
-        store.requireHistory(logged);
-      }
+      store.requireHistory(logged);
       return null;
     } catch (NearjoinException e) {
       if (e.code() == ErrorCode.RECORDS_LOST) {
         return e;
+      } else if (e.code() == ErrorCode.STATE_LOST && confirmer.mayHaveReused(logged)) {
+        return new NearjoinException(ErrorCode.RECORDS_LOST,
+ ("The records of %s ended before write %d when the voters started empty."
+ + " Restore them from a backup, or accept the loss.").formatted(context.office(), logged.sequence()));
       } else if (e.code() == ErrorCode.STATE_LOST) {
         // The voters have gone back. They let the store compact only at a later position, which it
         // passed this check for.
@@ -289,27 +312,12 @@ final class WriteGate implements AutoCloseable {
     return true;
   }
 
-  /** A loss that was found earlier stands, although the run log has gone back to before it. */
-  private @Nullable Position firstLacking(@Nullable Position logged, @Nullable Position displaced) {
-    Optional<Position> forgotten =
-        pending
-            .lacking()
-            .filter(
-                it ->
-                    logged == null
-                        || (logged.incarnation() == it.incarnation()
-                            && logged.sequence() < it.sequence()));
-    return Stream.of(Optional.ofNullable(displaced), Optional.ofNullable(logged), forgotten)
-        .flatMap(Optional::stream)
-        .filter(position -> lossAgainst(position) != null)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /**
-   * Puts a position that the store lacks back into the run log, so that the loss can be accepted.
-   */
+  /** Puts a position that the store lacks back into the run log, which outlasts this disk. */
   private void lodge(Position position, @Nullable Position logged) throws InterruptedException {
+    if (logged != null && logged.incarnation() != position.incarnation()) {
+      // Only an accepted loss takes the log into another incarnation.
+      return;
+    }
     PositionReport report =
         new PositionReport(position, Entry.ReportPositions.tag(logged), roster.get().version());
     var _ = voters.askEachOnce(voter -> report.sendTo(voter, context));

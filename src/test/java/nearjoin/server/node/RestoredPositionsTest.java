@@ -5,17 +5,23 @@ import static nearjoin.server.node.LodgedPositionsTest.awaitLodged;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Position;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +129,64 @@ class RestoredPositionsTest {
   }
 
   @Test
+  void alsoIfTheyHaveGoneBackToBeforeAnEarlierLoss() throws Exception {
+    Path oldVoter = copyOf("a");
+    Path old = copyOf("b");
+    operator.loseRecords("a", "b");
+    writeAndLodge("2", 2);
+    writeAndLodge("3", 3);
+    putBack("b", old);
+    awaitProblem("incarnation 0, not 1");
+
+    putBack("a", oldVoter);
+
+    AcceptedLoss loss = acceptLoss();
+    assertThat(loss.incarnation()).isEqualTo(2);
+    assertThat(loss.loggedSequence()).isEqualTo(2);
+    assertThat(operator.runAtMostTwice("a").facts().losses()).containsExactly(loss);
+    cluster.write("b", "4", 4);
+  }
+
+  @Test
+  void orToAWriteThatItLacksToo() throws Exception {
+    Path old = copyOf("b");
+    writeAndLodge("2", 2);
+    Path oldVoter = copyOf("a");
+    writeAndLodge("3", 3);
+    putBack("b", old);
+    awaitProblem("before write 3");
+
+    putBack("a", oldVoter);
+
+    assertThat(acceptLoss().loggedSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void andABackupThatReachesOnlyThatWriteDoesNotEndTheLoss() throws Exception {
+    Path old = copyOf("b");
+    writeAndLodge("2", 2);
+    operator.backUpRecords("b");
+    Path oldVoter = copyOf("a");
+    writeAndLodge("3", 3);
+    putBack("b", old);
+    awaitProblem("before write 3");
+    putBack("a", oldVoter);
+    operator.awaitReady(List.of("a"));
+    // A member that is sent the roster while it refuses writes checks in before it answers.
+    Roster roster = log().read(LogState::roster);
+    persistently(
+        () ->
+            OfficeCalls.ROSTER.ask(
+                cluster.parts("a").transport(), "b", roster, Duration.ofMinutes(1)));
+
+    cluster.stop("b");
+    operator.restoreRecords("b", cluster.parts("b").cluster(), Disk.REAL);
+    cluster.start("b");
+
+    assertFails(ErrorCode.RECORDS_LOST, "before write 3", () -> cluster.write("b", "4", 4));
+  }
+
+  @Test
   void acceptingALossAgainDoesNotReplaceThoseThatTheRestoreForgot() throws Exception {
     for (int time = 0; time < 2; time++) {
       operator.loseRecords("a", "b");
@@ -175,6 +239,39 @@ class RestoredPositionsTest {
   }
 
   @Test
+  void norIsItIfTheOfficeStartedAndCompactedUnderTheEmptiedVoters() throws Exception {
+    cluster.stop("b");
+
+    compactBeforeTheRestore();
+
+    assertThat(operator.runAtMostTwice("a").facts().losses()).isEmpty();
+  }
+
+  @Test
+  void butOneThatItLackedThenIs() throws Exception {
+    operator.backUpRecords("b");
+    loseASecondWriteAndBothDisks();
+    operator.restoreRecords("b", cluster.parts("b").cluster(), Disk.REAL);
+
+    compactBeforeTheRestore();
+
+    AcceptedLoss loss = acceptLoss();
+    assertThat(loss.loggedSequence()).isEqualTo(2);
+    assertThat(loss.survivingSequence()).isOne();
+    assertThat(operator.runAtMostTwice("a").facts().losses()).containsExactly(loss);
+  }
+
+  @ExpectedToFail(bug = 430)
+  @Test
+  void alsoIfItStartedEmpty() throws Exception {
+    loseASecondWriteAndBothDisks();
+
+    compactBeforeTheRestore();
+
+    assertThatCode(this::acceptLoss).doesNotThrowAnyException();
+  }
+
+  @Test
   void anOnlyVoterWhoseDisksHaveGoneBackHasPositionsLodgedAgain() throws Exception {
     Path old = copyOf("a");
     writeAndLodge("2", 2);
@@ -184,6 +281,30 @@ class RestoredPositionsTest {
     cluster.up();
 
     awaitLodged(cluster, "b");
+  }
+
+  private void loseASecondWriteAndBothDisks() throws Exception {
+    writeAndLodge("2", 2);
+    cluster.stop("b");
+    cluster.wipe("b");
+    Files.delete(operator.backupFile());
+    operator.backUp("a");
+  }
+
+  /** The stopped b starts under an emptied a. After a run the operator must empty a again. */
+  private void compactBeforeTheRestore() throws Exception {
+    operator.swapDataDisks(List.of("a"));
+    cluster.up();
+    for (int deed = 3; deed < 7; deed++) {
+      writeAndLodge("1", deed);
+    }
+    cluster.completeRun("a");
+    var _ = cluster.node("b").store().retainFrom(cluster.node("b").store().position());
+    assertThat(cluster.node("b").store().deadVersionsOf("1")).isZero();
+    cluster.stop("b");
+    operator.swapDataDisks(List.of("a"));
+    cluster.up();
+    operator.restore("a");
   }
 
   private void writeAndLodge(String id, int deed) throws Exception {
@@ -196,6 +317,12 @@ class RestoredPositionsTest {
     Path copy = cluster.copy(office);
     cluster.up();
     return copy;
+  }
+
+  private void putBack(String office, Path disks) throws Exception {
+    cluster.stop(office);
+    cluster.putBack(office, disks);
+    cluster.start(office);
   }
 
   /** Or until b is asked to give records up. */

@@ -9,11 +9,14 @@ import java.util.List;
 import java.util.OptionalLong;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.ControlCodec;
+import nearjoin.common.disk.Disk;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -42,6 +45,78 @@ class UnconfirmedWritesTest extends VoterCluster {
       assertThat(loss.survivingSequence()).isOne();
       assertThat(persistently(() -> cluster.control("a").acceptLoss("b", "snapshot")))
           .isEqualTo(loss);
+    }
+  }
+
+  @Test
+  void alsoIfTheDataDiskIsLostAfterwards() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      diverge(cluster);
+
+      cluster.stop("b");
+      PathUtils.deleteDirectory(cluster.parts("b").data());
+      cluster.start("b");
+
+      assertThat(healAndAccept(cluster).survivingSequence()).isOne();
+    }
+  }
+
+  @ExpectedToFail(bug = 405)
+  @Test
+  void orABackupOfThemIsRestoredToNewDisks() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      diverge(cluster);
+
+      moveBToNewDisks(cluster);
+
+      assertThat(healAndAccept(cluster).survivingSequence()).isLessThan(2);
+    }
+  }
+
+  @Test
+  void unlessItReachesTheLastLostNumber() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      diverge(cluster);
+      cluster.write("b", "gone", 4);
+
+      moveBToNewDisks(cluster);
+
+      assertThat(healAndAccept(cluster).survivingSequence()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "0, 2, true", "1, 0, false", "1, 1, false", "1, 1, true", "1, 3, true"})
+  void norDoThoseThatEmptiedVotersConfirmedBeforeTheirRestore(
+      int inBackup, int writes, boolean restarts) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+      Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+      cluster.write("a", "kept", 1);
+      operator.backUpRecords("a");
+      cluster.write("a", "changed", 2);
+      cluster.write("a", "gone", 3);
+      cluster.completeRun("a");
+      operator.backUp("a");
+      cluster.stop("a");
+      cluster.wipe("a");
+      if (inBackup > 0) {
+        operator.restoreRecords("a", cluster.parts("a").cluster(), Disk.REAL);
+      }
+      cluster.up();
+      for (int write = 0; write < writes; write++) {
+        cluster.write("a", "changed", 4 + write);
+        LodgedPositionsTest.awaitLodged(cluster, "a");
+      }
+      if (restarts) {
+        cluster.stop("a");
+        cluster.up();
+      }
+
+      operator.restore("a");
+
+      AcceptedLoss loss = persistently(() -> cluster.control("a").acceptLoss("a", "fire"));
+      assertThat(loss.loggedSequence()).isEqualTo(3);
+      assertThat(loss.survivingSequence()).isEqualTo(inBackup);
     }
   }
 
@@ -112,11 +187,30 @@ class UnconfirmedWritesTest extends VoterCluster {
     Position position = new Position(1, 7, 99, 5, 80);
 
     byte[] answer =
-        ControlCodec.encode(new NodeCalls.Remainder(position, new Position(0, 3, 9, 3, 40)));
+        ControlCodec.encode(new NodeCalls.Remainder(position, new Position(0, 3, 9, 3, 40), position));
 
     assertThat(ControlCodec.decode(answer, Position.class)).isEqualTo(position);
     assertThat(ControlCodec.decode(ControlCodec.encode(position), NodeCalls.Remainder.class))
-        .isEqualTo(new NodeCalls.Remainder(position, null));
+        .isEqualTo(new NodeCalls.Remainder(position, null, null));
+  }
+
+  /** Of three writes b keeps the first, and takes another second one. */
+  private static void diverge(TestCluster cluster) throws Exception {
+    Path old = copyOfBAfter(cluster, "kept", 1);
+    filePair(cluster, "changed", 2);
+    filePair(cluster, "gone", 3);
+    cluster.completeRun("a");
+    startBCutOff(cluster, old);
+    cluster.write("b", "changed", 3);
+  }
+
+  private void moveBToNewDisks(TestCluster cluster) throws Exception {
+    Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
+    operator.backUpRecords("b");
+    cluster.stop("b");
+    cluster.wipe("b");
+    operator.restoreRecords("b", cluster.parts("b").cluster(), Disk.REAL);
+    cluster.start("b");
   }
 
   private static void filePair(TestCluster cluster, String id, int deed) throws Exception {
