@@ -12,6 +12,6 @@
 
 **Cost.** If the voters once started empty and were never restored, the offices that started then keep the note. Should that log later go back to before their last compaction, they report a loss that they do not have, which must be accepted. What is left is [430](430.md).
 
-**Test.** `RestoredPositionsTest.butOneThatItLackedThenIs`, and the test before it for a healthy office.
+**Test.** `RestoredPositionsTest.butOneThatItLackedThenIs`, and the test before it for a healthy office. It fails with the fix taken out. The tester's script exits 0.
 
 Status: fixed

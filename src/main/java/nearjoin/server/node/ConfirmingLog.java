@@ -14,8 +14,9 @@ import nearjoin.server.node.NodeCalls.CheckIn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which run log gave the {@link ConfirmedWrites} their confirmation. Voters that start empty confirm
- * any write, and the backup that is restored afterwards may know others by the same numbers.
+ * Which run log gave the {@link ConfirmedWrites} their confirmation. Voters that start empty
+ * confirm any write, and the backup that is restored afterwards may know others by the same
+ * numbers.
  *
  * <pre>
  * the lowest position that these disks began with   the log's last restore, or no text
@@ -46,8 +47,7 @@ final class ConfirmingLog {
   ConfirmingLog(NodeContext context) {
     file = new NoteOnBothDisks(context, "confirming-log", FORMAT);
     try {
-      note =
-file.read().map(Note::decode).orElse(null);
+      note = file.read().map(Note::decode).orElse(null);
     } catch (NearjoinException e) {
       LOG.log(Level.WARNING, "No earlier write counts as confirmed: {0}", e.getMessage());
       note = new Note(Positions.START, "unknown", null);

@@ -56,7 +56,9 @@ final class NodeCalls {
    * @param lacking the position that it gives up, which a run log that went back may not know
    */
   record Remainder(
-      @JsonUnwrapped Position position, @JsonProperty("confirmed") @Nullable Position confirmed, @JsonProperty("lacking") @Nullable Position lacking) {
+      @JsonUnwrapped Position position,
+      @JsonProperty("confirmed") @Nullable Position confirmed,
+      @JsonProperty("lacking") @Nullable Position lacking) {
     Position lastConfirmed() {
       return confirmed == null ? position : confirmed;
     }

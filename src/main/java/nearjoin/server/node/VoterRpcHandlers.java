@@ -71,7 +71,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                         state.displacedPosition(office).orElse(null),
                         KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
                         Standing.credentialsOf(state, office),
- state.lastRestore().orElse(null)));
+                        state.lastRestore().orElse(null)));
     if (!answer.member() && answer.leavesUnread(hello.written())) {
       strays.note(
           office,

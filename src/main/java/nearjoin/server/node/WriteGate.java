@@ -114,7 +114,8 @@ final class WriteGate implements AutoCloseable {
   Position lastConfirmed(Position lacking) {
     Position last = confirmer.limit(confirmed.last());
     // A store that has reached the number and still lacks the write has diverged, who knows where.
-    boolean diverged = last.incarnation() == lacking.incarnation() && !Positions.precedes(last, lacking);
+    boolean diverged =
+        last.incarnation() == lacking.incarnation() && !Positions.precedes(last, lacking);
     return diverged ? Positions.START : last;
   }
 
@@ -282,9 +283,11 @@ final class WriteGate implements AutoCloseable {
       if (e.code() == ErrorCode.RECORDS_LOST) {
         return e;
       } else if (e.code() == ErrorCode.STATE_LOST && confirmer.mayHaveReused(logged)) {
-        return new NearjoinException(ErrorCode.RECORDS_LOST,
- ("The records of %s ended before write %d when the voters started empty."
- + " Restore them from a backup, or accept the loss.").formatted(context.office(), logged.sequence()));
+        return new NearjoinException(
+            ErrorCode.RECORDS_LOST,
+            ("The records of %s ended before write %d when the voters started empty."
+                    + " Restore them from a backup, or accept the loss.")
+                .formatted(context.office(), logged.sequence()));
       } else if (e.code() == ErrorCode.STATE_LOST) {
         // The voters have gone back. They let the store compact only at a later position, which it
         // passed this check for.

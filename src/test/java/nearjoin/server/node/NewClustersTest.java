@@ -111,7 +111,8 @@ class NewClustersTest extends ScheduledCluster {
       Result result =
           persistently(() -> cluster.node("a").openResult(OptionalLong.of(rerun))).result();
       assertThat(List.of("d", "e", "f"))
-          .filteredOn(office -> result.isFresh(result.records().withId(office, "id1").orElseThrow()))
+          .filteredOn(
+              office -> result.isFresh(result.records().withId(office, "id1").orElseThrow()))
           .containsExactly("f");
     }
   }

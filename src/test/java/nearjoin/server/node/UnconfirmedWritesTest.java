@@ -86,7 +86,14 @@ class UnconfirmedWritesTest extends VoterCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, false", "0, 2, true", "1, 0, false", "1, 1, false", "1, 1, true", "1, 3, true"})
+  @CsvSource({
+    "0, 0, false",
+    "0, 2, true",
+    "1, 0, false",
+    "1, 1, false",
+    "1, 1, true",
+    "1, 3, true"
+  })
   void norDoThoseThatEmptiedVotersConfirmedBeforeTheirRestore(
       int inBackup, int writes, boolean restarts) throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
@@ -187,7 +194,8 @@ class UnconfirmedWritesTest extends VoterCluster {
     Position position = new Position(1, 7, 99, 5, 80);
 
     byte[] answer =
-        ControlCodec.encode(new NodeCalls.Remainder(position, new Position(0, 3, 9, 3, 40), position));
+        ControlCodec.encode(
+            new NodeCalls.Remainder(position, new Position(0, 3, 9, 3, 40), position));
 
     assertThat(ControlCodec.decode(answer, Position.class)).isEqualTo(position);
     assertThat(ControlCodec.decode(ControlCodec.encode(position), NodeCalls.Remainder.class))
