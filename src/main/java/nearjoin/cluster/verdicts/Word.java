@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Word {
   private final VerdictEvent event;
   private final long serial;
+  private @Nullable Verdict verdict;
   private Fact.@Nullable Basis basis;
   private final Map<Reading, Long> digests = new HashMap<>();
   private Fact.@Nullable ByField byField;
@@ -63,6 +64,7 @@ final class Word {
   Word(VerdictHistory.Numbered given) {
     event = given.event();
     serial = given.serial();
+    verdict = event.verdict();
     basis = event.fact(Fact.Basis.class).filter(Fact.Basis::isKnown).orElse(null);
     underAnyReading.add(event.versions());
     announced.add(event.versions());
@@ -77,13 +79,28 @@ final class Word {
     return serial;
   }
 
-  /** Null for a withdrawal. */
+  /** With its latest assignee. Null for a withdrawal. */
   @Nullable Verdict verdict() {
-    return event.verdict();
+    return verdict;
+  }
+
+  /** Release 0.4.0 did not mark its assignments, so those count as verdicts and withdrawals. */
+  boolean onlyAssigns() {
+    return event.fact(Fact.Assigned.class).isPresent() && !isContested();
+  }
+
+  boolean isRepeatedBy(Word later) {
+    return verdict != null
+        && finding() != null
+        && later.onlyAssigns()
+        && verdict.differsOnlyInAssigneeFrom(later.verdict);
+  }
+
+  void takeAssigneeOf(Word assignment) {
+    verdict = assignment.verdict;
   }
 
   Verdict.@Nullable Finding finding() {
-    Verdict verdict = verdict();
     return verdict == null ? null : verdict.finding();
   }
 

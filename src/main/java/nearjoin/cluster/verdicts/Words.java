@@ -14,6 +14,9 @@ import java.util.function.ToLongFunction;
  * What has been said of some records, as far as it counts under one rule. A subject shows the
  * newest word that is about its tokens.
  *
+ * <p>An assignment judges nothing. One that repeats a verdict only gives that word its assignee,
+ * and any other shows only where no finding does.
+ *
  * <p>A word replaces only those that counted under its own rule. So where rules that ran side by
  * side have become one, each may have a last word. Those of the rule's own line then come first,
  * and findings that still differ leave the subject pending.
@@ -90,7 +93,16 @@ public final class Words {
 
   /** Newest first: one for each line of rules, and so nearly always one or none. */
   List<Word> lastThatMayHold(Sighting sighting) {
-    return lastOfEachLine(it -> it.fit(sighting) != Word.Fit.DIFFERS);
+    Predicate<Word> mayHold = it -> it.fit(sighting) != Word.Fit.DIFFERS;
+    List<Word> last = lastOfEachLine(mayHold);
+    if (last.stream().noneMatch(Words::isABareAssignment)) {
+      return last;
+    }
+    List<Word> below = lastOfEachLine(it -> !isABareAssignment(it) && mayHold.test(it));
+    return below.stream()
+            .anyMatch(it -> it.finding() != null || it.fit(sighting) == Word.Fit.UNKNOWN)
+        ? below
+        : last;
   }
 
   boolean areAllOfTheirDossier() {
@@ -150,6 +162,10 @@ public final class Words {
     return scope.kinshipOf(word.event()) == RuleSuccession.Kinship.OWN;
   }
 
+  private static boolean isABareAssignment(Word word) {
+    return word.finding() == null && word.onlyAssigns();
+  }
+
   private static List<Word> preferring(List<Word> words, Predicate<Word> better) {
     return words.size() > 1 && words.stream().anyMatch(better)
         ? words.stream().filter(better).toList()
@@ -165,8 +181,19 @@ public final class Words {
       return;
     }
     Word word = new Word(numbered);
+    List<Word> repeated =
+        standing.stream()
+            .filter(it -> it.isRepeatedBy(word) && succession.follows(event, it.event()))
+            .toList();
+    if (!repeated.isEmpty()) {
+      repeated.forEach(it -> it.takeAssigneeOf(word));
+      return;
+    }
     List<Word> replaced =
-        standing.stream().filter(it -> it.isReplacedBy(word) && follows(word, it)).toList();
+        standing.stream()
+            .filter(it -> isABareAssignment(it) || !isABareAssignment(word))
+            .filter(it -> it.isReplacedBy(word) && follows(word, it))
+            .toList();
     if (event.kind() != VerdictEvent.Kind.IMPORTED) {
       replaced.forEach(word::takeOverFrom);
       standing.removeIf(it -> replaced.contains(it) && !it.outlasts(word));
