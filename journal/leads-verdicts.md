@@ -24,3 +24,5 @@
 - A fixed finding that vanishes when the threshold goes from 0.8 to 0.9 is what 0.4.0 does. On real processes it lost all 15, and this release kept all 16, also once the run of the fix was gone. They were edits, deletions and an erasure, in pairs and in clusters of 3 and 20.
 - A record that was fixed under 0.4.0 and is in no list after the upgrade is the cost of [316](bugs/316.md). In the same trial, all 15 stayed over an upgrade. After a stricter threshold under 0.4.0 they returned if a run from before it was still kept, and else stayed unlisted, as they were there.
 - `Course.keepsTheConfirmedPairs` leaves out earlier settings under which an edit may have gone unseen. A record that was edited only in a field that did not count, and is parted when that field counts again, is so in no list. That is the choice of [383](bugs/383.md), and the manual's rule. By reading only.
+- Assignments were three bugs, [420](bugs/420.md) to [422](bugs/422.md), which `VerdictModelTest` could not see, since it assigns nothing. With random assignments added for one trial, 24 seeds agreed with the model after the fix.
+- With a second verdict under fewer fields in place of the assignment of 422, the first still holds on its own whole text after the withdrawal. That was given on the second, and on another text. By reading only.
