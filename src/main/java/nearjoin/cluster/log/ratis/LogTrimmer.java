@@ -40,6 +40,7 @@ record LogTrimmer(RunLog log, RatisServer server, LogSetup setup) {
           log.submit(new Entry.Barrier());
           server.takeSnapshot();
           deleteForgottenSegments();
+          server.deleteUnfinishedSnapshots();
           if (Stream.concat(segmentStarts().stream(), snapshotEnds().stream())
               .anyMatch(it -> it <= index)) {
             throw new NearjoinException(

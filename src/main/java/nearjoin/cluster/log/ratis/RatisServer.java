@@ -48,6 +48,7 @@ final class RatisServer implements AutoCloseable {
   private final LocalMembership membership;
   private final VoteFile votes;
   private final Follower follower;
+  private final SnapshotInstaller snapshots;
   private final Duration wait;
   private final long openedInEpoch;
   private volatile long termStoredAtNanos = System.nanoTime();
@@ -86,7 +87,7 @@ final class RatisServer implements AutoCloseable {
       membership = new LocalMembership(log);
       votes = new VoteFile(log.folder());
       follower = new Follower(log);
-      SnapshotInstaller snapshots = new SnapshotInstaller(log, follower);
+      snapshots = new SnapshotInstaller(log, follower);
       link.deliverTo(
           new Receivers(server, follower, snapshots, membership, votes, this::statusWhileAlive),
           machine);
@@ -201,6 +202,10 @@ final class RatisServer implements AutoCloseable {
         SnapshotManagementRequest.newCreate(
             client, server.getId(), GROUP, CallId.getAndIncrement(), wait.toMillis(), 1);
     await(() -> server.snapshotManagementAsync(request));
+  }
+
+  void deleteUnfinishedSnapshots() {
+    snapshots.deleteUnfinished();
   }
 
   Path folder() {

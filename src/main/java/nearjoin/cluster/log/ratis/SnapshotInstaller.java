@@ -1,6 +1,9 @@
 package nearjoin.cluster.log.ratis;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import nearjoin.common.disk.DiskErrors;
+import nearjoin.common.disk.Folders;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -32,7 +35,7 @@ final class SnapshotInstaller {
     return installing;
   }
 
-  InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
     TermIndex last = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
     meet(last, request);
     installing = true;
@@ -51,6 +54,19 @@ final class SnapshotInstaller {
       return reply;
     } finally {
       installing = false;
+    }
+  }
+
+  /**
+   * Ratis receives each try into a new folder, and leaves those that fail. A try that is under way
+   * fails at its next chunk, and is repeated. The lock spares one that is being moved into place.
+   */
+  synchronized void deleteUnfinished() {
+    Path received = log.division().getRaftStorage().getStorageDir().getTmpDir().toPath();
+    try {
+      Folders.delete(received);
+    } catch (IOException e) {
+      throw DiskErrors.cannotWrite(received, e);
     }
   }
 

@@ -61,6 +61,22 @@ class RatisRunLogTest extends RealVoters {
   }
 
   @Test
+  void aSnapshotThatNeverArrivedWholeGoesWithTheOldEntries() throws Exception {
+    verdictsAt("c");
+    Path votes = Folders.named(folder.resolve("c"), "raft-meta").getFirst();
+    Path failedTry = Files.createDirectories(votes.getParent().resolveSibling("tmp/snapshot-1f"));
+    Path half = Files.writeString(failedTry.resolve("snapshot.1_2"), "Mrs Saltwicket");
+
+    persistently(
+        () -> {
+          logs.get("c").dropEntriesUpTo(logs.get("c").applied());
+          return true;
+        });
+
+    assertThat(half).doesNotExist();
+  }
+
+  @Test
   void aDamagedLogIsMadeGoodByTheOthers() throws Exception {
     persistently(() -> putAll(List.of("one", "two", "three")));
     verdictsAt("c");
