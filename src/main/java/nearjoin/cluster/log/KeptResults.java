@@ -62,8 +62,7 @@ final class KeptResults {
     if (kept.isEmpty()) {
       return false;
     }
-    long begun = table.report(retention.nights(kept).getLast()).requestedAtMillis();
-    Instant nights = nightly.latestStart(Instant.ofEpochMilli(begun)).toInstant();
+    Instant nights = startBefore(table.report(retention.nights(kept).getLast()), nightly);
     // A voter with a fast clock dates a request after a start that the leader has yet to reach.
     long asked =
         scheduled
@@ -73,10 +72,19 @@ final class KeptResults {
     // A start that was already past when the schedule was set began no night.
     boolean neverScheduled =
         !scheduled && own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
-    // A voter with a slow clock dates a request before the night that it follows.
+    Instant previous = nightly.latestStart(own.minusMillis(1)).toInstant();
+    // A slow clock dates a request before the night that it follows. But so does a right one after
+    // a fast clock's night, and then the schedule goes on from the date of another run.
+    boolean goesOn =
+        scheduled
+            && held().stream().anyMatch(it -> startBefore(table.report(it), nightly).equals(previous));
     return own.equals(nights)
-        || (!scheduled && own.isBefore(nights))
-        || (neverScheduled && nightly.latestStart(own.minusMillis(1)).toInstant().equals(nights));
+        || (own.isBefore(nights) && !goesOn)
+        || (neverScheduled && previous.equals(nights));
+  }
+
+  private static Instant startBefore(RunReport run, Schedule nightly) {
+    return nightly.latestStart(Instant.ofEpochMilli(run.requestedAtMillis())).toInstant();
   }
 
   Optional<Long> nightBefore(boolean rerun) {

@@ -97,6 +97,39 @@ class RetentionTest {
   }
 
   @Test
+  void aScheduledRunOfASlowClockIsARerunAndSoIsTheRightDatesSecond() {
+    found(AT_TWO);
+    scheduledOnDay(10);
+    scheduledOnDay(11);
+
+    assertThat(scheduledOnDay(4).base()).isEqualTo(1);
+    assertThat(scheduledOnDay(11).base()).isEqualTo(1);
+    assertThat(kept()).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(scheduledOnDay(12).base()).isEqualTo(2);
+  }
+
+  @Test
+  void nightsGoOnAfterOneOfAFastClock() {
+    found(AT_TWO);
+    scheduledOnDay(10);
+    scheduledOnDay(375);
+
+    assertThat(scheduledOnDay(11).base()).isEqualTo(2);
+    assertThat(scheduledOnDay(12).base()).isEqualTo(3);
+  }
+
+  @Test
+  void nightsGoOnAfterSeveralOfAFastClock() {
+    found(AT_TWO);
+    scheduledOnDay(375);
+    scheduledOnDay(376);
+    scheduledOnDay(12);
+
+    assertThat(scheduledOnDay(13).base()).as("what run 3 found is still new").isEqualTo(2);
+    assertThat(scheduledOnDay(14).base()).isEqualTo(4);
+  }
+
+  @Test
   void theOldestRerunsGoWhateverTheirNumbers() {
     found(AT_TWO);
     runAtHour(2);
@@ -137,6 +170,16 @@ class RetentionTest {
   private RunReport runDated(long at) {
     lastRequest = new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1);
     apply(lastRequest);
+    return completeOldest(at);
+  }
+
+  private RunReport scheduledOnDay(int day) {
+    long at = Duration.ofDays(day).plusHours(2).toMillis();
+    apply(new Entry.RequestNight(at, new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1)));
+    return completeOldest(at);
+  }
+
+  private RunReport completeOldest(long at) {
     RunReport run = state.runs().unfinished().getFirst();
     Attempt attempt = new Attempt(run.run(), "a", 1);
     apply(new Entry.Begin(attempt, false));
