@@ -40,7 +40,7 @@ public record BackupArchive(Path file) {
       BackupContents contents = BackupContents.of(new BackupArchive(pending));
       disk.rename(pending, file);
       disk.syncFolder(folder);
-      return contents;
+      return new BackupContents(this, contents.saved(), contents.state(), contents.lacking());
     } finally {
       disk.delete(pending);
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.verdicts.HistoryDigest;
 import nearjoin.common.disk.Containment;
 import nearjoin.results.segment.Manifests;
 import nearjoin.results.update.WholeResultFile;
@@ -20,7 +21,7 @@ import nearjoin.results.update.WholeResultFile;
  *
  * @param lacking the kept runs whose results no voter had when it was made
  */
-public record BackupContents(SavedState saved, LogState state, List<Long> lacking) {
+public record BackupContents(BackupArchive archive, SavedState saved, LogState state, List<Long> lacking) {
   /** Checks every file of the archive. */
   public static BackupContents of(BackupArchive archive) throws IOException, InterruptedException {
     SavedState saved = archive.state();
@@ -40,6 +41,7 @@ public record BackupContents(SavedState saved, LogState state, List<Long> lackin
         });
     parts.values().removeIf(needed -> !present.containsAll(needed));
     return new BackupContents(
+        archive,
         saved,
         state,
         state.runs().kept().stream()
@@ -65,15 +67,17 @@ public record BackupContents(SavedState saved, LogState state, List<Long> lackin
     Containment history =
         state.wasRestoredFrom(earlier.saved.digest())
             ? Containment.PROVEN
-            : compareHistory(earlier.state);
+            : compareHistory(earlier);
     return history == Containment.PROVEN && earlier.runs().stream().anyMatch(lacking::contains)
         ? Containment.UNKNOWN
         : history;
   }
 
-  private Containment compareHistory(LogState earlier) {
+  private Containment compareHistory(BackupContents backup) throws IOException, InterruptedException {
+    LogState earlier = backup.state;
+    long events = earlier.verdictLog().head().serial();
     if (state.roster().version() < earlier.roster().version()
-        || state.verdictLog().head().serial() < earlier.verdictLog().head().serial()) {
+        || state.verdictLog().head().serial() < events) {
       return Containment.DISPROVEN;
     }
     Optional<RunReport> last = earlier.runs().latestComplete();
@@ -89,7 +93,21 @@ public record BackupContents(SavedState saved, LogState state, List<Long> lackin
     } else if (same.get().requestedAtMillis() != last.get().requestedAtMillis()
         || same.get().state() != RunReport.State.COMPLETE) {
       return Containment.DISPROVEN;
+    } else if (!state.isUnbrokenSince(earlier)) {
+      return Containment.UNKNOWN;
     }
-    return state.isUnbrokenSince(earlier) ? Containment.PROVEN : Containment.UNKNOWN;
+    // Voters that all went back together cannot know it, and give the lost numbers to other events.
+    return digestUpTo(events) == backup.digestUpTo(events) ? Containment.PROVEN : Containment.DISPROVEN;
+  }
+
+  private long digestUpTo(long serial) throws IOException, InterruptedException {
+    HistoryDigest digest = new HistoryDigest(serial, state.verdictLog().head());
+    archive.forEachFile(
+        (entry, content) -> {
+          if (entry.kind() == BackupEntry.Kind.VERDICTS) {
+            digest.addFile(content);
+          }
+        });
+    return digest.value();
   }
 }

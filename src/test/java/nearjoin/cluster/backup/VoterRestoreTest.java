@@ -202,6 +202,22 @@ class VoterRestoreTest {
   }
 
   @Test
+  void asManyOtherVerdictsDoNotMakeUpForThoseThatARollbackLost() throws Exception {
+    LoneVoter voter = filled();
+    Path first = Files.move(saveOf(voter).file(), folder.resolve("first.zip"));
+    Folders.replace(folder.resolve("old"), folder.resolve("lost"));
+    LoneVoter rolledBack = new LoneVoter(voter.log.copy(), Disk.REAL, folder.resolve("old"));
+    VerdictFilesTest.judge(voter, 315);
+    Path second = Files.move(saveOf(voter).file(), folder.resolve("second.zip"));
+
+    VerdictFilesTest.judgeEvenly(rolledBack, 40);
+
+    assertThat(contentsOf(rolledBack).verdictEvents()).isEqualTo(contentsOf(voter).verdictEvents());
+    assertThat(contentsOf(rolledBack).compareWith(first)).isEqualTo(Containment.PROVEN);
+    assertThat(contentsOf(rolledBack).compareWith(second)).isEqualTo(Containment.DISPROVEN);
+  }
+
+  @Test
   void aBackupKnowsWhichResultsItLacks() throws Exception {
     LoneVoter voter = filled();
     Path whole = Files.move(saveOf(voter).file(), folder.resolve("whole.zip"));
