@@ -21,7 +21,8 @@ import nearjoin.results.update.WholeResultFile;
  *
  * @param lacking the kept runs whose results no voter had when it was made
  */
-public record BackupContents(BackupArchive archive, SavedState saved, LogState state, List<Long> lacking) {
+public record BackupContents(
+    BackupArchive archive, SavedState saved, LogState state, List<Long> lacking) {
   /** Checks every file of the archive. */
   public static BackupContents of(BackupArchive archive) throws IOException, InterruptedException {
     SavedState saved = archive.state();
@@ -73,7 +74,8 @@ public record BackupContents(BackupArchive archive, SavedState saved, LogState s
         : history;
   }
 
-  private Containment compareHistory(BackupContents backup) throws IOException, InterruptedException {
+  private Containment compareHistory(BackupContents backup)
+      throws IOException, InterruptedException {
     LogState earlier = backup.state;
     long events = earlier.verdictLog().head().serial();
     if (state.roster().version() < earlier.roster().version()
@@ -97,7 +99,9 @@ public record BackupContents(BackupArchive archive, SavedState saved, LogState s
       return Containment.UNKNOWN;
     }
     // Voters that all went back together cannot know it, and give the lost numbers to other events.
-    return digestUpTo(events) == backup.digestUpTo(events) ? Containment.PROVEN : Containment.DISPROVEN;
+    return digestUpTo(events) == backup.digestUpTo(events)
+        ? Containment.PROVEN
+        : Containment.DISPROVEN;
   }
 
   private long digestUpTo(long serial) throws IOException, InterruptedException {

@@ -77,7 +77,8 @@ final class KeptResults {
     // a fast clock's night, and then the schedule goes on from the date of another run.
     boolean goesOn =
         scheduled
-            && held().stream().anyMatch(it -> startBefore(table.report(it), nightly).equals(previous));
+            && held().stream()
+                .anyMatch(it -> startBefore(table.report(it), nightly).equals(previous));
     return own.equals(nights)
         || (own.isBefore(nights) && !goesOn)
         || (neverScheduled && previous.equals(nights));

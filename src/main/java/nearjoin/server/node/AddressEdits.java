@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The addresses that an operator has changed in the founding file. When most voters move at once,
  * no quorum is left to log where they went. So an edited address outranks the roster's until the
  * roster has caught up. An address that is merely old does not. Nothing shows for sure which is the
- * newer, so the other is tried when one does not answer. A new disk cannot even tell an edit from
- * an old address, so there a voter's is unproven until {@link MovedVoters} has reached it.
+ * newer, so the other is tried when one does not answer. A node that lacks its notes cannot even
+ * tell an edit from an old address, so there a voter's is unproven until {@link MovedVoters} has
+ * reached it. An unchanged address is not tried otherwise, since a former machine may answer there.
  */
 final class AddressEdits {
   private static final System.Logger LOG = System.getLogger(AddressEdits.class.getName());
@@ -57,15 +58,26 @@ final class AddressEdits {
     earlier.map(Settled::unproven).ifPresent(unproven::addAll);
     unproven.retainAll(inFile.members().keySet());
     if (earlier.isEmpty()) {
-      if (saved.isEmpty()) {
-        unproven.addAll(inFile.members().keySet());
-      }
+      unproven.addAll(inFile.members().keySet());
       saved
           .filter(roster -> roster.version() == 0)
           .orElse(inFile)
           .members()
           .forEach((office, member) -> settled.put(office, member.address()));
       save();
+    }
+    saved.ifPresent(roster -> doubtReturns(roster, context.office()));
+  }
+
+  /** An edit to an address that another voter has left is either outdated, or its return. */
+  private void doubtReturns(Roster roster, String self) {
+    for (String office : roster.voters()) {
+      Member logged = roster.member(office);
+      if (!office.equals(self) && changeOf(logged).isPresent() && editOf(logged).isEmpty()) {
+        settled.put(office, inFile.member(office).address());
+        left.remove(office);
+        unproven.add(office);
+      }
     }
   }
 

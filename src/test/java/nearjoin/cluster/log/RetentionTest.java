@@ -175,7 +175,8 @@ class RetentionTest {
 
   private RunReport scheduledOnDay(int day) {
     long at = Duration.ofDays(day).plusHours(2).toMillis();
-    apply(new Entry.RequestNight(at, new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1)));
+    apply(
+        new Entry.RequestNight(at, new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1)));
     return completeOldest(at);
   }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
@@ -279,6 +280,54 @@ class LostVotersTest {
     assertThat(cluster.parts("a").peers().address("b")).contains(new Address("localhost", 2));
   }
 
+  /** The file has never changed, so the operator says that it holds by deleting the notes on it. */
+  @Test
+  void mostVotersMoveBackToTheirFirstAddresses() throws Exception {
+    found(4, 3);
+    moveBAndC("localhost:3");
+    List<String> voters = List.of("a", "b", "c");
+    voters.forEach(cluster::stop);
+    for (String voter : voters) {
+      Files.delete(cluster.parts(voter).data().resolve(ClusterCopies.ADDRESSES));
+    }
+
+    startMoved(voters, List.of("b", "c"), new Address("localhost", 1));
+  }
+
+  @Test
+  void mostVotersMoveBackToAddressesThatTheyHaveLeft() throws Exception {
+    found(4, 3);
+    moveBAndC("localhost:2");
+    moveBAndC("localhost:3");
+    List<String> voters = List.of("a", "b", "c");
+    voters.forEach(cluster::stop);
+    Address back = new Address("localhost", 2);
+    List.of("b", "c").forEach(voter -> cluster.editFoundingFile(voter, back));
+
+    startMoved(voters, List.of("b", "c"), back);
+  }
+
+  private void moveBAndC(String address) throws Exception {
+    for (String voter : List.of("b", "c")) {
+      Member moved = new Member(voter, address, "", true, true);
+      TestCluster.persistently(
+          () -> {
+            cluster.control("a").putMember(moved);
+            return true;
+          });
+      await(
+          "every voter has saved the move",
+          () ->
+              Stream.of("a", "b", "c")
+                  .allMatch(
+                      it ->
+                          new RosterFiles(cluster.parts(it))
+                              .fromDataFolder()
+                              .filter(saved -> saved.member(voter).equals(moved))
+                              .isPresent()));
+    }
+  }
+
   /** The last two offices share a deed, and so does a lone voter. */
   private void found(int offices, int voters) throws Exception {
     cluster = new TestCluster(folder, offices, voters).up();
@@ -309,23 +358,28 @@ class LostVotersTest {
   private void moveLost(List<String> voters, List<String> lost) throws Exception {
     Address moved = new Address("localhost", 2);
     voters.forEach(cluster::stop);
-    cluster.network.intercept(
-        (caller, callee, route) ->
-            lost.contains(callee)
-                    && !caller.equals(callee)
-                    && !Dials.reach(cluster.parts(caller).peers(), callee, moved)
-                ? LOSE_REQUEST
-                : DELIVER);
     for (String voter : lost) {
       loseDataAndRoster(voter);
       cluster.editFoundingFile(voter, moved);
     }
+    startMoved(voters, lost, moved);
+  }
+
+  private void startMoved(List<String> voters, List<String> movers, Address moved)
+      throws Exception {
+    cluster.network.intercept(
+        (caller, callee, route) ->
+            movers.contains(callee)
+                    && !caller.equals(callee)
+                    && !Dials.reach(cluster.parts(caller).peers(), callee, moved)
+                ? LOSE_REQUEST
+                : DELIVER);
     voters.forEach(cluster::start);
     await(
         "the new addresses are logged",
         () ->
             operator.members(voters.getLast()).stream()
-                .filter(member -> lost.contains(member.office()))
+                .filter(member -> movers.contains(member.office()))
                 .allMatch(member -> member.address().equals(moved.toString())));
   }
 

@@ -35,7 +35,8 @@ final class SnapshotInstaller {
     return installing;
   }
 
-  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
     TermIndex last = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
     meet(last, request);
     installing = true;
