@@ -20,3 +20,6 @@
 | Checking 200,000 rows in an upgraded office took 42 s, and loading them 3 s | No step grows faster than the file: 50,000, 200,000 and 800,000 rows took 20, 47 and 119 s, each once on a busy machine. The office reads each record by its id, as it did in 0.4.0, whose check of 200,000 took 67 s there |
 | Nightly loads and old files, once the log has been compacted | Two offices of 10,000 records took seven generated nights without an option, the last after a compaction, and five old days in reverse order changed nothing. In an office of 600, a night of three new ids then needed `--new-files`, since they may have been deleted; the changelog says so |
 | An old packed file has other ids after the upgrade | [A bug](bugs/413.md) |
+| A CSV file's tail is zero bytes | [A bug](bugs/433.md) |
+| A second table of the same width loads as records, header included | Left, where its header shares no name with the first. It then looks like a record whose id is a word. The manual now says what is refused |
+| `--decimal-comma` makes `192168100200` of `192.168.100.200` | Left. In the spelling that the option states, that cell is an amount, and nothing in it says otherwise |

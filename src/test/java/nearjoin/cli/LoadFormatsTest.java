@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -115,6 +116,20 @@ class LoadFormatsTest {
     assertThat(office.records()).hasToString("{" + records.replace('\'', '"') + "}");
     assertThat(err.isEmpty()).isEqualTo(note.isEmpty());
     assertThat(err).contains(note);
+  }
+
+  @Test
+  void zerosWithinTheLastRowShowACutAndThoseAfterItArePadding() throws Exception {
+    for (String cut : List.of("2,Om", "2,")) {
+      assertThat(load("csv", "id,who¶1,Ines¶" + cut + "\0\0", null).err())
+          .contains("north.csv:3: The file ends in zero bytes");
+    }
+    assertThat(office.records()).isEmpty();
+
+    for (String end : List.of("\0¶", "\r", "\032")) {
+      load("csv", "id,who¶1,Ines" + end + "\0\0", null).succeeded();
+      assertThat(office.records()).isEqualTo(Map.of("1", "{\"who\":\"Ines\"}"));
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -25,6 +26,11 @@ final class CsvRows implements Closeable {
 
   private static final Pattern ESCAPE =
       Pattern.compile("(?s)(?<null>(?<![^\t])\\\\N(?![^\t\r\n]))|\\\\.");
+
+  private static final String CUT_SHORT =
+      """
+      The file ends in zero bytes within this row, as a copy that broke off does. \
+      If the row is whole, end it with a line break.""";
 
   private final TextFile file;
   private final LineFeed feed;
@@ -83,6 +89,9 @@ final class CsvRows implements Closeable {
         return null;
       }
       List<String> cells = rows.next().toList();
+      if (feed.breaksOffInZeros()) {
+        return row(cells, new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
+      }
       boolean quoted = format.getQuoteCharacter() != null;
       return row(cells, quoted && feed.lines() > line ? strayQuotes.swallowed(cells, line) : null);
     } catch (UncheckedIOException e) {

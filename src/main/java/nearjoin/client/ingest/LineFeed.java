@@ -33,6 +33,15 @@ final class LineFeed extends Reader {
     return lines;
   }
 
+  /** Whether the latest line is text and then zeros, with no line break or Ctrl-Z to end it. */
+  boolean breaksOffInZeros() {
+    int end = line.length();
+    while (end > 0 && line.charAt(end - 1) == '\0') {
+      end--;
+    }
+    return end > 0 && end < line.length() && line.charAt(end - 1) != '\u001a';
+  }
+
   /** Returns the whole of the latest line, and hands out no more of it. */
   String dropLine() {
     handedOut = line.length();
