@@ -10,8 +10,12 @@
 
 **Tried or considered.** Refusing every padded title would stop most spreadsheets' exports. `--delimiter` cannot settle it, since people give it for other reasons.
 
-**Cost.** Under `--row-numbers`, a padded title must be removed from a table without digits, or one with a figure among its names. A header with one name is still taken for a title if its first record has no digit in a column where most others have one, and most records fill several columns.
+**Cost.** Under `--row-numbers`, a padded title must be removed from a table without digits, or one with a figure among its names.
+
+**What remains.** A header with one name is still taken for a title if its first record has no digit in a column where most others have one, and most records fill several columns.
+On real processes, `Name;` above `Ann;deceased`, `Bo;sold 2019` and `Cy;moved 2020` saved two records and exited 0, with a note that what stands above line 2 is not loaded.
+A padded title above a real header has the same cells filled, and digits in the same places. So only refusing all of those would stop it.
 
 **Test.** `LoadAmbiguityTest`, eight cases that were seen to fail without the fix. The tester's script exits 0.
 
-Status: fixed
+Status: open, only for such a file. `aHeaderWithOneName...` is expected to fail.

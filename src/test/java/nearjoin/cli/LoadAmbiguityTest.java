@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,6 +144,15 @@ class LoadAmbiguityTest {
     assertThat(office.records()).hasToString("{" + records.replace('\'', '"') + "}");
     assertThat(err).contains(note);
     assertThat(err.isEmpty()).as(err).isEqualTo(note.isEmpty());
+  }
+
+  /** It has just the shape of a padded title above a header, which must load. */
+  @ExpectedToFail(bug = 353)
+  @Test
+  void aHeaderWithOneNameIsNoTitleThoughItsFirstRecordLooksLikeAHeader() throws Exception {
+    Cli.Outcome outcome =
+        load("csv", "Name;¶Ann;deceased¶Bo;sold 2019¶Cy;moved 2020", "--row-numbers");
+    assertThat(office.records()).hasSize(outcome.exitCode() == ExitCode.BAD_INPUT ? 0 : 3);
   }
 
   private Cli.Outcome load(String extension, String text, String options) throws IOException {
