@@ -10,6 +10,8 @@
 
 **Why the rest stays.** Before such a run, or if no run number was lost, the voters' state equals that of a cluster in which the office never had a role. The office that knows is away, and the others keep only the present voters.
 Counting every restart as a loss would close it. But then no cluster that was ever restarted could complete an erasure while any one of its hundreds of offices is away.
+Having the members remember former voters would narrow it, but not close it: those that knew may be away too. Neither was built.
+So an erasure that passes over any absent office cannot be right in both clusters, and only one that passes over none would be.
 
 **Test.** `ForgottenVoterTest`. Its first test failed before the fix, and the second is expected to fail. There is no script.
 

@@ -10,6 +10,7 @@
 
 **Considered.** Refusing calls while one disk fails would let one full disk stop a revocation. Failing every read from one disk after a restart would only last until the other is replaced, and then the gap is unseen again.
 A count of each node's entries in the run log would show it, but is a new entry for every read of a record, which an office that is cut off cannot log.
+None of these was built. No fix exists as long as a node that is cut off may answer with one disk, since the entry's only trace is then on that disk.
 
 **Test.** `AuditTrailTest.norAfterARestart`, which is expected to fail. There is no script.
 
