@@ -30,6 +30,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ReconfigurationInProgressException;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
@@ -189,7 +190,9 @@ final class RatisServer implements AutoCloseable {
       // Once Ratis has given up on a silent newcomer, it owes that one no sender.
       Collection<String> owed =
           cause instanceof ReconfigurationTimeoutException ? voters() : voters;
-      if (hasStaleSender || owed.stream().anyMatch(this::neglects)) {
+      boolean isBlocked =
+          cause instanceof ReconfigurationInProgressException && isAddingOneOutside(voters);
+      if (hasStaleSender || isBlocked || owed.stream().anyMatch(this::neglects)) {
         giveUpLead(null);
       }
       throw e;
@@ -269,8 +272,27 @@ final class RatisServer implements AutoCloseable {
     return role.hasLeaderInfo()
         && leads()
         && !voter.equals(server.getId().toString())
-        && role.getLeaderInfo().getFollowerInfoList().stream()
-            .noneMatch(follower -> follower.getId().getId().toStringUtf8().equals(voter));
+        && followers(role).noneMatch(voter::equals);
+  }
+
+  /**
+   * Ratis refuses every change while it waits for a newcomer to catch up, and gives up on a silent
+   * one only once the log has been idle for a while. Nothing is logged of that wait, so it ends
+   * with the term.
+   */
+  private boolean isAddingOneOutside(Collection<String> wanted) {
+    synchronized (division) {
+      // A voter that is being removed has a sender too, until its removal is committed.
+      return division.getRaftConf().getLogEntryIndex() <= log.entries().getLastCommittedIndex()
+          && followers(division.getInfo().getRoleInfoProto())
+              .anyMatch(it -> !wanted.contains(it) && !voters().contains(it));
+    }
+  }
+
+  /** Those to whom a leader sends entries. */
+  private static Stream<String> followers(RoleInfoProto role) {
+    return role.getLeaderInfo().getFollowerInfoList().stream()
+        .map(follower -> follower.getId().getId().toStringUtf8());
   }
 
   /** A log that is being closed may look shorter than it is. */
