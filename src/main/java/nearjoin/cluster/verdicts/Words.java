@@ -113,11 +113,16 @@ public final class Words {
     return standing;
   }
 
-  /** Of the words with a finding, the one that held last as of a run, or else the newest. */
+  /**
+   * Of the words with a finding, the one that held last as of a run, or else the newest. A later
+   * run's confirmation does not count. It overrules no earlier one, and may be about another text.
+   */
   Optional<Word> lastFinding(long run) {
+    Predicate<Word> counts =
+        it -> it.finding() != null && (!it.confirms() || it.run() <= run || it.hasLapsedBy(run));
     ToLongFunction<Word> end = it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE;
-    long last = standing.stream().filter(it -> it.finding() != null).mapToLong(end).max().orElse(0);
-    return lastOfEachLine(it -> it.finding() != null && end.applyAsLong(it) == last).stream()
+    long last = standing.stream().filter(counts).mapToLong(end).max().orElse(0);
+    return lastOfEachLine(it -> counts.test(it) && end.applyAsLong(it) == last).stream()
         .max(Comparator.comparingInt(this::closeness));
   }
 

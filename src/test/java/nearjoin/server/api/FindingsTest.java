@@ -49,6 +49,7 @@ class FindingsTest {
 
   private static final String D1_D2 = "office_a=a&id_a=d1&office_b=b&id_b=d2";
   private static final String D1_D3 = "office_a=a&id_a=d1&office_b=c&id_b=d3";
+  private static final String P0_P0 = "office_a=a&id_a=p0&office_b=b&id_b=p0";
 
   @Test
   void aClerkSeesItsOfficesConfirmedDuplicatesAndNothingElse() throws Exception {
@@ -518,6 +519,43 @@ class FindingsTest {
   }
 
   @Test
+  void aConfirmationOnAnInterimResultLeavesTheCompleteRunsFindingsReopened() throws Exception {
+    confirmOnePair();
+    cluster.put("a", "p0", "parcel", WORDS + " once");
+    cluster.nodes.completeRun("a");
+    cluster.put("a", "p0", "parcel", WORDS + " twice");
+    cluster.put("a", "new", "parcel", "The sign that both have been heard");
+    cluster.put("b", "new", "parcel", "The sign that both have been heard");
+    cluster.awaitInterimWithout("c", 6);
+    String interim = "interim=" + cluster.get("interim").at("/interim/id").asText();
+    assertThat(fixed()).isEmpty();
+    assertThat(reopenedIn(3)).containsExactly("p0", "p0");
+
+    cluster.call(cluster.secret, "PUT verdicts?" + interim + "&" + P0_P0, DUPLICATE);
+
+    assertThat(cluster.get("findings?run=3").path("items")).isEmpty();
+    assertThat(reopenedIn(3)).containsExactly("p0", "p0");
+  }
+
+  @Test
+  void aLaterConfirmationClosesAReopenedFindingOnlyInRunsThatHaveItsText() throws Exception {
+    confirmOnePair();
+    cluster.put("a", "p0", "parcel", WORDS + " once");
+    cluster.nodes.completeRun("a");
+    cluster.put("a", "p0", "parcel", WORDS + " twice");
+    cluster.nodes.completeRun("a");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).isEmpty();
+
+    cluster.call(cluster.secret, "PUT verdicts?run=5&" + P0_P0, DUPLICATE);
+
+    assertThat(cluster.get("findings?run=4").path("items")).hasSize(2);
+    assertThat(reopenedIn(5)).isEmpty();
+    assertThat(reopenedIn(4)).isEmpty();
+    assertThat(reopenedIn(3)).containsExactly("p0", "p0");
+  }
+
+  @Test
   void anErasureCorrectsTheGonePairsOfTheOldestKeptRun() throws Exception {
     keepTwoRuns();
     cluster.delete("b", "d2");
@@ -553,6 +591,10 @@ class FindingsTest {
             log.read(
                 it -> it.verdictLog().head().carriedRun() == it.runs().kept().getLast().run()));
     return cluster.get("findings?state=fixed").findValuesAsText("id");
+  }
+
+  private List<String> reopenedIn(long run) throws Exception {
+    return cluster.get("findings?state=reopened&run=" + run).findValuesAsText("id");
   }
 
   private void confirmOnePair() throws Exception {
