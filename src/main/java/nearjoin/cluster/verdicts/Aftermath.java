@@ -20,6 +20,7 @@ final class Aftermath {
   private final NavigableMap<Long, Fact.Parted> parted = new TreeMap<>();
   private final Map<Long, BitSet> corrected = new HashMap<>();
   private @Nullable Map<Integer, List<Integer>> partners;
+  private Map<Integer, Integer> onePartner = Map.of();
   private List<String> heldUnder = List.of();
   private long lastHeld;
 
@@ -27,6 +28,7 @@ final class Aftermath {
   Aftermath anew() {
     Aftermath next = new Aftermath();
     next.partners = partners;
+    next.onePartner = onePartner;
     return next;
   }
 
@@ -36,6 +38,7 @@ final class Aftermath {
       case Fact.Parted found -> parted.put(run, found);
       case Fact.Corrected(BitSet places) -> corrected.put(run, places);
       case Fact.FewPartners found -> partners = found.byPlace();
+      case Fact.OnePartner found -> onePartner = found.byPlace();
       case Fact.HeldUnder(List<String> rules) -> heldUnder = rules;
       case Fact.LastHeld(long held) -> lastHeld = held;
     }
@@ -47,6 +50,11 @@ final class Aftermath {
 
   Optional<List<Integer>> partnersOf(int place) {
     return Optional.ofNullable(partners).map(it -> it.get(place));
+  }
+
+  /** For a record whose partners are not all known. */
+  Optional<Integer> onePartnerOf(int place) {
+    return Optional.ofNullable(onePartner.get(place));
   }
 
   boolean knowsPartners() {

@@ -129,7 +129,7 @@ final class Course {
       hadAFinding = matches.matchedIn(kept.get(at - 1));
       facts.set(0, new Fact.Excused(without(matches.all(), hadAFinding)));
       List<Sighting> held = in(at - 1).stream().filter(it -> word.fit(it) == Fit.HOLDS).toList();
-      facts.add(matches.fewPartnersIn(held));
+      facts.addAll(matches.partnersIn(held));
       if (held.size() > 1) {
         facts.add(new Fact.HeldUnder(held.stream().map(Sighting::rule).toList()));
       }

@@ -39,6 +39,7 @@ sealed interface Fact {
       case Parted.KIND -> new Parted(BitSet.valueOf(in.bytes()), BitSet.valueOf(in.bytes()));
       case Corrected.KIND -> new Corrected(BitSet.valueOf(in.bytes()));
       case FewPartners.KIND -> FewPartners.read(in);
+      case OnePartner.KIND -> OnePartner.read(in);
       case About.KIND -> new About(in.number());
       case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
       case LastHeld.KIND -> new LastHeld(in.number());
@@ -277,6 +278,25 @@ sealed interface Fact {
         byPlace.put(in.smallNumber(), in.list(in::smallNumber));
       }
       return new FewPartners(byPlace);
+    }
+  }
+
+  /** One partner each of records that {@link FewPartners} leaves out, for a finding to name. */
+  record OnePartner(SortedMap<Integer, Integer> byPlace) implements OfAftermath {
+    private static final int KIND = 16;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND)
+          .list(byPlace.entrySet(), it -> out.number(it.getKey()).number(it.getValue()));
+    }
+
+    private static OnePartner read(ByteReader in) {
+      SortedMap<Integer, Integer> byPlace = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        byPlace.put(in.smallNumber(), in.smallNumber());
+      }
+      return new OnePartner(byPlace);
     }
   }
 

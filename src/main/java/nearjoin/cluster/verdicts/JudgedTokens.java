@@ -77,8 +77,8 @@ final class JudgedTokens {
     if (word.confirms() && dossier.size() > 2 && !word.aftermath().knowsPartners()) {
       holding(word)
           .reduce((_, later) -> later)
-          .map(it -> new Matches(dossier, word).fewPartnersIn(List.of(it)))
-          .ifPresent(it -> learnt.add(word.noting(word.run(), it)));
+          .map(it -> new Matches(dossier, word).partnersIn(List.of(it)))
+          .ifPresent(it -> learnt.add(word.noting(word.run(), it.toArray(Fact[]::new))));
     }
   }
 

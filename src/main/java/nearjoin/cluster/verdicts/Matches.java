@@ -8,8 +8,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
@@ -25,7 +25,7 @@ import nearjoin.results.segment.RecordFinder;
 
 /** Which records of a confirmed pair or cluster still match one that they were confirmed with. */
 final class Matches {
-  /** With these, the partners of a cluster's records take 250 KB at most. */
+  /** With these, the partners of a cluster's records take 300 KB at most. */
   private static final int FEW_PARTNERS = 16;
 
   private static final int MOST_RECORDS_WITH_PARTNERS = 5000;
@@ -125,13 +125,28 @@ final class Matches {
     };
   }
 
-  /** Takes the cluster under each rule that has it. A block's pairs are too many to go through. */
-  Fact.FewPartners fewPartnersIn(List<Sighting> sightings) {
-    SortedMap<Integer, List<Integer>> byPlace = new TreeMap<>();
+  /** What to log of the records' partners. Takes the cluster under each rule that has it. */
+  List<Fact> partnersIn(List<Sighting> sightings) {
+    Map<Subject.Name, Integer> places = new HashMap<>();
+    names.forEach(name -> places.put(name, places.size()));
+    Fact.FewPartners few = fewPartnersIn(sightings, places);
+    NavigableMap<Integer, Integer> one = new TreeMap<>();
+    if (names.size() == dossier.size() && few.byPlace().size() < names.size()) {
+      for (Sighting sighting : sightings) {
+        in(sighting.run(), sighting.rule())
+            .forEach((at, match) -> one.putIfAbsent(at, places.get(match.other())));
+      }
+      few.byPlace().keySet().forEach(one::remove);
+    }
+    return List.of(few, new Fact.OnePartner(limited(one)));
+  }
+
+  /** A block's pairs are too many to go through. */
+  private Fact.FewPartners fewPartnersIn(
+      List<Sighting> sightings, Map<Subject.Name, Integer> places) {
+    NavigableMap<Integer, List<Integer>> byPlace = new TreeMap<>();
     if (sightings.size() == 1 && names.size() == dossier.size()) {
       RunSubjects run = sightings.getFirst().run();
-      Map<Subject.Name, Integer> places = new HashMap<>();
-      names.forEach(name -> places.put(name, places.size()));
       int first = sightings.getFirst().subject().records()[0];
       LiveSegment home = run.result().segments().ofRecord(first);
       BiConsumer<Integer, Integer> note =
@@ -155,20 +170,30 @@ final class Matches {
                 note.accept(b, a);
               });
     }
+    return new Fact.FewPartners(limited(byPlace));
+  }
+
+  private static <T> NavigableMap<Integer, T> limited(NavigableMap<Integer, T> byPlace) {
     while (byPlace.size() > MOST_RECORDS_WITH_PARTNERS) {
       byPlace.pollLastEntry();
     }
-    return new Fact.FewPartners(byPlace);
+    return byPlace;
   }
 
-  /** Those with which a record may have been paired, from the end that has other offices. */
+  /**
+   * Those with which a record may have been paired: first those that are known, and if they are not
+   * all, then the rest, from the end that has other offices.
+   */
   Stream<Subject.Name> formerPartners(int place, List<Subject.Name> among) {
     String office = names.get(place).office();
     return word.aftermath()
         .partnersOf(place)
         .map(it -> it.stream().map(names::get))
         .orElseGet(
-            () -> (office.equals(names.getFirst().office()) ? among.reversed() : among).stream())
+            () ->
+                Stream.concat(
+                    word.aftermath().onePartnerOf(place).map(names::get).stream(),
+                    (office.equals(names.getFirst().office()) ? among.reversed() : among).stream()))
         .filter(it -> !it.office().equals(office));
   }
 

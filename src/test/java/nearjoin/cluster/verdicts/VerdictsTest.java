@@ -266,6 +266,7 @@ public class VerdictsTest {
                 new Fact.Parted(BitSet.valueOf(new long[] {2}), BitSet.valueOf(new long[] {8})),
                 new Fact.Corrected(BitSet.valueOf(new long[] {2})),
                 new Fact.FewPartners(new TreeMap<>(Map.of(1, List.of(0, 2)))),
+                new Fact.OnePartner(new TreeMap<>(Map.of(0, 1))),
                 new Fact.HeldUnder(List.of("deeds")),
                 new Fact.About(3),
                 new Fact.Members(names)));

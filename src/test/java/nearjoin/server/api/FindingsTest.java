@@ -518,6 +518,27 @@ class FindingsTest {
         .containsExactly("middle");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {16, 150})
+  void aFixedRecordThatHadManyPartnersNamesOneOfThem(int copies) throws Exception {
+    String words = "a b c d e f g h i j ";
+    cluster.put("a", "hub", "chain", words + "k l");
+    cluster.put("b", "bridge", "chain", words);
+    cluster.put("d", "far", "chain", words + "m n");
+    for (int copy = 0; copy < copies; copy++) {
+      cluster.put(copy % 2 == 0 ? "b" : "c", "copy" + copy, "chain", words + "k l");
+    }
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=chain", DUPLICATE);
+    cluster.delete("a", "hub");
+    cluster.nodes.completeRun("a");
+
+    assertThat(fixed()).containsExactly("hub");
+    assertThat(cluster.get("findings?state=fixed").findValuesAsText("other_id"))
+        .singleElement()
+        .matches(it -> it.equals("bridge") || it.startsWith("copy"));
+  }
+
   @Test
   void aConfirmationOnAnInterimResultLeavesTheCompleteRunsFindingsReopened() throws Exception {
     confirmOnePair();
