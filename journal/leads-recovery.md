@@ -8,7 +8,7 @@
 | `voter trust` may forget lodged positions | It ends an epoch, so [the offices lodge them again](bugs/267.md) |
 | A voter's office reported its position only to itself, also while it could log nothing | Fixed. It turns to the other voters after a second. `LodgedPositionsTest` |
 | `accept-loss` just after `voter restore` may reuse an incarnation | [A bug](bugs/332.md). A number can still come again if the office has lost its note of the earlier loss too. The log that knew it is then gone with all its runs and verdicts, and the running hash tells the histories apart |
-| A logged position from before the store's last compaction counts as no loss | Rightly. A store compacts only at a cutoff that it has passed, so voters had checked its history beyond that position. Refusing would declare intact offices damaged after a restore from an older backup. It misses only a history that was checked against no earlier position: one that `--replace --adopt` brought in, or that forked and was compacted under emptied voters. `RestoredPositionsTest.aPositionFromBeforeTheLastCompactionIsNoLoss` |
+| A logged position from before the store's last compaction counts as no loss | Rightly. A store compacts only at a cutoff that it has passed, so voters had checked its history beyond that position. Refusing would declare intact offices damaged after a restore from an older backup. It misses only a history that was checked against no earlier position: one that `--replace --adopt` brought in, or that forked and was compacted under emptied voters, which is [423](bugs/423.md) and [430](bugs/430.md). `RestoredPositionsTest.aPositionFromBeforeTheLastCompactionIsNoLoss` |
 | The office's step of `accept-loss` has no check against a late request | No loss. After the acceptance it changed nothing, and is now refused (`RestoredPositionsTest.aLateRequestToGiveRecordsUpChangesNothing`). Before it, it is a command that broke off: the office deletes nothing, takes no write and gives no cutoff until the command is repeated. A plain `restore` then changes nothing, since the copies have diverged, so it takes `--replace` |
 | `voter replace` in a cluster of two releases is not recorded in `formerRoles` | True, and it cannot be: voters must apply that entry as 0.4.0 does. An erasure asks every member all the same, and passes over such a voter only while it is away. No promise is broken: 0.4.0 listed all former voters' files among what stays, and the manual still lists these |
 | `FirstLeaderTest` failed once in CI | The test cut the first leader off before the third voter had heard it, and that one rightly waited. It now holds the election back until all may vote |
@@ -18,3 +18,5 @@
 | An only voter's check of its address goes by the wall clock | Rightly, since the other clock may stand still while a machine is suspended. If both do, the check comes within 30 s of waking, and requests do not wait for it. Not reproduced |
 | An only voter drops a member's answer about its replacement if that takes over 2 s | True, by the code. It asks again every 10 s, over the connection that the first call has opened. A member that always takes longer is as one that is not reached, in [334](bugs/334.md). Not reproduced |
 | `pending-check` is not in the mirror | True. It matters only if the data disk is lost and the run log goes back, both while the loss is unresolved. The runbook's table says so. Not mended |
+| `authority renew` replaces a key and its certificate one after the other, and a node that started just then exited | True, by the code: they are two files. A running node keeps its old pair until both fit, and the next start works. Not mended |
+| Three of 200 simulated seeds found no quorum for a minute, at a load of over 120 on 32 cores | No wrong result or lost write was reported. All three were among the first twelve, under way together. In the two that were read, followers took 0.9 to 1.6 s to answer, against an election timeout of 300 ms. Seeds 1 to 24 passed at a load of 20 |
