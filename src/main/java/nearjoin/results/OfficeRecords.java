@@ -6,10 +6,16 @@ import static nearjoin.common.codec.ByteReader.malformed;
 import com.carrotsearch.hppc.ByteArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** One office's part of a {@link RecordTable}: about 6 bytes a version, plus its id. */
 public final class OfficeRecords {
+  private static final int SORTED_AT_ONCE = 1 << 14;
+
   private final String office;
   private final NumberColumn sequences;
   private final NumberColumn idStarts;
@@ -35,6 +41,29 @@ public final class OfficeRecords {
         .sorted()
         .forEach(at -> records.add(bySequence.get(at)));
     return records.build();
+  }
+
+  /** The same for any number, of which only a few are objects at a time. */
+  public static OfficeRecords naming(String office, Stream<RecordRef> versions) {
+    record Cursor(OfficeRecords part, int place, long sequence) {}
+    PriorityQueue<Cursor> next = new PriorityQueue<>(Comparator.comparingLong(Cursor::sequence));
+    versions
+        .gather(Gatherers.windowFixed(SORTED_AT_ONCE))
+        .map(OfficeRecords::naming)
+        .forEach(part -> next.add(new Cursor(part, 0, part.sequence(0))));
+    Builder merged = new Builder(office);
+    merged.ids.ensureCapacity(next.stream().mapToInt(it -> it.part().ids.length).sum());
+    while (!next.isEmpty()) {
+      Cursor least = next.remove();
+      if (least.sequence() != merged.lastSequence) {
+        merged.add(least.part(), least.place());
+      }
+      int place = least.place() + 1;
+      if (place < least.part().size()) {
+        next.add(new Cursor(least.part(), place, least.part().sequence(place)));
+      }
+    }
+    return merged.build();
   }
 
   public String office() {

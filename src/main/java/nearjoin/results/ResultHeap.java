@@ -51,9 +51,9 @@ public record ResultHeap(long heapBytes) {
     return words.stream().mapToLong(it -> STRING_BYTES + 4L * it.length()).sum();
   }
 
-  /** Beyond what any record was counted with, which includes an id as long as a UUID. */
+  /** Beyond what any record was counted with, which includes the 17 bytes of a stored UUID. */
   public static long bytesFor(RecordRef record) {
-    return ID_COPIES * Math.max(0, record.id().length() - StoredIds.UUID_CHARACTERS);
+    return ID_COPIES * Math.max(0, StoredIds.of(record.id()).length - StoredIds.PACKED_BYTES);
   }
 
   public static long bytesFor(long pairs, long blockMembers) {

@@ -15,7 +15,7 @@ public final class StoredIds {
   private static final byte[] UPPER_DIGITS = "0123456789ABCDEF".getBytes(UTF_8);
 
   public static final int UUID_CHARACTERS = 36;
-  private static final int PACKED_BYTES = 17;
+  static final int PACKED_BYTES = 17;
 
   /** Where each byte of a UUID stands in its text. */
   private static final int[] PLACES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};

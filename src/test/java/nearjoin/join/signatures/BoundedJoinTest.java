@@ -55,6 +55,20 @@ class BoundedJoinTest {
         4000, 37, at -> deed(1) + " " + deed(2) + " " + Registry.word("own", at));
   }
 
+  @Test
+  void soDoesOneWhoseLongIdsArriveInFewBytes() {
+    try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
+      rig.heap = new ResultHeap(33 << 20);
+      for (String office : TWO) {
+        rig.restart(office, _ -> {});
+        for (int at = 0; at < 2000; at++) {
+          rig.registry.put(office, "i".repeat(240) + at, List.of(deed(at).split(" ")));
+        }
+      }
+      assertThatThrownBy(() -> pairsOfARun(rig)).rootCause().hasMessageContaining("MB of heap");
+    }
+  }
+
   private void requireFailureInASmallHeap(int records, int neededMb, IntFunction<String> text) {
     try (SignatureRig rig = new SignatureRig(folder, TWO, 1, 1)) {
       rig.heap = new ResultHeap(33 << 20);

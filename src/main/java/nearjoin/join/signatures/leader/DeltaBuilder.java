@@ -1,9 +1,7 @@
 package nearjoin.join.signatures.leader;
 
-import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +9,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.join.shared.VersionId;
 import nearjoin.join.signatures.messages.FindingsPage;
 import nearjoin.join.signatures.messages.LoggedCutoff;
@@ -21,6 +21,7 @@ import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.query.ResultRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,15 @@ import org.jspecify.annotations.Nullable;
  * no pair goes missing merely because one of them is away.
  */
 final class DeltaBuilder {
+  /** The heap that offices share while their ids are read and sorted. A large one has it alone. */
+  private static final int READING_MB =
+      Math.clamp(ResultHeap.OF_THIS_NODE.spareBytes() / (8 << 20), 1, Integer.MAX_VALUE);
+
+  /** An office takes so much for the page that it decodes, and more for its records. */
+  private static final int PAGE_MB = 12;
+
+  private static final int RECORDS_IN_A_MB = 20_000;
+
   private final Accounts accounts;
   private final Baseline base;
   private final BaseNames names;
@@ -144,31 +154,51 @@ final class DeltaBuilder {
 
   private RecordTable recordsIn(ChosenPairs pairs) {
     long[] versions = pairs.versions();
-    return RecordTable.of(
-        IntStream.range(0, cuts.size())
-            .parallel()
-            .mapToObj(office -> recordsOf(office, versions))
-            .toList());
+    Semaphore megabytes = new Semaphore(READING_MB);
+    try (HeapBudget.Arrival text = accounts.budget.arrival()) {
+      return RecordTable.of(
+          IntStream.range(0, cuts.size())
+              .parallel()
+              .mapToObj(office -> recordsOf(office, versions, megabytes, text))
+              .toList());
+    }
   }
 
   /** No version has the name 0, so each search ends between two versions. */
-  private OfficeRecords recordsOf(int office, long[] versions) {
+  private OfficeRecords recordsOf(
+      int office, long[] versions, Semaphore megabytes, HeapBudget.Arrival text) {
     OfficeAccount account = accounts.offices.get(office);
     int from = ~Arrays.binarySearch(versions, VersionId.of(office, 0));
     int to = ~Arrays.binarySearch(versions, VersionId.of(office + 1, 0));
-    long[] own = Arrays.stream(versions, from, to).map(VersionId::sequence).distinct().toArray();
-    LongObjectHashMap<RecordRef> asked = new LongObjectHashMap<>(own.length);
-    account.named.refs(account.office, own).forEach(ref -> asked.put(ref.sequence(), ref));
-    RecordRef[] refs = new RecordRef[own.length];
-    for (int i = 0; i < own.length; i++) {
-      long version = VersionId.of(office, own[i]);
-      RecordRef kept = fromBase.record(version);
-      refs[i] = kept != null ? kept : names.inResult(version, asked.get(own[i]));
+    LongPredicate isAsked =
+        version ->
+            Arrays.binarySearch(versions, from, to, version) >= 0
+                && fromBase.record(version) == null;
+    Stream<RecordRef> kept =
+        Arrays.stream(versions, from, to).mapToObj(fromBase::record).filter(Objects::nonNull);
+    Stream<RecordRef> asked =
+        account
+            .named
+            .refs(account.office)
+            .filter(ref -> isAsked.test(VersionId.of(office, ref.sequence())))
+            .map(ref -> names.inResult(VersionId.of(office, ref.sequence()), ref));
+    int share = Math.min(READING_MB, PAGE_MB + (to - from) / RECORDS_IN_A_MB);
+    megabytes.acquireUninterruptibly(share);
+    try {
+      return OfficeRecords.naming(
+          account.office, Stream.concat(kept, asked).map(ref -> counted(ref, text)));
+    } finally {
+      megabytes.release(share);
     }
-    Arrays.sort(refs, Comparator.comparingLong(RecordRef::sequence));
-    OfficeRecords.Builder records = new OfficeRecords.Builder(account.office);
-    Arrays.stream(refs).forEach(records::add);
-    return records.build();
+  }
+
+  /** Long ids that are much alike arrive in a few bytes each. */
+  private static RecordRef counted(RecordRef record, HeapBudget.Arrival text) {
+    long bytes = ResultHeap.bytesFor(record);
+    if (bytes > 0) {
+      text.add(bytes);
+    }
+    return record;
   }
 
   private int find(RecordTable records, long version) {

@@ -16,8 +16,8 @@ final class HeapBudget {
   /** The sizes of {@link ResultHeap} include an id that codes to this, as a UUID does. */
   private static final int USUAL_ID_BYTES = 24;
 
-  /** An id is held in code, as text, and in the result's table. */
-  private static final int HEAP_BYTES_FOR_A_CODED_BYTE = 5;
+  /** An id is coded as it arrived and for the voters. Its text counts once it is decoded. */
+  private static final int HEAP_BYTES_FOR_A_CODED_BYTE = 2;
 
   private final ResultHeap heap;
   private long held;

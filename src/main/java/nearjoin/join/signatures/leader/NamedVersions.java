@@ -73,11 +73,9 @@ final class NamedVersions {
     return members.get(name);
   }
 
-  /** Those of the ascending names whose ids are here. */
-  Stream<RecordRef> refs(String office, long[] names) {
-    return ids.stream()
-        .flatMap(page -> page.answers().read(office, page.names()).stream())
-        .filter(ref -> Arrays.binarySearch(names, ref.sequence()) >= 0);
+  /** All whose ids are here, read a page at a time. */
+  Stream<RecordRef> refs(String office) {
+    return ids.stream().flatMap(page -> page.answers().read(office, page.names()).stream());
   }
 
   void retain(LongPredicate needed) {

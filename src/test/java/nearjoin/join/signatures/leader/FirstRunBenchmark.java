@@ -54,10 +54,10 @@ final class FirstRunBenchmark {
     int pairs = Integer.parseInt(arguments[1]);
     int verdicts = Integer.parseInt(arguments[2]);
     long seed = Long.parseLong(arguments[3]);
-    time("published the first run", () -> voter.publish(delta(pairs, seed)));
+    time("published the first run", () -> voter.publish(delta(OFFICES, pairs, seed)));
     if (verdicts > 0) {
       time("gave the verdicts", () -> VerdictFilesTest.judgeEvenly(voter, verdicts));
-      time("published the second", () -> voter.publish(delta(pairs - pairs / 10, seed)));
+      time("published the second", () -> voter.publish(delta(OFFICES, pairs - pairs / 10, seed)));
       voter.answerForOffices(OFFICES);
 
       time("carried them", () -> VerdictFilesTest.carry(voter));
@@ -81,22 +81,26 @@ final class FirstRunBenchmark {
   }
 
   /** The leader's own steps, with made-up answers from the owners and offices. */
-  private static ResultDelta delta(int pairs, long seed) throws InterruptedException {
+  static ResultDelta delta(List<String> offices, int pairs, long seed) throws InterruptedException {
     Registry one = new Registry(MatchSettings.DEFAULT, new TreeMap<>(Map.of("a", List.of())));
     List<OwnerCapacity> owners = one.candidates(10_000_000);
     Accounts accounts =
         new Accounts(
             new Layout(one.learn(owners), owners, 0, 0),
             new OpenRuns.Window(
-                1, MatchSettings.DEFAULT, OFFICES, List.of(), Duration.ZERO, List.of()),
+                1, MatchSettings.DEFAULT, offices, List.of(), Duration.ZERO, List.of()),
             0);
     Random random = new Random(seed);
-    long[] positions = new long[OFFICES.size()];
-    for (int page = 0; page < pairs / PAIRS_IN_A_PAGE; page++) {
-      accounts.cells.getFirst().pages.add(findings(random, positions));
+    long[] positions = new long[offices.size()];
+    for (int left = pairs; left > 0; left -= PAIRS_IN_A_PAGE) {
+      accounts
+          .cells
+          .getFirst()
+          .pages
+          .add(findings(Math.min(left, PAIRS_IN_A_PAGE), random, positions));
     }
     MissingRecords needs = new MissingRecords(accounts, NOTHING, 1, _ -> false);
-    IntStream.range(0, OFFICES.size())
+    IntStream.range(0, offices.size())
         .parallel()
         .forEach(at -> giveIds(accounts.offices.get(at), needs.byOffice.get(at).ids()));
     LoggedCutoff all = new LoggedCutoff(1, new Position(0, Long.MAX_VALUE, 0, 0, 0));
@@ -104,12 +108,11 @@ final class FirstRunBenchmark {
             accounts,
             NOTHING,
             BaseNames.inCompleteRun(accounts, NOTHING),
-            Collections.nCopies(OFFICES.size(), List.of(all)))
+            Collections.nCopies(offices.size(), List.of(all)))
         .build();
   }
 
-  private static FindingsPage findings(Random random, long[] positions) {
-    int size = PAIRS_IN_A_PAGE;
+  private static FindingsPage findings(int size, Random random, long[] positions) {
     FindingsPage.Pairs pairs =
         new FindingsPage.Pairs(new long[size], new long[size], new int[size], new int[size]);
     for (int at = 0; at < size; at++) {
