@@ -12,6 +12,6 @@ Why it is safe: nothing is logged of that wait, and the newcomer counts for no m
 
 Cost: one election when a replacement is given up in that state.
 
-Test: `AbsentNewcomerTest.anAdditionThatRatisNeverGivesUpCanBeTakenBack`, which fails without the fix. The script exits 0.
+Test: `AbsentNewcomerTest.anAdditionThatRatisNeverGivesUpCanBeTakenBack`, which fails without the fix. The script and its control exit 0.
 
 Status: fixed

@@ -12,6 +12,7 @@ import nearjoin.cluster.verdicts.Subject;
 import nearjoin.cluster.verdicts.VerdictStore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
@@ -521,22 +522,36 @@ class FindingsTest {
   @ParameterizedTest
   @ValueSource(ints = {16, 150})
   void aFixedRecordThatHadManyPartnersNamesOneOfThem(int copies) throws Exception {
-    String words = "a b c d e f g h i j ";
-    cluster.put("a", "hub", "chain", words + "k l");
-    cluster.put("b", "bridge", "chain", words);
-    cluster.put("d", "far", "chain", words + "m n");
-    for (int copy = 0; copy < copies; copy++) {
-      cluster.put(copy % 2 == 0 ? "b" : "c", "copy" + copy, "chain", words + "k l");
-    }
-    cluster.nodes.completeRun("a");
-    cluster.call(cluster.secret, "POST verdicts?run=2&kind=chain", DUPLICATE);
-    cluster.delete("a", "hub");
-    cluster.nodes.completeRun("a");
+    deleteAConfirmedHub(copies);
 
-    assertThat(fixed()).containsExactly("hub");
-    assertThat(cluster.get("findings?state=fixed").findValuesAsText("other_id"))
-        .singleElement()
-        .matches(it -> it.equals("bridge") || it.startsWith("copy"));
+    assertThat(partnerOfTheHub()).matches("bridge|copy.*");
+  }
+
+  @ExpectedToFail(bug = 435)
+  @Test
+  void alsoOnceThatPairIsCleared() throws Exception {
+    deleteAConfirmedHub(16);
+    JsonNode named = cluster.get("findings?state=fixed").at("/items/0");
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?run=2&office_a=a&id_a=hub&office_b=%s&id_b=%s"
+            .formatted(named.path("other_office").asText(), named.path("other_id").asText()),
+        "{'finding':'distinct'}");
+
+    assertThat(partnerOfTheHub()).matches("bridge|copy.*");
+  }
+
+  @ExpectedToFail(bug = 436)
+  @Test
+  void aRunKeepsItsReopenedFindingsWhenTheirVerdictReturnsInALaterOne() throws Exception {
+    confirmOnePair();
+    cluster.put("a", "p0", "parcel", WORDS + " once");
+    cluster.nodes.completeRun("a");
+    cluster.put("a", "p0", "parcel", WORDS);
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).isEmpty();
+
+    assertThat(reopenedIn(3)).containsExactly("p0", "p0");
   }
 
   @Test
@@ -612,6 +627,26 @@ class FindingsTest {
             log.read(
                 it -> it.verdictLog().head().carriedRun() == it.runs().kept().getLast().run()));
     return cluster.get("findings?state=fixed").findValuesAsText("id");
+  }
+
+  /** It matches every member but the one that is called far. */
+  private void deleteAConfirmedHub(int copies) throws Exception {
+    String words = "a b c d e f g h i j ";
+    cluster.put("a", "hub", "chain", words + "k l");
+    cluster.put("b", "bridge", "chain", words);
+    cluster.put("d", "far", "chain", words + "m n");
+    for (int copy = 0; copy < copies; copy++) {
+      cluster.put(copy % 2 == 0 ? "b" : "c", "copy" + copy, "chain", words + "k l");
+    }
+    cluster.nodes.completeRun("a");
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=chain", DUPLICATE);
+    cluster.delete("a", "hub");
+    cluster.nodes.completeRun("a");
+    assertThat(fixed()).containsExactly("hub");
+  }
+
+  private String partnerOfTheHub() throws Exception {
+    return cluster.get("findings?state=fixed").at("/items/0/other_id").asText();
   }
 
   private List<String> reopenedIn(long run) throws Exception {
