@@ -28,7 +28,13 @@ public final class PairWriter implements PairSink {
   /** This many pairs in a row with one first record mean a block. */
   private static final int LONG_ROW = 16;
 
-  private static final int BATCHES_AHEAD = 16;
+  private static final int MOST_BATCHES_AHEAD = 16;
+
+  /** Of lines. Their buffers may be twice as large. */
+  private static final int BYTES_AHEAD = 2 << 20;
+
+  private static final int USUAL_LINE_BYTES = 128;
+  private static final int ARRAY_BYTES = 20;
 
   private final LinePieces pieces;
   private final OutputStream out;
@@ -38,6 +44,8 @@ public final class PairWriter implements PairSink {
   private final int[] memberOfSlot;
 
   private final byte[][] secondPieces;
+  private final long mostPieceBytes;
+  private long pieceBytes;
   private int rowFirst = RecordTable.ABSENT;
   private int rowLength;
   private int first = RecordTable.ABSENT;
@@ -46,19 +54,38 @@ public final class PairWriter implements PairSink {
 
   private final Queue<CompletableFuture<Lines>> formatting = new ArrayDeque<>();
   private PairBatch batch;
+  private int batchesAhead = 1;
 
   private PairWriter(Result result, PairFormat format, boolean withRule, OutputStream out) {
     this.out = out;
     pieces = new LinePieces(result.segments(), format, withRule);
     batch = new PairBatch(pieces);
-    int slots =
+    memberOfSlot = new int[slotsFor(result)];
+    Arrays.fill(memberOfSlot, RecordTable.ABSENT);
+    secondPieces = new byte[memberOfSlot.length][];
+    mostPieceBytes = pieceBytesFor(result);
+  }
+
+  /** About the most that a writer of this result's pairs holds. */
+  public static long heapBytes(Result result) {
+    long lineBytes = USUAL_LINE_BYTES * Math.min(result.summary().pairs(), BYTES_AHEAD);
+    return 4L * BUFFER_BYTES
+        + 2 * Math.min(BYTES_AHEAD, lineBytes)
+        + (long) Long.BYTES * slotsFor(result)
+        + pieceBytesFor(result);
+  }
+
+  private static int slotsFor(Result result) {
+    return Integer.highestOneBit(
         Math.clamp(
             Math.min(2L * result.segments().recordLimit(), 64L * result.summary().largestCluster()),
             1,
-            MOST_MEMBER_SLOTS);
-    memberOfSlot = new int[Integer.highestOneBit(slots)];
-    Arrays.fill(memberOfSlot, RecordTable.ABSENT);
-    secondPieces = new byte[memberOfSlot.length][];
+            MOST_MEMBER_SLOTS));
+  }
+
+  /** Room for the pieces of the largest block. */
+  private static long pieceBytesFor(Result result) {
+    return BUFFER_BYTES + (long) USUAL_LINE_BYTES * result.summary().largestCluster();
   }
 
   /** Writes the header, and then the pairs of this result that {@code pairs} reports. */
@@ -102,7 +129,7 @@ public final class PairWriter implements PairSink {
     } else if (batch.add(a, b, overlap, union)) {
       formatting.add(CompletableFuture.supplyAsync(batch::format));
       batch = new PairBatch(pieces);
-      drainBatchesBeyond(BATCHES_AHEAD);
+      drainBatchesBeyond(batchesAhead);
     }
   }
 
@@ -118,8 +145,14 @@ public final class PairWriter implements PairSink {
   private byte[] secondPiece(int member) {
     int slot = member & (memberOfSlot.length - 1);
     if (memberOfSlot[slot] != member) {
+      if (pieceBytes > mostPieceBytes) {
+        Arrays.fill(memberOfSlot, RecordTable.ABSENT);
+        Arrays.fill(secondPieces, null);
+        pieceBytes = 0;
+      }
       memberOfSlot[slot] = member;
       secondPieces[slot] = pieces.second().of(member);
+      pieceBytes += ARRAY_BYTES + secondPieces[slot].length;
     }
     return secondPieces[slot];
   }
@@ -132,7 +165,9 @@ public final class PairWriter implements PairSink {
 
   private void drainBatchesBeyond(int ahead) {
     while (formatting.size() > ahead) {
-      drain(await(formatting.remove()));
+      Lines formatted = await(formatting.remove());
+      batchesAhead = Math.clamp(BYTES_AHEAD / formatted.size(), 1, MOST_BATCHES_AHEAD);
+      drain(formatted);
     }
   }
 

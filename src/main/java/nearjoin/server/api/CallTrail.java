@@ -66,7 +66,7 @@ final class CallTrail {
             throw e;
           }
         };
-    return new Response(answer.status(), answer.headers(), answer.length(), body);
+    return answer.withBody(body);
   }
 
   /**

@@ -62,7 +62,7 @@ final class Dispatch {
                 .handler()
                 .handle(new Request(exchange, variables, null, new CallTrail(trail, exchange)));
     if (response.length() == Response.STREAMED) {
-      exchange.admit(RequestSlots.Kind.DOWNLOADS);
+      exchange.admitDownload(response.heapBytes());
     }
     return response;
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import nearjoin.common.error.ErrorCode;
 
@@ -35,15 +36,16 @@ final class Downloads {
   }
 
   /** The ticket stays good if {@code takeSlot} throws, so that the same link can be tried again. */
-  synchronized Response take(String ticket, Runnable takeSlot) {
+  synchronized Response take(String ticket, LongConsumer takeSlot) {
     dropExpired();
-    if (waiting.containsKey(ticket)) {
-      takeSlot.run();
+    Waiting taken = waiting.get(ticket);
+    if (taken == null) {
+      return Response.error(
+          ErrorCode.NOT_FOUND, "This link was used or has expired. Export again.");
     }
-    Waiting taken = waiting.remove(ticket);
-    return taken == null
-        ? Response.error(ErrorCode.NOT_FOUND, "This link was used or has expired. Export again.")
-        : taken.response();
+    takeSlot.accept(taken.response().heapBytes());
+    waiting.remove(ticket);
+    return taken.response();
   }
 
   private void dropExpired() {

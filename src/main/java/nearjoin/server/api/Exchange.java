@@ -112,9 +112,17 @@ final class Exchange implements AutoCloseable {
 
   /** For a request that has shown a credential or a ticket: it gets time, and a slot. */
   void admit(RequestSlots.Kind kind) {
+    admit(kind, 0);
+  }
+
+  void admitDownload(long heapBytes) {
+    admit(RequestSlots.Kind.DOWNLOADS, heapBytes);
+  }
+
+  private void admit(RequestSlots.Kind kind, long heapBytes) {
     client.liftLimits();
     admitted = true;
-    slots.take(kind, client);
+    slots.take(kind, client, heapBytes);
   }
 
   boolean admitted() {

@@ -62,9 +62,7 @@ final class ExportEndpoints {
         Access.TICKET,
         request ->
             Gzip.ifAccepted(
-                request,
-                downloads.take(
-                    request.path("ticket"), () -> request.admit(RequestSlots.Kind.DOWNLOADS))));
+                request, downloads.take(request.path("ticket"), request::admitDownload)));
   }
 
   private Response file(Request request) throws InterruptedException {
@@ -83,6 +81,7 @@ final class ExportEndpoints {
     String name = URLEncoder.encode(export.fileName(), UTF_8);
     return Reviews.labelled(
         Response.stream(export.format().mediaType(), export::writeTo)
+            .withHeap(export.heapBytes())
             .withHeader(
                 "Content-Disposition",
                 "attachment; filename=\"" + name + "\"; filename*=UTF-8''" + name),
@@ -113,10 +112,10 @@ final class ExportEndpoints {
         WorklistFields fields =
             new WorklistFields(
                 review, names(request.query("fields").orElse("")), request::noteRead);
-        yield Export.ofWorklist(
-            review,
-            query.format(),
-            new Worklist(review, query.listing(reviews, review), fields).checked());
+        Worklist worklist = new Worklist(review, query.listing(reviews, review), fields);
+        // The check lists the pairs too.
+        request.admitDownload(worklist.listing().heapBytes());
+        yield Export.ofWorklist(review, query.format(), worklist.checked());
       }
     };
   }

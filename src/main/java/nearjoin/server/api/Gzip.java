@@ -28,7 +28,6 @@ final class Gzip extends GZIPOutputStream {
           // Not after a failure, since its end would mark a broken file as whole.
           compressed.close();
         };
-    return new Response(plain.status(), plain.headers(), Response.STREAMED, body)
-        .withHeader("Content-Encoding", "gzip");
+    return plain.withBody(body).withHeader("Content-Encoding", "gzip");
   }
 }

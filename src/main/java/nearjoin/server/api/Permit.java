@@ -100,7 +100,7 @@ final class Permit {
           require();
           answer.body().writeTo(guard(out));
         };
-    return new Response(answer.status(), answer.headers(), answer.length(), body);
+    return answer.withBody(body);
   }
 
   private OutputStream guard(OutputStream out) {

@@ -150,6 +150,10 @@ public final class Request {
     exchange.admit(kind);
   }
 
+  void admitDownload(long heapBytes) {
+    exchange.admitDownload(heapBytes);
+  }
+
   /** For what must be given back once the answer has been sent, or has failed. */
   void atEnd(Runnable release) {
     exchange.atEnd(release);

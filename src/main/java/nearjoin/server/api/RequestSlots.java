@@ -1,20 +1,19 @@
 package nearjoin.server.api;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.eclipse.jetty.io.IdleTimeout;
 
 /**
  * Bounds the requests that are open at once. Writes, downloads and other calls each have slots of
- * their own, so that no reader, however slow, keeps an office from saving its records.
+ * their own, so that no reader, however slow, keeps an office from saving its records. Downloads
+ * also share a quarter of the heap.
  */
 final class RequestSlots {
   static final int OF_EACH_KIND = 64;
@@ -25,8 +24,10 @@ final class RequestSlots {
     CALLS
   }
 
-  private final Map<Kind, Set<ClientConnections.Client>> holders = new EnumMap<>(Kind.class);
+  /** Each with the heap that it takes. */
+  private final Map<Kind, Map<ClientConnections.Client, Long>> holders = new EnumMap<>(Kind.class);
 
+  private final long heapForDownloads = Runtime.getRuntime().maxMemory() / 4;
   private final Duration stalled;
 
   /** A download that has stood still for {@code stalled} gives way to a new one. */
@@ -34,14 +35,23 @@ final class RequestSlots {
     this.stalled = stalled;
   }
 
-  /** Gives up the slot that the client holds, if any. Throws {@code NOT_READY} if none is free. */
-  synchronized void take(Kind kind, ClientConnections.Client client) {
+  /**
+   * Gives up the slot that the client holds, if any. Throws {@code NOT_READY} if none is free, or
+   * if others leave too little heap. One that needs more than there is for all runs alone.
+   */
+  synchronized void take(Kind kind, ClientConnections.Client client, long heapBytes) {
     release(client);
-    Set<ClientConnections.Client> taken = holders.computeIfAbsent(kind, _ -> new HashSet<>());
-    if (taken.size() == OF_EACH_KIND && !(kind == Kind.DOWNLOADS && evictStalled(taken))) {
+    Map<ClientConnections.Client, Long> taken = holders.computeIfAbsent(kind, _ -> new HashMap<>());
+    long wanted = Math.min(heapBytes, heapForDownloads);
+    while (wanted + taken.values().stream().mapToLong(it -> it).sum() > heapForDownloads) {
+      if (!evictStalled(taken, 1)) {
+        throw busy("large downloads");
+      }
+    }
+    if (taken.size() == OF_EACH_KIND && !(kind == Kind.DOWNLOADS && evictStalled(taken, 0))) {
       throw busy(OF_EACH_KIND + " " + kind.name().toLowerCase(Locale.ROOT));
     }
-    taken.add(client);
+    taken.put(client, wanted);
   }
 
   synchronized void release(ClientConnections.Client client) {
@@ -62,9 +72,13 @@ final class RequestSlots {
         ErrorCode.NOT_READY, "This node is serving its limit of " + limit + ". Try again.");
   }
 
-  private boolean evictStalled(Set<ClientConnections.Client> taken) {
+  private boolean evictStalled(Map<ClientConnections.Client, Long> taken, long leastHeapBytes) {
     ClientConnections.Client slowest =
-        Collections.max(taken, Comparator.comparingLong(IdleTimeout::getIdleFor));
-    return closeIfStalled(slowest) && taken.remove(slowest);
+        taken.entrySet().stream()
+            .filter(it -> it.getValue() >= leastHeapBytes)
+            .map(Map.Entry::getKey)
+            .max(Comparator.comparingLong(IdleTimeout::getIdleFor))
+            .orElseThrow();
+    return closeIfStalled(slowest) && taken.remove(slowest) != null;
   }
 }

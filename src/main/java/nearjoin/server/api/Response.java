@@ -12,8 +12,10 @@ import nearjoin.common.json.Json;
  * An answer, held in memory or streamed.
  *
  * @param length the body's size in bytes, or {@link #STREAMED}
+ * @param heapBytes what the body takes while it is streamed, if that is much
  */
-public record Response(int status, Map<String, String> headers, long length, Body body) {
+public record Response(
+    int status, Map<String, String> headers, long length, long heapBytes, Body body) {
   public static final String JSON = "application/json";
   public static final String JSON_LINES = "application/jsonl";
   static final long STREAMED = -1;
@@ -29,7 +31,7 @@ public record Response(int status, Map<String, String> headers, long length, Bod
 
   public static Response bytes(String contentType, byte[] bytes) {
     return new Response(
-        200, Map.of("Content-Type", contentType), bytes.length, out -> out.write(bytes));
+        200, Map.of("Content-Type", contentType), bytes.length, 0, out -> out.write(bytes));
   }
 
   /**
@@ -37,7 +39,7 @@ public record Response(int status, Map<String, String> headers, long length, Bod
    * it is run twice, first to learn its length. It is not run at all if no download slot is free.
    */
   public static Response stream(String contentType, Body body) {
-    return new Response(200, Map.of("Content-Type", contentType), STREAMED, body);
+    return new Response(200, Map.of("Content-Type", contentType), STREAMED, 0, body);
   }
 
   static Response redirect(String path) {
@@ -55,13 +57,21 @@ public record Response(int status, Map<String, String> headers, long length, Bod
   }
 
   public Response withStatus(int newStatus) {
-    return new Response(newStatus, headers, length, body);
+    return new Response(newStatus, headers, length, heapBytes, body);
+  }
+
+  Response withHeap(long bytes) {
+    return new Response(status, headers, length, bytes, body);
+  }
+
+  Response withBody(Body newBody) {
+    return new Response(status, headers, length, heapBytes, newBody);
   }
 
   public Response withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
-    return new Response(status, more, length, body);
+    return new Response(status, more, length, heapBytes, body);
   }
 
   static int statusOf(ErrorCode code) {

@@ -20,6 +20,7 @@ final class ResultEndpoints {
   private static final long MAX_ROWS = 10_000;
   private static final long MAX_PARTNERS = 100_000;
   private static final long MAX_MEMBERS = 100;
+  private static final int MEMBERS_AS_HEAVY_AS_A_ROW = 8;
   private static final int ZSTD_LEVEL = 1;
   private static final int ZSTD_THREADS = 2;
 
@@ -34,6 +35,9 @@ final class ResultEndpoints {
 
   private final Reviews reviews;
   private final PageMemory memory = new PageMemory(Runtime.getRuntime().maxMemory() / 4);
+
+  /** Apart from the pages' own, since slow readers hold that. */
+  private final PageMemory expansions = new PageMemory(Runtime.getRuntime().maxMemory() / 8);
 
   ResultEndpoints(Reviews reviews) {
     this.reviews = reviews;
@@ -74,10 +78,11 @@ final class ResultEndpoints {
     list(router, "/v1/clusters", ResultEndpoints::clusters)
         .takes(ResultQuery.FILTERS)
         .takes("from", "members");
-    list(router, "/v1/clusters/{cluster}", ResultEndpoints::cluster)
+    list(router, "/v1/clusters/{cluster}", expanding(ResultEndpoints::cluster))
         .takes(ResultQuery.PAIR_FILTERS)
         .takes("member_office", "member_id");
-    list(router, "/v1/partners", ResultEndpoints::partners).takes("office", "id", "rule");
+    list(router, "/v1/partners", expanding(ResultEndpoints::partners))
+        .takes("office", "id", "rule");
     list(
             router,
             "/v1/lookup",
@@ -85,6 +90,16 @@ final class ResultEndpoints {
                 new RecordSearch(review)
                     .lookUp(query.request().required("id"), query.window(MAX_ROWS)))
         .takes("id");
+  }
+
+  /** For a view that goes through all of a cluster's members, however few it shows. */
+  private View expanding(View view) {
+    return (review, query) -> {
+      long members = review.result().summary().largestCluster();
+      try (PageMemory.Share _ = expansions.take(members / MEMBERS_AS_HEAVY_AS_A_ROW)) {
+        return view.of(review, query);
+      }
+    };
   }
 
   private Response newestResults() throws InterruptedException {
@@ -161,7 +176,7 @@ final class ResultEndpoints {
         request.choice("compression", Compression.values()).isPresent()
             ? Response.stream("application/zstd", out -> writeCompressed(listing, format, out))
             : Response.stream(format.mediaType(), out -> listing.writeTo(out, format));
-    return Reviews.labelled(response, review);
+    return Reviews.labelled(response.withHeap(listing.heapBytes()), review);
   }
 
   private static void writeCompressed(PairListing listing, PairFormat format, OutputStream out)

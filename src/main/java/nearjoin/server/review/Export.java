@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A file for an auditor: one plain table, whose name says its run and what it holds. Its CSV is
  * always the kind in which no cell can become a formula.
  */
-public record Export(String fileName, PairFormat format, Content content) {
+public record Export(String fileName, PairFormat format, long heapBytes, Content content) {
   /** In place of a finding that is not known yet. */
   static final String PENDING = "pending";
 
@@ -40,7 +40,7 @@ public record Export(String fileName, PairFormat format, Content content) {
   }
 
   public static Export ofPairs(Review review, PairFormat format, PairListing listing) {
-    return of(review, format, "pairs", listing.words(), listing::writeTo);
+    return of(review, format, "pairs", listing.words(), listing.heapBytes(), listing::writeTo);
   }
 
   public static Export ofGone(
@@ -50,11 +50,13 @@ public record Export(String fileName, PairFormat format, Content content) {
         format,
         "pairs",
         listing.words(),
+        listing.heapBytes() + GonePairs.heapBytes(listing),
         (out, as) -> GonePairs.write(review, base, listing, out, as));
   }
 
   public static Export ofWorklist(Review review, PairFormat format, Worklist worklist) {
-    return of(review, format, "worklist", worklist.listing().words(), worklist::writeTo);
+    PairListing listing = worklist.listing();
+    return of(review, format, "worklist", listing.words(), listing.heapBytes(), worklist::writeTo);
   }
 
   public static Export ofVerdicts(Review review, PairFormat format, Selection selection) {
@@ -63,6 +65,7 @@ public record Export(String fileName, PairFormat format, Content content) {
         format,
         "verdicts",
         selection.words(),
+        0,
         (out, as) -> writeVerdicts(review, selection, out, as));
   }
 
@@ -83,6 +86,7 @@ public record Export(String fileName, PairFormat format, Content content) {
         format,
         "findings",
         words,
+        0,
         (out, as) -> writeFindings(findings, state, selection, out, as));
   }
 
@@ -100,7 +104,12 @@ public record Export(String fileName, PairFormat format, Content content) {
   }
 
   private static Export of(
-      Review review, PairFormat format, String noun, List<String> words, Content content) {
+      Review review,
+      PairFormat format,
+      String noun,
+      List<String> words,
+      long heapBytes,
+      Content content) {
     // A limited user's file must not pass for the whole.
     Stream<String> limit =
         review.isLimited()
@@ -123,6 +132,7 @@ public record Export(String fileName, PairFormat format, Content content) {
     return new Export(
         name + "." + format.extension(),
         format == PairFormat.JSONL ? format : PairFormat.SPREADSHEET,
+        heapBytes,
         content);
   }
 

@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.concurrent.Parallel;
@@ -36,11 +39,19 @@ final class GonePairs {
       List.of(
           WhyGone.RECORDS_LOST, WhyGone.DELETED, WhyGone.CORRECTED_OR_DELETED, WhyGone.CORRECTED);
 
+  /** Their ids and versions are on the heap together. */
+  private static final int ASKED_AT_ONCE = 20_000;
+
+  private static final long ASKED_RECORD_BYTES = 500;
+
   private final Review review;
   private final RunReport base;
   private final ResultRecords records;
   private final Map<String, Boolean> changedByRule = new HashMap<>();
-  private final Map<Integer, WhyGone> causeByRecord = new HashMap<>();
+  private final Map<WhyGone, BitSet> recordsByCause = new EnumMap<>(WhyGone.class);
+
+  /** Offices that could not tell. Asking again would only wait as long again. */
+  private final Map<String, HeldRecords> failures = new ConcurrentHashMap<>();
 
   /**
    * @param pairs gone ones, of the base result's records
@@ -58,13 +69,37 @@ final class GonePairs {
             unexplained.set(b);
           }
         });
+    for (int from = unexplained.nextSetBit(0); from >= 0; ) {
+      List<Integer> some =
+          IntStream.iterate(from, it -> it >= 0, it -> unexplained.nextSetBit(it + 1))
+              .limit(ASKED_AT_ONCE)
+              .boxed()
+              .toList();
+      explain(some);
+      from = unexplained.nextSetBit(some.getLast() + 1);
+    }
+  }
+
+  /** Beyond the listing's own. */
+  static long heapBytes(PairListing listing) {
+    long records = listing.holder().segments().recordLimit();
+    // A set of bits for each cause, and one for all.
+    return ASKED_RECORD_BYTES * Math.min(ASKED_AT_ONCE, records)
+        + (CAUSES.size() + 1) * records / Byte.SIZE;
+  }
+
+  private void explain(List<Integer> some) throws InterruptedException {
     Map<String, List<Integer>> byOffice =
-        unexplained.stream().boxed().collect(Collectors.groupingBy(records::office));
+        some.stream().collect(Collectors.groupingBy(records::office));
     List<String> offices = List.copyOf(byOffice.keySet());
     Parallel.map(
             offices.size(),
             at -> causes(offices.get(at), Objects.requireNonNull(byOffice.get(offices.get(at)))))
-        .forEach(causeByRecord::putAll);
+        .forEach(causes -> causes.forEach((record, cause) -> recordsWith(cause).set(record)));
+  }
+
+  private BitSet recordsWith(WhyGone cause) {
+    return recordsByCause.computeIfAbsent(cause, _ -> new BitSet());
   }
 
   /** Writes the listing's pairs, each with its reason. A first run has no base. */
@@ -94,7 +129,7 @@ final class GonePairs {
     return ofRun != null
         ? ofRun
         : CAUSES.stream()
-            .filter(it -> it == causeByRecord.get(a) || it == causeByRecord.get(b))
+            .filter(it -> recordsWith(it).get(a) || recordsWith(it).get(b))
             .findFirst()
             .orElse(WhyGone.SETTINGS_CHANGED);
   }
@@ -141,9 +176,15 @@ final class GonePairs {
     if (now.equals(before)) {
       return causes;
     }
-    HeldRecords held =
-        HeldRecords.fetch(
-            review, office, own.stream().map(records::id).distinct().toList(), List.of());
+    HeldRecords held = failures.get(office);
+    if (held == null) {
+      held =
+          HeldRecords.fetch(
+              review, office, own.stream().map(records::id).distinct().toList(), List.of());
+    }
+    if (held.failure() != null) {
+      failures.put(office, held);
+    }
     long survived =
         AcceptedLoss.lastSurviving(review.pinned().report().facts().losses(), office, before);
     for (int record : own) {

@@ -23,6 +23,9 @@ import nearjoin.server.node.PinnedResult;
  */
 public record PairListing(
     Result holder, Consumer<PairSink> pairs, List<String> words, boolean withRule) {
+  /** For each member of a block that is expanded, and perhaps compared with another run's. */
+  private static final long MEMBER_BYTES = 250;
+
   public static PairListing selected(Review review, Selection selection) {
     Result result = review.result();
     boolean everything =
@@ -108,6 +111,11 @@ public record PairListing(
         filter.passesAll() ? pairs : passing,
         Stream.concat(words.stream(), selection.words().stream()).toList(),
         withRule);
+  }
+
+  /** About the most that listing and writing them takes at a time. */
+  public long heapBytes() {
+    return PairWriter.heapBytes(holder) + MEMBER_BYTES * holder.summary().largestCluster();
   }
 
   public void writeTo(OutputStream out, PairFormat format) throws IOException {

@@ -42,14 +42,15 @@ class DownloadStreamsTest {
     router.put("/write", Access.WRITE_RECORDS, _ -> Response.json("saved"));
     router.get("/call", Access.ADMIN, _ -> Response.json("answered"));
     stream(router, "/whole", out -> out.write(new byte[BYTES]));
-    stream(
-        router,
-        "/endless",
+    Response.Body endless =
         out -> {
           while (true) {
             out.write(new byte[1 << 16]);
           }
-        });
+        };
+    stream(router, "/endless", endless);
+    router.get(
+        "/large", Access.ADMIN, _ -> Response.stream("text/plain", endless).withHeap(1L << 50));
     stream(
         router,
         "/breaks",
@@ -108,6 +109,25 @@ class DownloadStreamsTest {
       assertThat(send("GET /endless HTTP/1.1").readNBytes(12)).asString().endsWith("200");
     }
     TestCluster.await("one gives way", () -> answer("GET /whole HTTP/1.1").length() > BYTES);
+  }
+
+  @Test
+  void aDownloadThatTakesAllTheirHeapKeepsOutOnlyItsLike() throws IOException {
+    assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("200");
+
+    assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("503");
+    assertThat(answer("GET /whole HTTP/1.1").length()).isGreaterThan(BYTES);
+  }
+
+  @Test
+  void itGivesWayTooWhenItStandsStill() throws Exception {
+    server.close();
+    serve(Duration.ofMillis(200));
+    assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("200");
+
+    TestCluster.await(
+        "it gives way",
+        () -> new String(send("GET /large HTTP/1.1").readNBytes(12), US_ASCII).endsWith("200"));
   }
 
   @Test

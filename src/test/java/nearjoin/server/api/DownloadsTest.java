@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,21 +17,21 @@ class DownloadsTest {
   void aTicketIsGoodOnceAndForAMinute() {
     String used = downloads.offer(file);
     String late = downloads.offer(file);
-    assertThat(downloads.take(used, () -> {})).isSameAs(file);
-    assertThat(downloads.take(used, () -> {}).status()).isEqualTo(404);
+    assertThat(downloads.take(used, _ -> {})).isSameAs(file);
+    assertThat(downloads.take(used, _ -> {}).status()).isEqualTo(404);
     nanos.set(Downloads.LIFETIME.toNanos() + 1);
-    assertThat(downloads.take(late, () -> {}).status()).isEqualTo(404);
+    assertThat(downloads.take(late, _ -> {}).status()).isEqualTo(404);
   }
 
   @Test
   void aTicketOutlastsARefusalForWantOfASlot() {
     String ticket = downloads.offer(file);
-    Runnable noSlot =
-        () -> {
+    LongConsumer noSlot =
+        _ -> {
           throw RequestSlots.busy("64 downloads");
         };
     assertThatThrownBy(() -> downloads.take(ticket, noSlot)).hasMessageContaining("Try again");
-    assertThat(downloads.take(ticket, () -> {})).isSameAs(file);
+    assertThat(downloads.take(ticket, _ -> {})).isSameAs(file);
   }
 
   @Test
