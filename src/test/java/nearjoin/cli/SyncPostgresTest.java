@@ -371,6 +371,42 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
+  void aFunctionWhoseNameIsNotUtf8StopsNoPass() throws Exception {
+    useNewDatabase("latin_names", "SQL_ASCII");
+    execute(
+        "CREATE TABLE deeds AS SELECT 1 AS id",
+        """
+        DO $$BEGIN EXECUTE format('CREATE FUNCTION %I() RETURNS int LANGUAGE sql AS %L',
+          convert_from('\\x6772f6', 'SQL_ASCII'), 'SELECT 1'); END$$""");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void aForeignTableThatIsRefilledInOneTransactionNeverLooksEmpty() throws Exception {
+    makeAForeignTable("remote_and_new");
+    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", inAFunction("TABLE deeds"))
+        .succeeded();
+    assertThat(office.records()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void aForeignTableThatIsEmptyIsFollowed() throws Exception {
+    makeAForeignTable("remote_and_empty");
+    execute("TRUNCATE hill");
+    syncDeeds().succeeded();
+  }
+
+  @ExpectedToFail(bug = 394)
+  @Test
+  void aFirstPassMissesNoRowOfARefilledForeignTableBesideOthers() throws Exception {
+    makeAForeignTable("remote_and_local");
+    String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
+    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", query).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "3");
+  }
+
+  @Test
   void aForeignTableThatIsRefilledInOneTransactionLosesOnlyTheRowsThatAreGone() throws Exception {
     String query = followAForeignTable("remote");
     syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1), (4)", "COMMIT", query).succeeded();
@@ -398,6 +434,13 @@ class SyncPostgresTest extends SyncContract {
 
   /** Makes a first pass of the rows 1 and 2 of the remote table hill, and a local 3. */
   private String followAForeignTable(String database) throws Exception {
+    makeAForeignTable(database);
+    String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
+    sync("--query", query).succeeded();
+    return query;
+  }
+
+  private void makeAForeignTable(String database) throws SQLException {
     useNewDatabase(database, "UTF8");
     execute(
         "CREATE TABLE hill AS SELECT generate_series(1, 2) AS id",
@@ -408,9 +451,6 @@ class SyncPostgresTest extends SyncContract {
             + PASSWORD
             + "')",
         "CREATE FOREIGN TABLE deeds (id int) SERVER other OPTIONS (table_name 'hill')");
-    String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
-    sync("--query", query).succeeded();
-    return query;
   }
 
   /** A pass then meets the query's locks only after its snapshot. */

@@ -103,7 +103,7 @@ public final class Pass {
         }
         List<String> replaced = ownership.takeOver(differences, mode.adopt);
         // A doubt can arise at every reading of a sound source, so it must not fail the pass.
-        spoilt = !reader.confirmDeletions() || (reader.isDoubtful() && reading < MAX_READINGS);
+        spoilt = !reader.confirm() || (reader.isDoubtful() && reading < MAX_READINGS);
         if (spoilt) {
           continue;
         }

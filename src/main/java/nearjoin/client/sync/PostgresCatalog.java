@@ -42,10 +42,13 @@ final class PostgresCatalog {
   private static final String MAY_SEE_FUNCTIONS =
       "SELECT 1 WHERE has_table_privilege('pg_catalog.pg_proc', 'SELECT')";
 
-  /** All but the server's own, by signature, since nothing shows which a query has called. */
+  /**
+   * All but the server's own, by signature, since nothing shows which a query has called. Names are
+   * hashed, since one that cannot be sent as UTF-8 would end the query.
+   */
   private static final String FUNCTIONS =
       """
-      SELECT ROW(nspname, proname, proargtypes)::text, hashtext(routine::text)
+      SELECT ROW(hashtext(nspname), hashtext(proname), proargtypes)::text, hashtext(routine::text)
       FROM pg_catalog.pg_proc routine JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
       WHERE nspname !~ '^pg_'""";
 

@@ -71,11 +71,11 @@ final class SourceReader {
 
   /**
    * A foreign table looks empty if it is refilled as it is read, and only another reading can show
-   * that. The rows that it finds for records that would be deleted then count. False as for {@link
-   * #read}.
+   * that. The rows that it finds for records that would be deleted then count, and if the first
+   * found no row at all, any row spoils it. False as for {@link #read}.
    */
-  boolean confirmDeletions() throws InterruptedException {
-    confirming = foreign && differences.plan().deleted() > 0;
+  boolean confirm() throws InterruptedException {
+    confirming = foreign && (differences.plan().deleted() > 0 || rowsRead.sum() == 0);
     return !confirming || read(false);
   }
 
@@ -122,6 +122,9 @@ final class SourceReader {
       differences.rowsAreOf(owner);
       try (Rows rows = new Rows(statement, source)) {
         notes = rows.notes();
+        if (confirming && rowsRead.sum() == 0 && rows.next()) {
+          return false;
+        }
         while (rows.next()) {
           if (!confirming || wasMissed(rows)) {
             doubtful |= confirming;
