@@ -85,7 +85,7 @@ class MemberFetchTest {
         new MemberFetch("a", 0, members).all(this::answer, counted::add);
 
     assertThat(fetched).hasSize(2).allMatch(it -> it.pivot().isEmpty() || it.pivot().equals(pivot));
-    assertThat(counted.sum()).isBetween(2000L * 50, 2000L * 100);
+    assertThat(counted.sum()).isBetween(2000L * 100, 2000L * 150);
   }
 
   @Test
