@@ -5,6 +5,7 @@ import static nearjoin.results.coding.IdModel.NO_ID;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.MixingCoder;
@@ -48,7 +49,8 @@ public final class RecordTableCode {
     }
   }
 
-  public RecordTable read(MixingCoder in) {
+  /** Tells {@code admit} the bytes of each id. */
+  public RecordTable read(MixingCoder in, IntConsumer admit) {
     List<String> offices = new WordModel(in).code(List.of());
     if (offices.size() != versions.offices()
         || !offices.equals(offices.stream().sorted(RecordTable.BYTEWISE).toList())) {
@@ -63,6 +65,7 @@ public final class RecordTableCode {
       for (; record < versions.starts()[office + 1]; record++) {
         int partner = partners[record];
         ids[record] = model.codeId(NO_ID, partner == NONE ? NO_ID : ids[partner]);
+        admit.accept(ids[record].length);
         kinds[record] = model.codeKind("", partner == NONE ? "" : kinds[partner]);
         part.add(versions.sequences()[record], ids[record], 0, ids[record].length, kinds[record]);
       }

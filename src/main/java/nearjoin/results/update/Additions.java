@@ -1,15 +1,20 @@
 package nearjoin.results.update;
 
+import static nearjoin.results.ResultHeap.RECORD_BYTES;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.MixingCoder;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.blocks.Block;
 import nearjoin.results.coding.BlockCode;
 import nearjoin.results.coding.GroupCode;
@@ -42,21 +47,27 @@ record Additions(RecordTable records, PairTable pairs, List<Merge> merges) {
         .forEachOrdered(out::bytes);
   }
 
+  /** The leader cut the part by its own heap, so it is counted here while it is decoded. */
   static Additions read(ByteReader in, Result base) {
+    AtomicLong held = new AtomicLong();
+    LongConsumer admit =
+        bytes -> ResultHeap.OF_THIS_NODE.require(held.addAndGet(bytes), ResultBuilder.CHANGED);
     List<List<Integer>> baseBlocks =
         in.list(() -> in.list(() -> Changes.requireLive(base, in.smallNumber())));
     MixingCoder graph = MixingCoder.reader(in.bytes());
     MixingCoder ids = MixingCoder.reader(in.bytes());
     MixingCoder tokens = MixingCoder.reader(in.bytes());
-    Versions versions = Versions.read(graph);
+    Versions versions = Versions.read(graph, count -> admit.accept(RECORD_BYTES * count));
     PairTable pairs = PairGraphCode.read(versions, graph);
     List<int[]> members = GroupCode.code(List.of(), versions.size(), graph);
     if (members.size() != baseBlocks.size()) {
       throw ByteReader.malformed("members for " + members.size() + " blocks");
     }
     ForkJoinTask<List<Merge>> merges =
-        ForkJoinTask.adapt(() -> readBlocks(tokens, base, baseBlocks, members)).fork();
-    RecordTable records = new RecordTableCode(versions, pairs, members).read(ids);
+        ForkJoinTask.adapt(() -> readBlocks(tokens, base, baseBlocks, members, admit)).fork();
+    RecordTable records =
+        new RecordTableCode(versions, pairs, members)
+            .read(ids, idBytes -> admit.accept(SegmentHeap.ofRecord(idBytes) - RECORD_BYTES));
     return new Additions(records, pairs, merges.join());
   }
 
@@ -73,10 +84,15 @@ record Additions(RecordTable records, PairTable pairs, List<Merge> merges) {
   }
 
   private static List<Merge> readBlocks(
-      MixingCoder in, Result base, List<List<Integer>> baseBlocks, List<int[]> members) {
+      MixingCoder in,
+      Result base,
+      List<List<Integer>> baseBlocks,
+      List<int[]> members,
+      LongConsumer admit) {
     List<Merge> merges = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       Block added = BlockCode.read(members.get(i), i, knownPivot(base, baseBlocks.get(i)), in);
+      admit.accept(SegmentHeap.ofBlock(added));
       merges.add(new Merge(baseBlocks.get(i), added));
     }
     return merges;

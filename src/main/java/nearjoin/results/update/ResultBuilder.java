@@ -21,6 +21,8 @@ import nearjoin.results.segment.Totals;
 
 /** Applies the parts of an update to a base. The outcome depends on nothing else. */
 final class ResultBuilder {
+  static final String CHANGED = "The clusters that the run changes";
+
   private final Result base;
   private final UpdateOptions options;
   private final ManifestEditor editor;
@@ -44,8 +46,7 @@ final class ResultBuilder {
    */
   SortedMap<Integer, BlockCounts> add(
       Changes changes, Footprint footprint, Map<Integer, BlockCounts> known) {
-    ResultHeap.OF_THIS_NODE.require(
-        footprint.bytesWith(changes), "The clusters that the run changes");
+    ResultHeap.OF_THIS_NODE.require(footprint.bytesWith(changes), CHANGED);
     GraphLoader loader = new GraphLoader(base.segments(), footprint.clusters());
     GraphMerge merge = new GraphMerge(loader, changes);
     Graph graph = merge.finish(options.threshold(), births(changes, footprint), known);
