@@ -74,11 +74,9 @@ final class KeptResults {
         !scheduled && own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
     Instant previous = nightly.latestStart(own.minusMillis(1)).toInstant();
     // A slow clock dates a request before the night that it follows. But so does a right one after
-    // a fast clock's night, and then the schedule goes on from the date of another run.
-    boolean goesOn =
-        scheduled
-            && held().stream()
-                .anyMatch(it -> startBefore(table.report(it), nightly).equals(previous));
+    // a fast clock's night, and then the schedule goes on from a date with a run to one without.
+    List<Instant> had = held().stream().map(it -> startBefore(table.report(it), nightly)).toList();
+    boolean goesOn = scheduled && had.contains(previous) && !had.contains(own);
     return own.equals(nights)
         || (own.isBefore(nights) && !goesOn)
         || (neverScheduled && previous.equals(nights));

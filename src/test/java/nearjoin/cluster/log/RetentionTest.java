@@ -109,6 +109,19 @@ class RetentionTest {
   }
 
   @Test
+  void aSlowClockThatRepeatsAKeptNightMakesARerun() {
+    found(AT_TWO);
+    apply(new Entry.ChangeSettings(null, new Settings(Settings.DEFAULT.match(), AT_TWO, 3, 60), 0));
+    scheduledOnDay(10);
+    scheduledOnDay(11);
+    scheduledOnDay(12);
+
+    assertThat(scheduledOnDay(11).base()).isEqualTo(2);
+    assertThat(scheduledOnDay(12).base()).isEqualTo(2);
+    assertThat(kept()).containsExactly(1L, 2L, 3L, 4L, 5L);
+  }
+
+  @Test
   void nightsGoOnAfterOneOfAFastClock() {
     found(AT_TWO);
     scheduledOnDay(10);
