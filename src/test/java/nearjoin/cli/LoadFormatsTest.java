@@ -124,6 +124,8 @@ class LoadFormatsTest {
       assertThat(load("csv", "id,who¶1,Ines¶" + cut + "\0\0", null).err())
           .contains("north.csv:3: The file ends in zero bytes");
     }
+    assertThat(load("csv", "id,inn,who¶1,'the 'Elm' inn',Om\0\0", "--quotes loose").err())
+        .contains("north.csv:2: The file ends in zero bytes");
     assertThat(office.records()).isEmpty();
 
     for (String end : List.of("\0¶", "\r", "\032")) {

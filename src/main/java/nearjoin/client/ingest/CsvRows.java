@@ -89,9 +89,6 @@ final class CsvRows implements Closeable {
         return null;
       }
       List<String> cells = rows.next().toList();
-      if (feed.breaksOffInZeros()) {
-        return row(cells, new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
-      }
       boolean quoted = format.getQuoteCharacter() != null;
       return row(cells, quoted && feed.lines() > line ? strayQuotes.swallowed(cells, line) : null);
     } catch (UncheckedIOException e) {
@@ -125,6 +122,9 @@ final class CsvRows implements Closeable {
   }
 
   private Row row(List<String> cells, @Nullable NearjoinException fault) {
+    if (feed.breaksOffInZeros()) {
+      return new Row(line, List.of(), new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
+    }
     List<String> stripped = new ArrayList<>(cells.size());
     if (fault == null) {
       cells.forEach(cell -> stripped.add(TextFile.withoutPadding(cell)));
