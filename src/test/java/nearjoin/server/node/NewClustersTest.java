@@ -181,6 +181,21 @@ class NewClustersTest extends ScheduledCluster {
     }
   }
 
+  @ExpectedToFail(bug = 444)
+  @Test
+  void anAbsentOfficesPairsAreInTheInterimResultAfterAChangeOfRules() throws Exception {
+    try (TestCluster cluster = afterTwoNights()) {
+      change(cluster, old -> old.withRules(List.of(TRIED)));
+      cluster.stop("e");
+
+      beginNight(cluster);
+      await("there is an interim result", () -> hasInterim(cluster));
+
+      Result interim = persistently(cluster.node("a")::openInterim).result();
+      assertThat(interim.clusters().count()).isEqualTo(2);
+    }
+  }
+
   @Test
   void aRecordThatIsWrittenAgainAfterALossIsNew() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 5, 1).up()) {
