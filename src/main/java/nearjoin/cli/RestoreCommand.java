@@ -11,6 +11,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Restore;
 import nearjoin.server.node.ClusterCopies;
+import nearjoin.server.node.ConfirmedWrites;
 import nearjoin.server.node.NodeContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -83,6 +84,9 @@ final class RestoreCommand extends Subcommand {
         FolderOwner _ = FolderOwner.of(config.mirror())) {
       position =
           file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
+      if (file != null) {
+        ConfirmedWrites.restore(Disk.REAL, config.data(), config.mirror(), file);
+      }
     }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));

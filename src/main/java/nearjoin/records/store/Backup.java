@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedInput;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.disk.SealedOutput;
 import nearjoin.common.error.ErrorCode;
@@ -22,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * pause in writing. As a stream, and as the content of a {@link SealedFile}, it is:
  *
  * <pre>
- * length of the description (2)   office, generation, position, length of the log, cluster (8)   the log
+ * length of the description (2)   office, generation, position, length of the log, cluster (8), [confirmed]   the log
  * </pre>
  *
  * @param cluster null in version 1, which release 0.3.0 and earlier wrote
+ * @param confirmed the last write that the voters had confirmed, if the office had gone on without
+ *     them. Release 0.4.0 ignores it
  */
 public record Backup(
-    String office, long generation, Position position, long logBytes, @Nullable ClusterId cluster) {
+    String office, long generation, Position position, long logBytes, @Nullable ClusterId cluster, @Nullable Position confirmed) {
   private static final FileFormat FORMAT = new FileFormat("record backup", 2, 1);
 
   /** Writes the same bytes each time, so that a first pass can measure them. */
@@ -52,6 +56,14 @@ public record Backup(
       }
       out.commit();
       return backup;
+    }
+  }
+
+  public static Backup describe(Disk disk, Path file) {
+    try (SealedInput in = sealed(disk, file).open()) {
+      return read(in);
+    } catch (IOException e) {
+      throw DiskErrors.cannotRead(file, e);
     }
   }
 
@@ -80,10 +92,11 @@ public record Backup(
         in.number(),
         Position.read(in),
         in.number(),
-        in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)));
+        in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)),
+ in.remaining() == 0 ? null : Position.read(in));
   }
 
-  static Backup describe(Log log) {
+  static Backup describe(Log log, @Nullable Position confirmed) {
     LogIndex index = log.index();
     synchronized (index) {
       return new Backup(
@@ -91,7 +104,7 @@ public record Backup(
           log.generation(),
           index.position(),
           index.lengthBytes(),
-          log.folders().stamp().cluster());
+          log.folders().stamp().cluster(), confirmed);
     }
   }
 
@@ -100,6 +113,9 @@ public record Backup(
     position.write(description).number(logBytes);
     if (cluster != null) {
       description.fixed(cluster.value(), Long.BYTES);
+      if (confirmed != null) {
+        confirmed.write(description);
+      }
     }
     new DataOutputStream(out).writeShort(description.size());
     out.write(description.toBytes());

@@ -13,6 +13,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /** An office's records. Whatever it shows or acknowledges is synced on every copy. Thread-safe. */
 public final class RecordStore implements Snapshots, AutoCloseable {
@@ -231,7 +232,12 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** All that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
   public Backup.Source backup() {
-    Backup backup = Backup.describe(writer.log());
+    return backup(null);
+  }
+
+  /** The same, with a {@link Backup#confirmed} position. */
+  public Backup.Source backup(@Nullable Position confirmed) {
+    Backup backup = Backup.describe(writer.log(), confirmed);
     return out -> {
       try (LogReader reader = writer.openReader()) {
         backup.stream(reader, out);

@@ -47,6 +47,7 @@ public final class Api {
             node.office(),
             () -> checkedStore(node),
             node::awaitReported,
+            node::backup,
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);

@@ -26,6 +26,8 @@ import nearjoin.records.store.WriteGuard;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.RecordsAtCutoff;
+import nearjoin.records.store.Backup;
+import java.util.function.Supplier;
 
 /** The records of this node's own office. */
 final class RecordEndpoints {
@@ -50,6 +52,7 @@ final class RecordEndpoints {
   private final Runs runs;
   private final CheckedStore checkedStore;
   private final Reporter reporter;
+  private final Supplier<Backup.Source> backups;
   private final SourceRegister sources;
   private final RetryFence fence = new RetryFence();
   private final LargeWrites largeWrites = LargeWrites.withinHeap();
@@ -58,8 +61,10 @@ final class RecordEndpoints {
       String office,
       CheckedStore checkedStore,
       Reporter reporter,
+      Supplier<Backup.Source> backups,
       SourceRegister sources,
       Runs runs) {
+    this.backups = backups;
     this.reporter = reporter;
     this.sources = sources;
     this.runs = runs;
@@ -161,9 +166,9 @@ final class RecordEndpoints {
   }
 
   private Response backup(Request request) throws InterruptedException {
-    RecordStore store = storeFor(request);
+    var _ = storeFor(request);
     request.noteRead(Map.of(office, List.of()));
-    return Response.stream("application/octet-stream", store.backup()::writeTo);
+    return Response.stream("application/octet-stream", backups.get()::writeTo);
   }
 
   private Response get(Request request) throws InterruptedException {

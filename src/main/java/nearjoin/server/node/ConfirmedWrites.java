@@ -7,7 +7,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
+import java.nio.file.Path;
+import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.records.store.Backup;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Positions;
@@ -24,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * the last confirmed position   a position that the store had reached
  * </pre>
  */
-final class ConfirmedWrites {
+public final class ConfirmedWrites {
   private static final System.Logger LOG = System.getLogger(ConfirmedWrites.class.getName());
+  private static final String NAME = "confirmed-writes";
   private static final FileFormat FORMAT = new FileFormat("confirmed writes", 1);
 
   private final NoteOnBothDisks file;
@@ -38,7 +43,7 @@ final class ConfirmedWrites {
    * @param isInHistory false for the position of a store that a restore has replaced since
    */
   ConfirmedWrites(NodeContext context, Position start, Predicate<Position> isInHistory) {
-    file = new NoteOnBothDisks(context, "confirmed-writes", FORMAT);
+    file = new NoteOnBothDisks(context, NAME, FORMAT);
     last = start;
     try {
       Optional<ByteReader> in = file.read().map(ByteReader::new);
@@ -56,6 +61,23 @@ final class ConfirmedWrites {
       saved = start;
       last = Positions.START;
     }
+  }
+
+  /** For a stopped node whose records have just come from this backup. */
+  public static void restore(Disk disk, Path data, Path mirror, Path backupFile) {
+    Backup backup = Backup.describe(disk, backupFile);
+    Position confirmed = backup.confirmed();
+    if (confirmed != null
+        && !new NoteOnBothDisks(disk, List.of(data, mirror), NAME, FORMAT)
+            .write(encode(confirmed, backup.position()))) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED, "Cannot write '" + NAME + "'. Mend the disk, and restore again.");
+    }
+  }
+
+  /** Null unless the office has gone on without the voters. */
+  synchronized @Nullable Position lastIfBehind() {
+    return saved == null ? null : last;
   }
 
   synchronized Position last() {
@@ -90,9 +112,13 @@ final class ConfirmedWrites {
 
   /** After a failure, the next call tries again. */
   private void write(Position now) {
-    if (file.write(now.write(last.write(new ByteWriter())).toBytes())) {
+    if (file.write(encode(last, now))) {
       saved = now;
     }
+  }
+
+  private static byte[] encode(Position confirmed, Position reached) {
+    return reached.write(confirmed.write(new ByteWriter())).toBytes();
   }
 
   private void delete() {

@@ -30,10 +30,13 @@ import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Backup;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.Health;
 import nearjoin.server.trail.AuditTrail;
 import nearjoin.trial.Trials;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /** A running node. It starts without waiting for any other; see {@link #problem}. */
 public final class Node implements AutoCloseable {
@@ -185,6 +188,11 @@ public final class Node implements AutoCloseable {
   }
 
   /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
+  /** Of the records, with the last confirmed write if later ones wait for the voters. */
+  public Backup.Source backup() {
+    return store.backup(gate.confirmedIfBehind());
+  }
+
   public RecordStore store() {
     return store;
   }

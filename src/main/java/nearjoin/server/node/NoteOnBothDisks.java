@@ -5,7 +5,8 @@ import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.nio.file.Path;
+import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
@@ -17,9 +18,13 @@ final class NoteOnBothDisks {
   private final List<SealedFile> files;
 
   NoteOnBothDisks(NodeContext context, String name, FileFormat format) {
+    this(context.disk(), List.of(context.data(), context.mirror()), name, format);
+  }
+
+  NoteOnBothDisks(Disk disk, List<Path> folders, String name, FileFormat format) {
     files =
-        Stream.of(context.data(), context.mirror())
-            .map(folder -> new SealedFile(context.disk(), folder.resolve(name), format))
+        folders.stream()
+            .map(folder -> new SealedFile(disk, folder.resolve(name), format))
             .toList();
   }
 

@@ -119,6 +119,10 @@ final class WriteGate implements AutoCloseable {
     return diverged ? Positions.START : last;
   }
 
+  @Nullable Position confirmedIfBehind() {
+    return confirmed.lastIfBehind();
+  }
+
   Optional<NearjoinException> obstacle() {
     if (duplicates.refusal().isPresent()) {
       return duplicates.refusal();

@@ -78,6 +78,7 @@ public final class LoneOffice implements AutoCloseable {
             name,
             this::storeOnceAwake,
             () -> reported = store.position().sequence(),
+            () -> store.backup(),
             sources,
             _ -> {
               throw new NearjoinException(ErrorCode.NOT_FOUND, "A lone office has no runs.");

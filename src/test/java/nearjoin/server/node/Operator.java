@@ -78,7 +78,7 @@ record Operator(TestCluster cluster, Path backupFile) {
 
   void backUpRecords(String office) throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    cluster.node(office).store().backup().writeTo(bytes);
+    cluster.node(office).backup().writeTo(bytes);
     Backup.save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL, recordsFile(office));
   }
 
@@ -91,6 +91,7 @@ record Operator(TestCluster cluster, Path backupFile) {
       restore = restore.adopting(() -> ClusterCopies.delete(parts.data(), parts.mirror()));
     }
     restore.from(recordsFile(office), Restore.Mode.MERGE);
+    ConfirmedWrites.restore(disk, parts.data(), parts.mirror(), recordsFile(office));
   }
 
   private Path recordsFile(String office) {

@@ -4,6 +4,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -61,13 +62,24 @@ class UnconfirmedWritesTest extends VoterCluster {
     }
   }
 
-  @ExpectedToFail(bug = 405)
   @Test
   void orABackupOfThemIsRestoredToNewDisks() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
       diverge(cluster);
 
       moveBToNewDisks(cluster);
+
+      assertThat(healAndAccept(cluster).survivingSequence()).isOne();
+    }
+  }
+
+  @ExpectedToFail(bug = 405)
+  @Test
+  void alsoIfRelease040TookThem() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+      diverge(cluster);
+
+      restartBWithoutItsNotes(cluster);
 
       assertThat(healAndAccept(cluster).survivingSequence()).isLessThan(2);
     }
@@ -79,7 +91,7 @@ class UnconfirmedWritesTest extends VoterCluster {
       diverge(cluster);
       cluster.write("b", "gone", 4);
 
-      moveBToNewDisks(cluster);
+      restartBWithoutItsNotes(cluster);
 
       assertThat(healAndAccept(cluster).survivingSequence()).isZero();
     }
@@ -218,6 +230,16 @@ class UnconfirmedWritesTest extends VoterCluster {
     cluster.stop("b");
     cluster.wipe("b");
     operator.restoreRecords("b", cluster.parts("b").cluster(), Disk.REAL);
+    cluster.start("b");
+  }
+
+  /** Release 0.4.0 keeps none. */
+  private static void restartBWithoutItsNotes(TestCluster cluster) throws Exception {
+    cluster.stop("b");
+    for (String disk : List.of("data", "mirror")) {
+      Files.delete(cluster.folder("b").resolve(disk).resolve("confirmed-writes"));
+      Files.deleteIfExists(cluster.folder("b").resolve(disk).resolve("confirming-log"));
+    }
     cluster.start("b");
   }
 
