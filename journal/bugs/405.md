@@ -1,19 +1,20 @@
-# 405. Writes that took lost ones' numbers pass for them, if they come back from a backup
+# 405. Writes that took lost ones' numbers pass for them, if the office's note of them is gone
 
-**Found by** reading the fix of [345](345.md), and shown with real nodes in one JVM.
+**Found by** reading the fix of [345](345.md), and shown on real processes.
 
-**How it shows.** An office goes back, and takes writes while cut off. It is backed up, and that backup is restored to new disks. `accept-loss` then counts those writes as surviving.
-By 345, the loss is stated too small, a changed cluster may not be new, and an interim result may have false pairs. Complete runs have the right pairs. By the code, it is the same if the office took the writes under 0.4.0, or a voter of 0.4.0 accepts the loss.
+**How it showed.** An office went back, and took writes while cut off. It was backed up, and that backup restored to new disks. `accept-loss` then counted those writes as surviving.
+By 345, the loss is then stated too small, a changed cluster may not be new, and an interim result may have false pairs. Complete runs have the right pairs.
 
-**Cause.** A backup does not say which of its writes were confirmed, and the voters keep only the office's last position and the kept runs' cutoffs. So a store that ends between two of those looks the same whether it has diverged or is only old.
+**Cause.** A backup did not say which of its writes were confirmed, and the voters keep only the office's last position and the kept runs' cutoffs. So a store that ends between two of those looks the same whether it has diverged or is only old.
 
-**Fixed in part.** A store that has reached the last lost number, and lacks that write, has surely diverged. Its loss is now stated from write 0.
+**Fix.** The backup of an office that has gone on without the voters names its last confirmed write, and `restore` notes that on both disks. And a store that has reached the last lost number, but lacks that write, has surely diverged, so its loss is stated from write 0.
 
-**Considered.** Counting a write as surviving only up to a kept cutoff that the store passes would end the bug. But every ordinary restore would then state surviving writes as lost, mark their clusters new, and drop their pairs with absent offices from interim results.
-Putting the confirmed position into the backup changes its format, and does nothing for backups that exist. Neither was built.
+**What stays.** Release 0.4.0 keeps no such note, and its commands drop the one in a backup. So the bug remains where it took the writes, saved or restored the backup, or accepts the loss.
 
-**Cost.** None for a store that is only old.
+**Tried and failed.** Counting no write as surviving on disks that no log has confirmed ended that too. But after an ordinary restore, a surviving record was then marked new.
 
-**Test.** `UnconfirmedWritesTest.orABackupOfThemIsRestoredToNewDisks` is expected to fail. The test after it has the part that is fixed.
+**Cost.** About 12 bytes at the end of such a backup's description; 0.4.0 still restores it. A loss after its restore is stated from the last confirmed write, even if the office had not gone back.
 
-Status: open
+**Test.** `UnconfirmedWritesTest.orABackupOfThemIsRestoredToNewDisks` failed before the fix. `alsoIfRelease040TookThem` is expected to fail. On processes, the loss was stated to write 2 before the fix, and rightly to write 1 with it.
+
+Status: open where 0.4.0 takes part; fixed otherwise

@@ -6,8 +6,9 @@
 
 **Cause.** An empty office that meets a log without its position is just as on its first day, and the compaction has taken the hash that would show the loss.
 
-**Why it stays.** With the rule of 423 for empty offices too, every office would note position 0 on its first day. Each restore of a backup from before the last compaction would then stop them all, which `aPositionFromBeforeTheLastCompactionIsNoLoss` forbids.
-Telling the two apart needs an id for each founding in the log's state, which no existing log or backup has.
+**Tried and failed.** With the rule of 423 for empty offices too, the test passed. But every office then notes position 0 on its first day, and two tests showed healthy offices stopped for a loss after the restore of an old backup.
+
+Telling the two apart needs an id for each founding in the log's state. Its first step, a field that the founding entry sets, was built, and the tests of the log and of old files passed. By the code it is unsafe: every log is founded at cluster version 1, where a voter of 0.4.0 drops the field, and the voters' digests would differ after its upgrade. A new kind of entry after the upgrade would do, with the id in check-ins and a list on each office. That was not built.
 
 **Cost.** None, as nothing was changed.
 
