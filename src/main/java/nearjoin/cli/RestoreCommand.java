@@ -83,10 +83,12 @@ final class RestoreCommand extends Subcommand {
     try (FolderOwner _ = FolderOwner.of(config.data());
         FolderOwner _ = FolderOwner.of(config.mirror())) {
       position =
-          file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
-      if (file != null) {
-        ConfirmedWrites.restore(Disk.REAL, config.data(), config.mirror(), file);
-      }
+          file == null
+              ? restore.withoutBackup(loss.mode())
+              : restore.from(
+                  file,
+                  loss.mode(),
+                  it -> ConfirmedWrites.restore(Disk.REAL, config.data(), config.mirror(), it));
     }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));

@@ -9,9 +9,7 @@ import java.nio.file.Path;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.disk.Disk;
-import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.FileFormat;
-import nearjoin.common.disk.SealedInput;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.disk.SealedOutput;
 import nearjoin.common.error.ErrorCode;
@@ -32,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  *     them. Release 0.4.0 ignores it
  */
 public record Backup(
-    String office, long generation, Position position, long logBytes, @Nullable ClusterId cluster, @Nullable Position confirmed) {
+    String office,
+    long generation,
+    Position position,
+    long logBytes,
+    @Nullable ClusterId cluster,
+    @Nullable Position confirmed) {
   private static final FileFormat FORMAT = new FileFormat("record backup", 2, 1);
 
   /** Writes the same bytes each time, so that a first pass can measure them. */
@@ -56,14 +59,6 @@ public record Backup(
       }
       out.commit();
       return backup;
-    }
-  }
-
-  public static Backup describe(Disk disk, Path file) {
-    try (SealedInput in = sealed(disk, file).open()) {
-      return read(in);
-    } catch (IOException e) {
-      throw DiskErrors.cannotRead(file, e);
     }
   }
 
@@ -93,7 +88,7 @@ public record Backup(
         Position.read(in),
         in.number(),
         in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)),
- in.remaining() == 0 ? null : Position.read(in));
+        in.remaining() == 0 ? null : Position.read(in));
   }
 
   static Backup describe(Log log, @Nullable Position confirmed) {
@@ -104,7 +99,8 @@ public record Backup(
           log.generation(),
           index.position(),
           index.lengthBytes(),
-          log.folders().stamp().cluster(), confirmed);
+          log.folders().stamp().cluster(),
+          confirmed);
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.SealedInput;
@@ -52,9 +53,20 @@ public final class Restore {
 
   /** Returns the position that the store has afterwards. */
   public Position from(Path backupFile, Mode mode) {
+    return from(backupFile, mode, _ -> {});
+  }
+
+  /** The same, and then hands on the backup's description. The file may be a pipe. */
+  public Position from(Path backupFile, Mode mode, Consumer<Backup> afterwards) {
     try (FolderLock _ = new FolderLock(folders)) {
       try {
-        return recover(List.of(unpack(backupFile, folders.unpackedBackup())), mode);
+        Path log = folders.unpackedBackup();
+        Backup backup = unpack(backupFile, log);
+        HighWaterMark mark = new HighWaterMark(backupFile, backup.position());
+        Position position =
+            recover(List.of(new Recovery.Spare(backup.generation(), log, mark)), mode);
+        afterwards.accept(backup);
+        return position;
       } finally {
         folders.delete(List.of(folders.unpackedBackup()));
       }
@@ -98,7 +110,7 @@ public final class Restore {
     return log.index().position();
   }
 
-  private Recovery.Spare unpack(Path backupFile, Path target) {
+  private Backup unpack(Path backupFile, Path target) {
     try (SealedInput in = Backup.sealed(folders.disk(), backupFile).open()) {
       Backup backup = Backup.read(in);
       LogHeader.checkOffice(backup.office(), folders.office(), backupFile);
@@ -107,8 +119,7 @@ public final class Restore {
       }
       folders.edit(
           List.of(target), file -> in.transferTo(Channels.newOutputStream(file.truncate(0))));
-      return new Recovery.Spare(
-          backup.generation(), target, new HighWaterMark(backupFile, backup.position()));
+      return backup;
     } catch (IOException e) {
       throw DiskErrors.cannotRead(backupFile, e);
     }

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Backup;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Receipt;
@@ -26,8 +28,6 @@ import nearjoin.records.store.WriteGuard;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.RecordsAtCutoff;
-import nearjoin.records.store.Backup;
-import java.util.function.Supplier;
 
 /** The records of this node's own office. */
 final class RecordEndpoints {

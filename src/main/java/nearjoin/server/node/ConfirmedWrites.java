@@ -1,18 +1,18 @@
 package nearjoin.server.node;
 
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import java.nio.file.Path;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.records.store.Backup;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Backup;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Positions;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +64,7 @@ public final class ConfirmedWrites {
   }
 
   /** For a stopped node whose records have just come from this backup. */
-  public static void restore(Disk disk, Path data, Path mirror, Path backupFile) {
-    Backup backup = Backup.describe(disk, backupFile);
+  public static void restore(Disk disk, Path data, Path mirror, Backup backup) {
     Position confirmed = backup.confirmed();
     if (confirmed != null
         && !new NoteOnBothDisks(disk, List.of(data, mirror), NAME, FORMAT)

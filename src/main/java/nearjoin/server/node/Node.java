@@ -35,8 +35,6 @@ import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.NodeCalls.Health;
 import nearjoin.server.trail.AuditTrail;
 import nearjoin.trial.Trials;
-import nearjoin.records.store.Position;
-import org.jspecify.annotations.Nullable;
 
 /** A running node. It starts without waiting for any other; see {@link #problem}. */
 public final class Node implements AutoCloseable {
@@ -187,12 +185,12 @@ public final class Node implements AutoCloseable {
     return credentials;
   }
 
-  /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
   /** Of the records, with the last confirmed write if later ones wait for the voters. */
   public Backup.Source backup() {
     return store.backup(gate.confirmedIfBehind());
   }
 
+  /** Call {@link #requireWritable} before each write to it, and before trusting a read. */
   public RecordStore store() {
     return store;
   }

@@ -2,10 +2,10 @@ package nearjoin.server.node;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
@@ -23,9 +23,7 @@ final class NoteOnBothDisks {
 
   NoteOnBothDisks(Disk disk, List<Path> folders, String name, FileFormat format) {
     files =
-        folders.stream()
-            .map(folder -> new SealedFile(disk, folder.resolve(name), format))
-            .toList();
+        folders.stream().map(folder -> new SealedFile(disk, folder.resolve(name), format)).toList();
   }
 
   /** Throws if it is damaged. */

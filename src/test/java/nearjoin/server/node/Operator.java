@@ -90,8 +90,10 @@ record Operator(TestCluster cluster, Path backupFile) {
     if (!into.equals(parts.cluster())) {
       restore = restore.adopting(() -> ClusterCopies.delete(parts.data(), parts.mirror()));
     }
-    restore.from(recordsFile(office), Restore.Mode.MERGE);
-    ConfirmedWrites.restore(disk, parts.data(), parts.mirror(), recordsFile(office));
+    restore.from(
+        recordsFile(office),
+        Restore.Mode.MERGE,
+        it -> ConfirmedWrites.restore(disk, parts.data(), parts.mirror(), it));
   }
 
   private Path recordsFile(String office) {
