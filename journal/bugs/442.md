@@ -2,14 +2,16 @@
 
 **Found by** trying a small follower.
 
-**How it showed.** A leader with 1 GB published 800,000 lone pairs. The voter beside it with 80 MB ran out of heap. The run completed on the other two.
+**How it showed.** A leader with 1 GB published 800,000 lone pairs. The voter beside it with 80 MB ran out of heap, and so it did on 500,000 members of blocks. The runs completed on the other two.
 
 **Cause.** The leader cuts an update into parts by its own heap. A follower checked a part against its heap only after it had decoded it.
 
-**Fix.** It counts the records, ids and blocks as it decodes them, with the sizes of the later check. So it refuses nothing that it took before.
+**Fix.** It counts the part's own bytes before it unpacks it, and then the records, ids and blocks as it decodes them, with the sizes of the later check. A follower that refuses still serves the published run.
 
-**Cost.** None. A block's words are counted once that block is decoded, so one block with far more text than the follower's heap can still end it. That is known from the code, and was not tried.
+**Failed attempt.** Counting only what is decoded saved the follower from the blocks. The pairs' part ended it earlier, while it was unpacked.
 
-**Test.** `SmallFollowerTest`, which ran out of heap before.
+**Cost.** None. Two narrow cases are known from the code, and were not tried. A part is fetched whole before it is counted, and a block's words are counted once that block is decoded. So either can still end a follower whose heap it fills by itself.
+
+**Test.** `SmallFollowerTest`, which ran out of heap before. On real processes, the follower lived through both cases.
 
 Status: fixed

@@ -14,6 +14,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.ResultHeap;
 import nearjoin.results.blocks.BlockCounts;
 import nearjoin.results.format.Columns;
 import nearjoin.results.format.Columns.Name;
@@ -65,6 +66,9 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
 
   /** A voter's side. It takes the parts in their order. */
   public static final class Receiver {
+    /** While it is unpacked, before any record can be counted. Its segment takes more. */
+    private static final long COPIES_OF_A_PART = 4;
+
     private final Result base;
     private final Function<byte[], PagedFile> files;
     private @Nullable ResultBuilder builder;
@@ -76,6 +80,7 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     }
 
     public void apply(byte[] bytes) {
+      ResultHeap.OF_THIS_NODE.require(COPIES_OF_A_PART * bytes.length, ResultBuilder.CHANGED);
       Part part = Part.read(base, bytes);
       builder = builder == null ? new ResultBuilder(base, part.options(), files) : builder;
       Footprint touched = new Footprint(base, part.changes(), part.options().fromNothing());

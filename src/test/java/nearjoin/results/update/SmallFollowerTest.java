@@ -15,6 +15,7 @@ import nearjoin.results.ListedPair;
 import nearjoin.results.RecordRef;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,14 @@ class SmallFollowerTest {
     ResultUpdate update =
         ResultUpdate.prepare(Result.EMPTY, Deltas.adding(listed, List.of()), Threshold.DEFAULT);
     Files.write(folder.resolve("part"), update.parts().getFirst());
+
+    SmallHeap.run(44, getClass(), "receive", folder);
+  }
+
+  /** Its size is reason enough, so the content is not looked at. */
+  @Test
+  void soIsOneThatIsTooLargeToUnpack(@TempDir Path folder) throws Exception {
+    Files.write(folder.resolve("part"), new byte[12 << 20]);
 
     SmallHeap.run(44, getClass(), "receive", folder);
   }
