@@ -6,7 +6,7 @@
 
 **Cause.** [214](214.md) made only a run by hand a rerun if it is dated before the last night, because the schedule must go on after a fast clock's night.
 
-**Fix.** Such a scheduled run is a rerun too, unless the voters hold a run of the date just before its own, and [none of its own](439.md). Today's second run is then a rerun of today's night.
+**Fix.** Such a scheduled run is a rerun too, unless the voters hold a run of the date just before its own, and [none of its own](439.md). Of the reruns, [only the latest run](440.md) counts. Today's second run is then a rerun of today's night.
 
 **Tried or considered.** Doubting a claim of days for 30 minutes, as in [351](351.md), would not help against a clock that stays slow for longer.
 

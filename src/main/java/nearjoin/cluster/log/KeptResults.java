@@ -75,7 +75,11 @@ final class KeptResults {
     Instant previous = nightly.latestStart(own.minusMillis(1)).toInstant();
     // A slow clock dates a request before the night that it follows. But so does a right one after
     // a fast clock's night, and then the schedule goes on from a date with a run to one without.
-    List<Instant> had = held().stream().map(it -> startBefore(table.report(it), nightly)).toList();
+    // An earlier rerun shows nothing, since the same slow clock may have dated it.
+    List<Instant> had =
+        Stream.concat(retention.nights(held()).stream(), latest().stream())
+            .map(it -> startBefore(table.report(it), nightly))
+            .toList();
     boolean goesOn = scheduled && had.contains(previous) && !had.contains(own);
     return own.equals(nights)
         || (own.isBefore(nights) && !goesOn)

@@ -122,6 +122,16 @@ class RetentionTest {
   }
 
   @Test
+  void aClockThatIsAsSlowOnTheNextDayMakesRerunsAgain() {
+    found(AT_TWO);
+    List.of(10, 11, 4, 11, 12).forEach(this::scheduledOnDay);
+
+    assertThat(scheduledOnDay(5).base()).isEqualTo(2);
+    assertThat(scheduledOnDay(12).base()).isEqualTo(2);
+    assertThat(kept()).containsExactly(2L, 5L, 6L, 7L);
+  }
+
+  @Test
   void nightsGoOnAfterOneOfAFastClock() {
     found(AT_TWO);
     scheduledOnDay(10);
