@@ -11,7 +11,7 @@
 **Tried or considered.** Doubting a claim of days for 30 minutes, as in [351](351.md), would not help against a clock that stays slow for longer.
 
 **Cost.** The two runs are still made. After a clock that was ahead over a whole night, the first right night is a rerun, so its pairs are new once more the next morning.
-A slow clock still makes a false night if it stays slow past the next start, or lands on a missed night that follows a kept one.
+A slow clock [still makes a false night](446.md) if it stays slow past the next start, or lands on a missed night that follows a kept one.
 
 **Test.** `RetentionTest.aScheduledRunOfASlowClockIsARerunAndSoIsTheRightDatesSecond`, which fails without the fix, and two beside it for fast clocks. The tester's script exits 0.
 

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import nearjoin.issues.ExpectedToFail;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +130,24 @@ class RetentionTest {
     assertThat(scheduledOnDay(5).base()).isEqualTo(2);
     assertThat(scheduledOnDay(12).base()).isEqualTo(2);
     assertThat(kept()).containsExactly(2L, 5L, 6L, 7L);
+  }
+
+  @ExpectedToFail(bug = 446)
+  @Test
+  void aClockThatStaysSlowPastAStartEvictsNoNight() {
+    found(AT_TWO);
+    List.of(10, 11, 4, 5, 11).forEach(this::scheduledOnDay);
+
+    assertThat(kept()).contains(1L, 2L);
+  }
+
+  @ExpectedToFail(bug = 446)
+  @Test
+  void aSlowClockThatLandsOnAMissedNightEvictsNoNight() {
+    found(AT_TWO);
+    List.of(10, 12, 11, 12).forEach(this::scheduledOnDay);
+
+    assertThat(kept()).contains(1L, 2L);
   }
 
   @Test
