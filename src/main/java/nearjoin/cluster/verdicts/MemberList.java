@@ -46,8 +46,8 @@ final class MemberList {
     for (int from = 0; from < size; from += NAMES_IN_A_PART) {
       Subject.Key key = new Subject.Key(anchor, Hashes.mix(anchor + from));
       if (!logged.contains(key)) {
-        Fact part = new Fact.Members(names.subList(from, Math.min(size, from + NAMES_IN_A_PART)));
-        parts.add(VerdictEvent.noting(key, 0, sighting.run().number(), part));
+        List<Subject.Name> part = names.subList(from, Math.min(size, from + NAMES_IN_A_PART));
+        parts.add(VerdictEvent.listing(key, sighting.run().number(), new Fact.Members(part)));
       }
     }
     return parts;

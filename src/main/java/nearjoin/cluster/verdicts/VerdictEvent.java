@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * facts, an empty rule is left out. Release 0.4.0 writes no facts, and passes over them.
  *
  * @param size how many records the subject has
- * @param names its first records. Like the rule, only an auditor's write has them
+ * @param names its first records. Like the rule, only an auditor's write has them, but see {@link
+ *     #listing}
  * @param versions those of the {@link Subject} as the event found it
  * @param detail if carried, the versions that it came from. If lapsed under 0.4.0, a digest of the
  *     tokens on which it was given. If notes were erased, whether a record was too
@@ -96,13 +97,26 @@ public record VerdictEvent(
 
   /** One that only records a fact about the word on these versions. */
   static VerdictEvent noting(Subject.Key key, long versions, long run, Fact... facts) {
+    return noting(key, versions, List.of(), run, facts);
+  }
+
+  /**
+   * A part of a {@link MemberList}, which is a history of its own. During an upgrade, voters of
+   * 0.4.0 look up the first name of every history, so it has one that no record can have.
+   */
+  static VerdictEvent listing(Subject.Key key, long run, Fact.Members part) {
+    return noting(key, 0, List.of(new Subject.Name("", "")), run, part);
+  }
+
+  private static VerdictEvent noting(
+      Subject.Key key, long versions, List<Subject.Name> names, long run, Fact... facts) {
     return new VerdictEvent(
         key,
         Kind.CARRIED,
         versions,
         0,
         0,
-        List.of(),
+        names,
         run,
         "",
         Instant.EPOCH,

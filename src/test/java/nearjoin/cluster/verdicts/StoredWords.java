@@ -103,6 +103,18 @@ public final class StoredWords {
         .allMatch(it -> it.aftermath().knowsPartners());
   }
 
+  /** Release 0.4.0 looks up each history by the first of these. */
+  public static List<List<Subject.Name>> namesOfFirstEvents(VerdictStore store)
+      throws InterruptedException {
+    VerdictView view = store.view();
+    return view.anchorsAfter(0)
+        .distinct()
+        .mapToObj(view::anchoredAt)
+        .flatMap(List::stream)
+        .map(it -> it.events().getFirst().event().names())
+        .toList();
+  }
+
   /** In the files and the log's state, as they lie there. */
   public static long digestsOnDisk(VerdictStore store) throws InterruptedException {
     VerdictView view = store.view();

@@ -398,6 +398,18 @@ class FindingsTest {
   }
 
   @Test
+  void aLargeClustersVerdictLogsNoHistoryThatVotersOfTheLastReleaseCannotLookUp() throws Exception {
+    for (int i = 0; i < 17; i++) {
+      cluster.put(i % 2 == 0 ? "a" : "b", "m" + i, "many", "a b c d e f g h i j");
+    }
+    cluster.nodes.completeRun("a");
+
+    cluster.call(cluster.secret, "POST verdicts?run=2&kind=many", DUPLICATE);
+
+    assertThat(StoredWords.namesOfFirstEvents(verdicts())).hasSize(2).noneMatch(List::isEmpty);
+  }
+
+  @Test
   void anErasureFixesNoRecordThatHadNoFinding() throws Exception {
     String words = "a b c d e f g h i j ";
     cluster.put("a", "middle", "chain", words);
