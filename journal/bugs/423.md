@@ -8,6 +8,8 @@
 
 **Fix.** An office that starts with records under a log that knows none of its writes notes its position (`ConfirmingLog`). Until it has passed a restored log, a later position that it cannot check is a loss.
 
+The first form kept the note after a restore that had no position of the office, and made one at an upgrade before any was logged. A tester saw by reading that a healthy office could then report a loss. Both have tests now.
+
 **Considered.** Refusing every position that cannot be checked would stop all healthy offices after the restore of an old backup. An id for each founding would be exact, but no existing log or backup has one.
 
 **Cost.** If the voters once started empty and were never restored, the offices that started then keep the note. Should that log later go back to before their last compaction, they report a loss that they do not have, which must be accepted. What is left is [430](430.md).

@@ -44,7 +44,7 @@ final class ConfirmingLog {
     }
   }
 
-  ConfirmingLog(NodeContext context) {
+  ConfirmingLog(NodeContext context, boolean hasRoster) {
     file = new NoteOnBothDisks(context, "confirming-log", FORMAT);
     try {
       note = file.read().map(Note::decode).orElse(null);
@@ -52,6 +52,8 @@ final class ConfirmingLog {
       LOG.log(Level.WARNING, "No earlier write counts as confirmed: {0}", e.getMessage());
       note = new Note(Positions.START, "unknown", null);
     }
+    // Such disks have passed their check under an earlier release, which kept no note.
+    hasPassed = hasRoster && note == null;
   }
 
   /** Call it when a check-in finds a loss. */
@@ -64,7 +66,7 @@ final class ConfirmingLog {
     present = restoreOf(log);
     Note old = note == null ? new Note(last, present, null) : note;
     Position unchecked = old.unchecked();
-    if (log.logged() != null && !present.isEmpty() && !present.equals(old.restore())) {
+    if (!present.isEmpty() && !present.equals(old.restore())) {
       unchecked = null;
     } else if (log.logged() == null && present.isEmpty() && !hasPassed && last.sequence() > 0) {
       unchecked = unchecked == null ? last : earlier(unchecked, last);

@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
           roster.requireMember(caller);
         };
     boolean knownDisk = store.position().sequence() > 0 || roster.isSaved();
+    ConfirmingLog confirmer = new ConfirmingLog(context, roster.isSaved());
     duplicates =
         own(
             new DuplicateGuard(
@@ -103,7 +104,15 @@ public final class Node implements AutoCloseable {
     gate =
         own(
             new WriteGate(
-                context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
+                context,
+                store,
+                roster,
+                voters,
+                duplicates,
+                credentialCopy,
+                voterRole,
+                confirmer,
+                knownDisk));
     CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate, duplicates));
     positions = own(new PositionReporter(context, store, gate, voters, copies));
     credentials =

@@ -60,6 +60,7 @@ final class WriteGate implements AutoCloseable {
       DuplicateGuard duplicates,
       CredentialCopy credentials,
       VoterLifecycle voterRole,
+      ConfirmingLog confirmer,
       boolean knownDisk) {
     this.voterRole = voterRole;
     this.credentials = credentials;
@@ -75,7 +76,7 @@ final class WriteGate implements AutoCloseable {
     if (!knownDisk) {
       pending.note(null);
     }
-    confirmer = new ConfirmingLog(context);
+    this.confirmer = confirmer;
     Position start = store.position();
     confirmed =
         new ConfirmedWrites(

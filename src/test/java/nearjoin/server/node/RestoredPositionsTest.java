@@ -248,6 +248,32 @@ class RestoredPositionsTest {
   }
 
   @Test
+  void norIfAnEarlierRestoreKnewNoPositionOfIt() throws Exception {
+    cluster.stop("b");
+    operator.swapDataDisks(List.of("a"));
+    Files.delete(operator.backupFile());
+    operator.backUp("a");
+    startAndLodge();
+    cluster.stop("b");
+    operator.swapDataDisks(List.of("a"));
+    operator.restore("a");
+    startAndLodge();
+
+    assertNoLossAfterAnOldBackupIsRestored();
+  }
+
+  @Test
+  void norIfItWasUpgradedBeforeAnyWasLogged() throws Exception {
+    cluster.stop("b");
+    operator.swapDataDisks(List.of("a"));
+    Files.delete(cluster.parts("b").data().resolve("confirming-log"));
+    Files.delete(cluster.parts("b").mirror().resolve("confirming-log"));
+    startAndLodge();
+
+    assertNoLossAfterAnOldBackupIsRestored();
+  }
+
+  @Test
   void butOneThatItLackedThenIs() throws Exception {
     operator.backUpRecords("b");
     loseASecondWriteAndBothDisks();
@@ -281,6 +307,25 @@ class RestoredPositionsTest {
     cluster.up();
 
     awaitLodged(cluster, "b");
+  }
+
+  private void startAndLodge() throws Exception {
+    cluster.up();
+    awaitLodged(cluster, "b");
+  }
+
+  private void assertNoLossAfterAnOldBackupIsRestored() throws Exception {
+    writeAndLodge("1", 2);
+    Files.delete(operator.backupFile());
+    operator.backUp("a");
+    writeAndLodge("1", 3);
+    cluster.completeRun("a");
+    var _ = cluster.node("b").store().retainFrom(cluster.node("b").store().position());
+    assertThat(cluster.node("b").store().deadVersionsOf("1")).isZero();
+    operator.swapDataDisks(List.of("a"));
+    operator.restore("a");
+
+    assertFails(ErrorCode.BAD_INPUT, "no loss to accept", this::acceptLoss);
   }
 
   private void loseASecondWriteAndBothDisks() throws Exception {
