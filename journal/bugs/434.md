@@ -11,7 +11,7 @@ With a cluster of 135,000 in 128 MB, so did sixty calls for a page of its member
 
 **Failed attempt.** The first fix covered only downloads. The two views showed once the cluster was near the largest that the heap admits.
 
-**Cost.** Fewer than 64 downloads run at once beside a large cluster, whatever their filters: one with 400,000 members in 1 GB. The others get `NOT_READY`, which the commands repeat. One that has sent nothing for 30 seconds gives way to them.
+**Cost.** Fewer than 64 downloads run at once beside a large cluster, whatever their filters: one with 400,000 members in 1 GB. The others get `NOT_READY`, which the commands repeat. One whose reader has taken nothing for 30 seconds gives way to them; see also [bug 443](443.md).
 
 **Test.** `ManyDownloadsTest` and `DownloadStreamsTest` fail with the count taken out. The share of the two views has no test of its own. On real processes, all the cases above then ended no node.
 

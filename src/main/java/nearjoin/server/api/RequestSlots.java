@@ -72,13 +72,15 @@ final class RequestSlots {
         ErrorCode.NOT_READY, "This node is serving its limit of " + limit + ". Try again.");
   }
 
+  /** Only a reader that does not read stalls. One that this node keeps waiting is not at fault. */
   private boolean evictStalled(Map<ClientConnections.Client, Long> taken, long leastHeapBytes) {
     ClientConnections.Client slowest =
         taken.entrySet().stream()
             .filter(it -> it.getValue() >= leastHeapBytes)
             .map(Map.Entry::getKey)
+            .filter(it -> it.getWriteFlusher().isPending())
             .max(Comparator.comparingLong(IdleTimeout::getIdleFor))
-            .orElseThrow();
-    return closeIfStalled(slowest) && taken.remove(slowest) != null;
+            .orElse(null);
+    return slowest != null && closeIfStalled(slowest) && taken.remove(slowest) != null;
   }
 }

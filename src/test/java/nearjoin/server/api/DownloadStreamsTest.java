@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
@@ -128,6 +129,28 @@ class DownloadStreamsTest {
     TestCluster.await(
         "it gives way",
         () -> new String(send("GET /large HTTP/1.1").readNBytes(12), US_ASCII).endsWith("200"));
+  }
+
+  @Test
+  void butNotWhileTheNodeHasNothingToSend() throws Exception {
+    CountDownLatch found = new CountDownLatch(1);
+    Response.Body search =
+        out -> {
+          out.write('a');
+          out.flush();
+          found.await();
+          out.write("the end".getBytes(US_ASCII));
+        };
+    router.get(
+        "/search", Access.ADMIN, _ -> Response.stream("text/plain", search).withHeap(1L << 50));
+    server.close();
+    serve(Duration.ZERO);
+    InputStream first = send("GET /search HTTP/1.1");
+    assertThat(first.readNBytes(12)).asString().endsWith("200");
+
+    assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("503");
+    found.countDown();
+    assertThat(first.readAllBytes()).asString().contains("the end");
   }
 
   @Test
