@@ -581,6 +581,7 @@ class FindingsTest {
 
     cluster.call(cluster.secret, "PUT verdicts?" + interim + "&" + P0_P0, DUPLICATE);
 
+    awaitNothingPendingIn(3);
     assertThat(cluster.get("findings?run=3").path("items")).isEmpty();
     assertThat(reopenedIn(3)).containsExactly("p0", "p0");
   }
@@ -597,6 +598,7 @@ class FindingsTest {
 
     cluster.call(cluster.secret, "PUT verdicts?run=5&" + P0_P0, DUPLICATE);
 
+    awaitNothingPendingIn(3);
     assertThat(cluster.get("findings?run=4").path("items")).hasSize(2);
     assertThat(reopenedIn(5)).isEmpty();
     assertThat(reopenedIn(4)).isEmpty();
@@ -663,6 +665,13 @@ class FindingsTest {
 
   private List<String> reopenedIn(long run) throws Exception {
     return cluster.get("findings?state=reopened&run=" + run).findValuesAsText("id");
+  }
+
+  /** A verdict on other versions is pending in a run until the leader has compared the tokens. */
+  private void awaitNothingPendingIn(long run) throws Exception {
+    TestCluster.await(
+        "no verdict is pending",
+        () -> cluster.get("clusters?verdict=pending&run=" + run).path("items").isEmpty());
   }
 
   private void confirmOnePair() throws Exception {
