@@ -6,12 +6,13 @@
 
 **Cause.** The leader cuts an update into parts by its own heap. A follower fetched a part whole, unpacked it and decoded it, and only then checked it against its heap. It fetches the files of a result whole too.
 
-**Tried.** It now counts the part's own bytes before it unpacks it, and then the records, ids and blocks as it decodes them, with the sizes of the later check. With that it lived through the blocks, and served that run.
-With the pairs it still exited, now in `BlobFetcher`, whose buffer and its copy take up to three times a file's size. A count there came too late to be tested for this release.
-A block's words are counted only once that block is decoded, so one block with far more text than the follower's heap may end it too. That was not tried.
+**Fix.** It counts a file while it fetches it, a part before it unpacks it, and then the records, ids and blocks as it decodes them.
 
-**Cost.** None.
+**Failed attempts.** Counting only what is decoded saved the follower from the blocks. The pairs then ended it while it unpacked their part, and once that was counted, while it fetched a file.
 
-**Test.** `SmallFollowerTest` covers what is fixed, and ran out of heap before. `LargeBlobTest` shows the rest, and is expected to fail.
+**Cost.** A voter fetches no file of over a third of its heap. Verdict files have up to 64 MB, and a segment takes far more to build than to fetch, so that concerns only a voter much smaller than its leader. It then answers reads of that run with `OVER_LIMIT`, and its status names the heap.
+A block's words are counted only once that block is decoded, so one block with far more text than the follower's heap may still end it. That is known from the code, and was not tried.
 
-Status: open
+**Test.** `SmallFollowerTest` and `LargeBlobTest`, which ran out of heap before. On real processes, the follower lived through both cases, and served the run with the blocks.
+
+Status: fixed

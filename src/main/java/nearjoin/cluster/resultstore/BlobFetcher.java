@@ -15,11 +15,15 @@ import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Route;
+import nearjoin.results.ResultHeap;
 
 /** Copies files from other voters, in compressed parts, and serves this voter's to them. */
 public final class BlobFetcher {
   private static final int PART_BYTES = 2 << 20;
   private static final int ZSTD_LEVEL = 1;
+
+  /** A file's buffer grows by doubling, and is copied at the end. */
+  private static final long COPIES = 3;
 
   private final StoreContext context;
   private final Route route;
@@ -67,7 +71,7 @@ public final class BlobFetcher {
           return copy;
         }
       } catch (NearjoinException e) {
-        if (e.code() == ErrorCode.UNSUPPORTED_VERSION) {
+        if (e.code() == ErrorCode.UNSUPPORTED_VERSION || e.code() == ErrorCode.OVER_LIMIT) {
           throw e;
         } else if (e.code() != ErrorCode.NOT_FOUND) {
           absent.add(voter);
@@ -99,6 +103,7 @@ public final class BlobFetcher {
     do {
       byte[] request = ControlCodec.encode(new PartRequest(digest, content.size()));
       part = unpack(context.transport().call(voter, route, request, context.timing().patience()));
+      ResultHeap.OF_THIS_NODE.require(COPIES * (content.size() + part.length), "The voters' files");
       content.writeBytes(part);
     } while (part.length == PART_BYTES);
     return content.toByteArray();

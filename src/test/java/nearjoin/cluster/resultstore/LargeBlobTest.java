@@ -8,7 +8,6 @@ import java.util.Optional;
 import nearjoin.common.SmallHeap;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.Route;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +16,6 @@ class LargeBlobTest {
   private static final Route ROUTE = new Route(127, "test");
 
   @Test
-  @ExpectedToFail(bug = 442)
   void aFileThatIsTooLargeForTheHeapIsRefused(@TempDir Path folder) throws Exception {
     SmallHeap.run(80, getClass(), "fetch", folder);
   }
