@@ -12,6 +12,8 @@
 A count of each node's entries in the run log would show it, but is a new entry for every read of a record, which an office that is cut off cannot log.
 None of these was built. No fix exists as long as a node that is cut off may answer with one disk, since the entry's only trace is then on that disk.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `AuditTrailTest.norAfterARestart`, which is expected to fail. There is no script.
 
 Status: open

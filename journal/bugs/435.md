@@ -9,6 +9,8 @@ Cause: one partner is stored for such a record, and the run with its pairs need 
 
 Why it stays: the fix of 428 was the attempt. All pairs of a cluster do not fit in the log. The way left is a finding that names no partner, but the API and the page both need one. That was not tried.
 
+Cost: none, as nothing was changed.
+
 Test: `FindingsTest.alsoOnceThatPairIsCleared`, expected to fail.
 
 Status: open

@@ -9,6 +9,8 @@ Cause: a `Word` keeps only its last lapse with its aftermath, and drops both whe
 
 Why it stays: it needs a lapse and an aftermath for each span of runs, in all that reads them. That was not tried so close to a release.
 
+Cost: none, as nothing was changed.
+
 Test: `FindingsTest.aRunKeepsItsReopenedFindingsWhenTheirVerdictReturnsInALaterOne`, expected to fail.
 
 Status: open

@@ -8,6 +8,8 @@
 
 **Tried or considered.** Those three fixes narrowed the rule. Making every such run a rerun would let no night begin for a year after a clock was a year ahead. Asking the other voters for their clocks would tell the two apart, and was not built.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `RetentionTest.aClockThatStaysSlowPastAStartEvictsNoNight` and `aSlowClockThatLandsOnAMissedNightEvictsNoNight`, expected to fail.
 
 Status: open
