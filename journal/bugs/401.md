@@ -20,4 +20,6 @@ about 470 bytes before any segment is begun. A member's id, and the tokens that 
 
 **Test.** `SmallVoterHeapTest` publishes as many members as the count admits in 80 MB, and ran out of heap before. On real processes the first two cases now fail with `OVER_LIMIT`, and 1,200 clusters completed in 80 MB. So did single clusters near the limit of 128 MB, under both protocols.
 
+Second readers found the changed figures of `BoundedJoinTest` and `MemberFetchTest` as strict as before.
+
 Status: fixed

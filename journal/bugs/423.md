@@ -12,7 +12,7 @@ The first form kept the note after a restore that had no position of the office,
 
 **Considered.** Refusing every position that cannot be checked would stop all healthy offices after the restore of an old backup. An id for each founding would be exact, but no existing log or backup has one.
 
-**Cost.** If the voters once started empty and were never restored, the offices that started then keep the note. Should that log later go back to before their last compaction, they report a loss that they do not have, which must be accepted. What is left is [430](430.md).
+**Cost.** If the voters once started empty and were never restored, the offices that started then keep the note. Should that log later go back to before their last compaction, they report a loss that they do not have, which must be accepted ([447](447.md)). What is left is [430](430.md).
 
 **Test.** `RestoredPositionsTest.butOneThatItLackedThenIs`, and the test before it for a healthy office. It fails with the fix taken out. The tester's script exits 0.
 

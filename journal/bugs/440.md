@@ -12,4 +12,6 @@
 
 **Test.** `RetentionTest.aClockThatIsAsSlowOnTheNextDayMakesRerunsAgain`, which fails without the fix. The scripts of 424 and 439 exit 0. This one's keeps every night and the new pair, but also asked for the oldest of four reruns, where three are kept; it exits 0 when it asks for the nights.
 
+A second reader accepted the replaced script, and asked that it check the kept reruns too. That stricter form holds as well.
+
 Status: fixed

@@ -273,6 +273,16 @@ class RestoredPositionsTest {
     assertNoLossAfterAnOldBackupIsRestored();
   }
 
+  @ExpectedToFail(bug = 447)
+  @Test
+  void norIfItBroughtItsRecordsToVotersThatWereNeverRestored() throws Exception {
+    cluster.stop("b");
+    operator.swapDataDisks(List.of("a"));
+    startAndLodge();
+
+    assertNoLossAfterAnOldBackupIsRestored();
+  }
+
   @Test
   void butOneThatItLackedThenIs() throws Exception {
     operator.backUpRecords("b");
