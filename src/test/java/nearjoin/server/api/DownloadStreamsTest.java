@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +130,21 @@ class DownloadStreamsTest {
     TestCluster.await(
         "it gives way",
         () -> new String(send("GET /large HTTP/1.1").readNBytes(12), US_ASCII).endsWith("200"));
+  }
+
+  @ExpectedToFail(bug = 448)
+  @Test
+  void butNotWhileItsReaderReadsSlowly() throws Exception {
+    server.close();
+    serve(Duration.ofMillis(500));
+    InputStream first = send("GET /large HTTP/1.1");
+    assertThat(first.readNBytes(12)).asString().endsWith("200");
+
+    for (int turn = 0; turn < 40; turn++) {
+      assertThat(first.readNBytes(100)).hasSize(100);
+      Thread.sleep(50);
+      assertThat(send("GET /large HTTP/1.1").readNBytes(12)).asString().endsWith("503");
+    }
   }
 
   @Test

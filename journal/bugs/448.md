@@ -1,0 +1,15 @@
+# 448. A download that is read slowly is cut off as stalled
+
+**Found by** the tester of the last fixes for heaps. The fix of [434](434.md) made it likelier: it took 64 downloads before, and can now take one.
+
+**How it shows.** On a voter with room for one download, a reader at 3 or 5 KB/s was cut off after about 55 s when a second came. It saw the error. At 10 KB/s it was not.
+
+**Cause.** By the code, a socket becomes writable only once much of the kernel's buffers has drained, so the node sees no progress for over 30 s.
+
+**Why it stays.** No fix was tried. A small send buffer would show the progress, but slow every download on a long link. The fix of 434 stays, since its bug ended voters.
+
+**Cost.** None, as nothing was changed.
+
+**Test.** `DownloadStreamsTest.butNotWhileItsReaderReadsSlowly`, expected to fail.
+
+Status: open
