@@ -6,7 +6,7 @@
 
   <groupId>nearjoin</groupId>
   <artifactId>nearjoin</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0-SNAPSHOT</version>
   <description>Finds every near-identical pair of records across offices, without moving the data.</description>
 
   <properties>
@@ -220,7 +220,7 @@
             <configuration>
               <excludes>
                 <exclude>nearjoin/lab/**</exclude>
-                <exclude>META-INF/services/nearjoin.cli.LabExtension</exclude>
+                <exclude>META-INF/services/nearjoin.cli.command.LabExtension</exclude>
               </excludes>
             </configuration>
           </execution>
@@ -233,7 +233,7 @@
               <classifier>lab</classifier>
               <includes>
                 <include>nearjoin/lab/**</include>
-                <include>META-INF/services/nearjoin.cli.LabExtension</include>
+                <include>META-INF/services/nearjoin.cli.command.LabExtension</include>
               </includes>
             </configuration>
           </execution>

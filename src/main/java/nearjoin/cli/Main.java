@@ -12,9 +12,40 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.cli.admin.AuthorityCommand;
+import nearjoin.cli.admin.ConfigCommand;
+import nearjoin.cli.admin.CredentialCommand;
+import nearjoin.cli.admin.EnrolCommand;
+import nearjoin.cli.admin.NodeCommand;
+import nearjoin.cli.admin.OfficeCommand;
+import nearjoin.cli.admin.StatusCommand;
+import nearjoin.cli.admin.TrailCommand;
+import nearjoin.cli.admin.VoterCommand;
+import nearjoin.cli.command.Failures;
+import nearjoin.cli.command.LabExtension;
+import nearjoin.cli.command.RootCommand;
+import nearjoin.cli.records.BackupCommand;
+import nearjoin.cli.records.EraseCommand;
+import nearjoin.cli.records.LoadCommand;
+import nearjoin.cli.records.RecordCommand;
+import nearjoin.cli.records.RestoreCommand;
+import nearjoin.cli.records.SyncCommand;
+import nearjoin.cli.runs.AuditCommand;
+import nearjoin.cli.runs.ClustersCommand;
+import nearjoin.cli.runs.CompareCommand;
+import nearjoin.cli.runs.ExportCommand;
+import nearjoin.cli.runs.PairsCommand;
+import nearjoin.cli.runs.PartnersCommand;
+import nearjoin.cli.runs.RulesCommand;
+import nearjoin.cli.runs.RunCommand;
+import nearjoin.cli.runs.RunsCommand;
+import nearjoin.cli.runs.SettingsCommand;
+import nearjoin.cli.runs.TrialCommand;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
+import nearjoin.cli.text.VersionText;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -25,7 +56,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = VersionText.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nNew here? Try `nearjoin demo`. Each command has --help; the manual is in docs/.")
-public final class Main {
+public final class Main implements RootCommand {
   /** In the order in which a new user meets them. */
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -125,7 +156,8 @@ public final class Main {
         .orElse(COMMANDS);
   }
 
-  static Terminal terminalOf(CommandSpec command) {
-    return ((Main) command.root().userObject()).terminal;
+  @Override
+  public Terminal terminal() {
+    return terminal;
   }
 }

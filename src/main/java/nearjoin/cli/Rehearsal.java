@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.config.ClusterAccess;
@@ -22,10 +23,10 @@ import nearjoin.config.access.Role;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.pki.TlsContexts;
-import nearjoin.server.api.Access;
-import nearjoin.server.api.ApiServer;
-import nearjoin.server.api.Response;
-import nearjoin.server.api.Router;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
 
 /**
  * Runs the short commands once, over HTTPS, against a stand-in node that has nothing to tell. The

@@ -1,5 +1,5 @@
 /**
  * Tools for trials and measurements. They are packed as a jar of their own, which a node does not
- * load, and join the command line as a {@link nearjoin.cli.LabExtension}.
+ * load, and join the command line as a {@link nearjoin.cli.command.LabExtension}.
  */
 package nearjoin.lab;

@@ -14,7 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -23,6 +26,15 @@ class ArchitectureTest {
       List.of(
           "common records net config results audit join trial cluster server client cli lab"
               .split(" "));
+
+  /** The parts of the larger packages, likewise. The package itself may use all its parts. */
+  private static final Map<String, String> PARTS =
+      Map.of(
+          "cli", "text command records runs admin",
+          "client.ingest", "rows files csv json guards",
+          "cluster.verdicts", "model findings store carrying legacy",
+          "server.api", "http records results admin",
+          "server.node", "context membership voter credentials office status");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -42,6 +54,32 @@ class ArchitectureTest {
                 .filter(use -> height(use.getTargetClass()) > height(use.getOriginClass()))
                 .map(Dependency::getDescription))
         .isEmpty();
+  }
+
+  @Test
+  void soDoThoseAmongThePartsOfAPackage() {
+    PARTS.forEach(
+        (whole, names) -> {
+          List<String> upwards =
+              Stream.concat(Stream.of(names.split(" ")).map(part -> "." + part), Stream.of(""))
+                  .map(part -> "nearjoin." + whole + part)
+                  .toList();
+          ToIntFunction<JavaClass> height = type -> upwards.indexOf(type.getPackageName());
+          List<JavaClass> classes =
+              CLASSES.stream()
+                  .filter(type -> type.getName().startsWith(upwards.getLast() + "."))
+                  .toList();
+          assertThat(classes).extracting(JavaClass::getPackageName).isSubsetOf(upwards);
+          assertThat(
+                  classes.stream()
+                      .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                      .filter(
+                          use ->
+                              height.applyAsInt(use.getTargetClass())
+                                  > height.applyAsInt(use.getOriginClass()))
+                      .map(Dependency::getDescription))
+              .isEmpty();
+        });
   }
 
   @Test

@@ -7,6 +7,7 @@ import static nearjoin.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.Timing;

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.config.ClusterAccess;
 import nearjoin.lab.oracle.Batch;
 import nearjoin.lab.oracle.Oracle;

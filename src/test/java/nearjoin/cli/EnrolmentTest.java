@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.Patience;
 import nearjoin.client.Target;

@@ -8,13 +8,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.pki.TlsContexts;
-import nearjoin.server.api.Access;
-import nearjoin.server.api.ApiServer;
-import nearjoin.server.api.Response;
-import nearjoin.server.api.Router;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -11,19 +11,19 @@ import nearjoin.config.Timing;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.Api;
-import nearjoin.server.api.ApiServer;
+import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.node.Node;
 
 /** A local cluster's real nodes and APIs, in this JVM. Office 0 is its one voter. */
-final class InProcessCluster implements AutoCloseable {
-  static final String NORTH = "office-0000";
-  static final String SOUTH = "office-0001";
+public final class InProcessCluster implements AutoCloseable {
+  public static final String NORTH = "office-0000";
+  public static final String SOUTH = "office-0001";
 
   private final Path folder;
   private final List<Node> nodes = new ArrayList<>();
   private final List<ApiServer> servers = new ArrayList<>();
 
-  InProcessCluster(Path folder) throws Exception {
+  public InProcessCluster(Path folder) throws Exception {
     this(folder, Timing.DEFAULT);
   }
 
@@ -41,14 +41,14 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   /** Runs a command as the admin. */
-  Cli.Outcome run(Object... arguments) {
+  public Cli.Outcome run(Object... arguments) {
     List<Object> words = new ArrayList<>(List.of(arguments));
     words.add(words.contains("--") ? words.indexOf("--") : words.size(), "--cluster=" + folder);
     return Cli.run(words.toArray());
   }
 
   /** Makes a credential in the cluster, and returns the option that shows it. */
-  String credential(String name, String... options) throws IOException {
+  public String credential(String name, String... options) throws IOException {
     Object[] command =
         Stream.concat(Stream.of("credential", "add", name), Stream.of(options)).toArray();
     return "--credential-file="

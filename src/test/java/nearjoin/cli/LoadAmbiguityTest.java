@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;

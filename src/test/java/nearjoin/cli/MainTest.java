@@ -13,6 +13,8 @@ import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.command.NativeCode;
 import nearjoin.common.json.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,13 +23,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code sync} does with any database. */
-abstract class SyncContract {
-  @TempDir Path home;
-  LoneOffice office;
+public abstract class SyncContract {
+  @TempDir public Path home;
+  public LoneOffice office;
 
-  abstract Connection connect() throws SQLException;
+  public abstract Connection connect() throws SQLException;
 
-  abstract List<Object> databaseOptions() throws Exception;
+  public abstract List<Object> databaseOptions() throws Exception;
 
   String longText() {
     return "text";
@@ -255,7 +256,7 @@ abstract class SyncContract {
     assertThat(office.records()).hasSize(4);
   }
 
-  void execute(String... statements) throws SQLException {
+  public void execute(String... statements) throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       for (String sql : statements) {
@@ -264,11 +265,11 @@ abstract class SyncContract {
     }
   }
 
-  Cli.Outcome syncDeeds(Object... more) throws Exception {
+  public Cli.Outcome syncDeeds(Object... more) throws Exception {
     return sync(Stream.concat(Stream.of("--table", "deeds"), Stream.of(more)).toArray());
   }
 
-  Cli.Outcome sync(Object... more) throws Exception {
+  public Cli.Outcome sync(Object... more) throws Exception {
     List<Object> command = List.of("sync", "--office", "north");
     return Cli.run(
         Stream.of(command, office.options(), databaseOptions(), List.of(more))
@@ -276,7 +277,7 @@ abstract class SyncContract {
             .toArray());
   }
 
-  Cli.Outcome atOffice(Object... arguments) {
+  public Cli.Outcome atOffice(Object... arguments) {
     return Cli.run(Stream.concat(Stream.of(arguments), office.options().stream()).toArray());
   }
 

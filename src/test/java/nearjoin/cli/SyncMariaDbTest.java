@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.lab.local.Ports;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -69,12 +70,12 @@ class SyncMariaDbTest extends SyncContract {
   }
 
   @Override
-  Connection connect() throws SQLException {
+  public Connection connect() throws SQLException {
     return driver.connect(url, new Properties());
   }
 
   @Override
-  List<Object> databaseOptions() {
+  public List<Object> databaseOptions() {
     return List.of("--database", givenUrl, "--driver", JAR);
   }
 

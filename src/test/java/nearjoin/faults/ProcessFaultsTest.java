@@ -11,7 +11,7 @@ import nearjoin.config.Timing;
 import nearjoin.history.Clients;
 import nearjoin.history.History;
 import nearjoin.lab.local.LocalPlan;
-import nearjoin.server.node.JoinFactory;
+import nearjoin.server.node.context.JoinFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;

@@ -42,7 +42,7 @@ import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.Node;
-import nearjoin.server.node.PinnedInterim;
+import nearjoin.server.node.voter.PinnedInterim;
 
 /** Calls the nodes as their HTTP API does. */
 final class DirectService implements Service {

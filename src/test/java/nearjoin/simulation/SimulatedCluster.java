@@ -27,9 +27,9 @@ import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.tokens.MatchSettings;
-import nearjoin.server.node.JoinFactory;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
+import nearjoin.server.node.context.JoinFactory;
 
 /** Real nodes on a network in memory, each with a disk that loses unsynced writes in a crash. */
 final class SimulatedCluster implements Cluster, AutoCloseable {

@@ -17,9 +17,9 @@ import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Peers;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
-import nearjoin.server.node.JoinFactory;
 import nearjoin.server.node.Node;
-import nearjoin.server.node.NodeContext;
+import nearjoin.server.node.context.JoinFactory;
+import nearjoin.server.node.context.NodeContext;
 
 /** One life of a node, from its start to a power cut. */
 final class SimulatedNode {

@@ -11,6 +11,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.client.OfficeClient;
+import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.records.sources.LoadedFiles;
 
 /**

@@ -20,6 +20,10 @@ import java.util.function.BooleanSupplier;
 import nearjoin.client.ClusterClient;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Size;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.files.FileStamp;
+import nearjoin.client.ingest.files.PinnedFile;
+import nearjoin.client.ingest.guards.SpellingNotes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 

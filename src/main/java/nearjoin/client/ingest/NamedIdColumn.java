@@ -1,6 +1,7 @@
 package nearjoin.client.ingest;
 
 import java.io.IOException;
+import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.OfficeClient.Saved;
+import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 

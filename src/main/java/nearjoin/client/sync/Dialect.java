@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
-import nearjoin.client.ingest.Columns.Numbers;
+import nearjoin.client.ingest.rows.Columns.Numbers;
 import nearjoin.client.sync.SourceTable.Relation;
 import org.jspecify.annotations.Nullable;
 

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import nearjoin.client.ingest.Columns.Numbers;
+import nearjoin.client.ingest.rows.Columns.Numbers;
 import nearjoin.client.sync.SourceTable.Relation;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;

@@ -7,7 +7,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
-import nearjoin.client.ingest.Columns;
+import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.sync.Dialect.Getter;
 import nearjoin.client.sync.Dialect.Unreadable;
 import nearjoin.common.error.ErrorCode;

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunReport;
-import nearjoin.cluster.verdicts.HistoryDigest;
+import nearjoin.cluster.verdicts.store.HistoryDigest;
 import nearjoin.common.disk.Containment;
 import nearjoin.results.segment.Manifests;
 import nearjoin.results.update.WholeResultFile;

@@ -15,7 +15,7 @@ import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.ResultStore;
-import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;

@@ -19,7 +19,7 @@ import nearjoin.cluster.resultstore.Replication;
 import nearjoin.cluster.resultstore.ResultStore;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.Waits;
-import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;

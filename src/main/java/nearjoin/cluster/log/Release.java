@@ -17,9 +17,12 @@ public record Release(@JsonProperty("name") String name, @JsonProperty("version"
   /** That of release 0.5.0. */
   public static final int SECOND_VERSION = 2;
 
+  /** That of release 0.6.0. */
+  public static final int THIRD_VERSION = 3;
+
   public static final Release THIS =
       new Release(
           Objects.requireNonNullElse(
               Release.class.getPackage().getImplementationVersion(), "(not packaged)"),
-          SECOND_VERSION);
+          THIRD_VERSION);
 }

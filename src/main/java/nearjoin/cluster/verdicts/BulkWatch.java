@@ -3,6 +3,7 @@ package nearjoin.cluster.verdicts;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import nearjoin.cluster.log.VerdictLog;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
 
 /**
  * Tells whether an auditor's bulk verdict is still arriving. Filing it and recording its digests

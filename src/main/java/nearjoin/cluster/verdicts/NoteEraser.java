@@ -10,6 +10,16 @@ import java.util.stream.IntStream;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.VerdictLog;
+import nearjoin.cluster.verdicts.legacy.UnlistedNotes;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.model.VerdictHistory;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -67,7 +77,9 @@ public record NoteEraser(
   /** Returns on how many subjects they were. */
   public int eraseUnlisted(String office, String by) throws InterruptedException {
     UnlistedNotes notes = UnlistedNotes.of(store, office);
-    notes.erase(by);
+    // The verdicts stay, and so do their digests, since no record of theirs need be erased.
+    blank(notes.keys(), by, false);
+    notes.blankOriginals();
     return notes.count();
   }
 

@@ -13,6 +13,12 @@ import nearjoin.cluster.log.DisplacedVerdicts;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.model.VerdictHistory;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import org.jspecify.annotations.Nullable;
 
 /** Puts those of this voter's {@link DisplacedVerdicts} into the common history that it lacks. */

@@ -1,13 +1,13 @@
 package nearjoin.lab.cli;
 
-import static nearjoin.cli.Units.bytes;
-import static nearjoin.cli.Units.count;
-import static nearjoin.cli.Units.seconds;
+import static nearjoin.cli.text.Units.bytes;
+import static nearjoin.cli.text.Units.count;
+import static nearjoin.cli.text.Units.seconds;
 
 import java.util.List;
 import java.util.Locale;
-import nearjoin.cli.Table;
-import nearjoin.cli.Terminal;
+import nearjoin.cli.text.Table;
+import nearjoin.cli.text.Terminal;
 import nearjoin.lab.bench.BenchReport;
 import nearjoin.lab.bench.BenchReport.Alternative;
 import nearjoin.lab.bench.BenchReport.Compressed;

@@ -1,7 +1,7 @@
 package nearjoin.lab.cli;
 
-import nearjoin.cli.Terminal;
-import nearjoin.cli.Units;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
 import nearjoin.lab.oracle.Exactness;
 import nearjoin.lab.oracle.PlantedPairs;
 

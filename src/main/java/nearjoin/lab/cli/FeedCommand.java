@@ -2,11 +2,11 @@ package nearjoin.lab.cli;
 
 import java.util.List;
 import java.util.Map;
-import nearjoin.cli.ClusterOptions;
-import nearjoin.cli.ExtensionCommand;
-import nearjoin.cli.JsonOption;
-import nearjoin.cli.Terminal;
-import nearjoin.cli.Units;
+import nearjoin.cli.command.ClusterOptions;
+import nearjoin.cli.command.ExtensionCommand;
+import nearjoin.cli.command.JsonOption;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import nearjoin.cli.LabExtension;
-import nearjoin.cli.LocalNodes;
+import nearjoin.cli.command.LabExtension;
+import nearjoin.cli.command.LocalNodes;
 import nearjoin.lab.local.LocalCluster;
 
 /** The lab's part of the command line. */

@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import nearjoin.client.ingest.ChangeSink;
-import nearjoin.client.ingest.FileOptions;
 import nearjoin.client.ingest.OfficeFiles;
 import nearjoin.client.ingest.RecordFolder;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.records.tokens.ValidRecord;
 
 /** What an office holds once some folders have been loaded, one after another. */

@@ -11,7 +11,7 @@ import nearjoin.config.enrolment.EnrolmentAnswer;
 import nearjoin.config.enrolment.EnrolmentRequest;
 import nearjoin.net.pki.Authority;
 import nearjoin.server.node.Node;
-import nearjoin.server.node.Peering;
+import nearjoin.server.node.context.Peering;
 import nearjoin.server.trail.TrailEntry;
 import org.jspecify.annotations.Nullable;
 

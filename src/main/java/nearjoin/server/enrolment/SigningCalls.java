@@ -9,7 +9,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.config.access.Credential;
-import nearjoin.server.node.Peering;
+import nearjoin.server.node.context.Peering;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that only the voter with the authority's folder can answer. */

@@ -13,9 +13,12 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
-import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.net.pki.Revocations;
 import nearjoin.records.store.Version;
+import nearjoin.server.node.context.RunView;
+import nearjoin.server.node.office.RecordsAtCutoff;
+import nearjoin.server.node.status.ClusterStatus;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,11 +24,23 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
-import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.pki.Revocations;
 import nearjoin.records.store.Version;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.context.RunView;
+import nearjoin.server.node.credentials.ClusterCredentials;
+import nearjoin.server.node.credentials.CredentialCopy;
+import nearjoin.server.node.membership.AnyVoter;
+import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.office.RecordsAtCutoff;
+import nearjoin.server.node.status.ClusterStatus;
+import nearjoin.server.node.status.StatusRound;
+import nearjoin.server.node.voter.RunPages;
+import nearjoin.server.node.voter.VoterLifecycle;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each of a client's requests to the part that answers it. */

@@ -2,6 +2,7 @@ package nearjoin.server.node;
 
 import java.util.Optional;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.trail.AuditTrail;
 
 /** Makes the trail's copies equal at the start and after a gap, as soon as both disks work. */

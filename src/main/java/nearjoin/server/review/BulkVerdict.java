@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.query.ClusterSet;
 import org.jspecify.annotations.Nullable;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import nearjoin.cluster.verdicts.Mark;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.Mark;
 import nearjoin.results.query.ClusterFilter;
 import nearjoin.results.segment.SegmentClusters;
 

@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import nearjoin.cluster.verdicts.Partners;
-import nearjoin.cluster.verdicts.RunVerdicts;
-import nearjoin.cluster.verdicts.SegmentVerdicts;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.findings.Partners;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.server.review.Findings.Finding;
 

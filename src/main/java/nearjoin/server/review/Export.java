@@ -15,13 +15,13 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.Verdict;
-import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.ResultRecords;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.voter.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import nearjoin.cluster.verdicts.RunVerdicts;
-import nearjoin.cluster.verdicts.SegmentVerdicts;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.server.review.Window.Page;
 
 /**

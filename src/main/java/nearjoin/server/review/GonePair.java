@@ -3,7 +3,7 @@ package nearjoin.server.review;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.voter.PinnedResult;
 
 /**
  * Two records that the base run paired under some rule, and this run does not.

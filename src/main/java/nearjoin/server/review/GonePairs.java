@@ -23,7 +23,7 @@ import nearjoin.results.PairSink;
 import nearjoin.results.Score;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.ResultRecords;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.voter.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,7 +7,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
-import nearjoin.server.node.RecordsAtCutoff;
+import nearjoin.server.node.office.RecordsAtCutoff;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.InterimResult;
-import nearjoin.server.node.PinnedInterim;
+import nearjoin.server.node.voter.PinnedInterim;
 
 /**
  * What every answer from an interim result says about it.

@@ -3,10 +3,10 @@ package nearjoin.server.review;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
-import nearjoin.cluster.verdicts.FormerFinding;
-import nearjoin.cluster.verdicts.FormerFindings;
-import nearjoin.cluster.verdicts.Indexed;
-import nearjoin.cluster.verdicts.VerdictReader;
+import nearjoin.cluster.verdicts.findings.FormerFinding;
+import nearjoin.cluster.verdicts.store.FormerFindings;
+import nearjoin.cluster.verdicts.store.Indexed;
+import nearjoin.cluster.verdicts.store.VerdictReader;
 import nearjoin.server.review.Findings.Finding;
 
 /** The records whose confirmation has lapsed: those that are fixed, or those that are reopened. */

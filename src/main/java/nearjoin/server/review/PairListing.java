@@ -12,7 +12,7 @@ import nearjoin.results.query.PairDifference;
 import nearjoin.results.query.PairFormat;
 import nearjoin.results.query.PairWriter;
 import nearjoin.results.query.Result;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.voter.PinnedResult;
 
 /**
  * Some pairs, ready to be streamed.

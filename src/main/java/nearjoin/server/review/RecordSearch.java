@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.Score;
 import nearjoin.results.query.Result;
 import nearjoin.server.review.Window.Page;

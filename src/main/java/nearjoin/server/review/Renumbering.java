@@ -1,7 +1,7 @@
 package nearjoin.server.review;
 
 import java.util.Optional;
-import nearjoin.cluster.verdicts.RunSubjects;
+import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;

@@ -15,8 +15,8 @@ import nearjoin.results.query.Clusters;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.server.node.Control;
-import nearjoin.server.node.PinnedInterim;
-import nearjoin.server.node.PinnedResult;
+import nearjoin.server.node.voter.PinnedInterim;
+import nearjoin.server.node.voter.PinnedResult;
 import org.jspecify.annotations.Nullable;
 
 /**

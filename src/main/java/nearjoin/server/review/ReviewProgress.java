@@ -3,8 +3,8 @@ package nearjoin.server.review;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import nearjoin.cluster.verdicts.RunVerdicts;
-import nearjoin.cluster.verdicts.SegmentVerdicts;
+import nearjoin.cluster.verdicts.store.RunVerdicts;
+import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 
 /** How far the review has come, in records of each office. */
 public record ReviewProgress(long run, SortedMap<String, Counts> offices) {

@@ -1,7 +1,7 @@
 package nearjoin.server.review;
 
-import nearjoin.cluster.verdicts.Standing;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.model.Standing;
+import nearjoin.cluster.verdicts.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**

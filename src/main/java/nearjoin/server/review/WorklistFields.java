@@ -19,7 +19,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
-import nearjoin.server.node.RecordsAtCutoff;
+import nearjoin.server.node.office.RecordsAtCutoff;
 import org.jspecify.annotations.Nullable;
 
 /** The chosen fields of a worklist's records. An office that fails once is not waited for again. */

@@ -20,7 +20,7 @@ import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.resultstore.LoneVoter;
 import nearjoin.cluster.resultstore.PowerCuts;
-import nearjoin.cluster.verdicts.VerdictFilesTest;
+import nearjoin.cluster.verdicts.store.VerdictFilesTest;
 import nearjoin.common.disk.Containment;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;

@@ -50,7 +50,7 @@ class StoredNamesTest {
     JsonNames names = new JsonNames();
     names.add("entry", Entry.class);
     names.add("snapshot", LogState.class);
-    names.add("last-cutoff", Class.forName("nearjoin.server.node.CutoffMemory$Given"));
+    names.add("last-cutoff", Class.forName("nearjoin.server.node.office.CutoffMemory$Given"));
     return names;
   }
 }

@@ -25,7 +25,7 @@ import nearjoin.cluster.backup.BackupEntry;
 import nearjoin.cluster.backup.SavedState;
 import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.ControlCodec;
-import nearjoin.cluster.verdicts.VerdictFilesTest;
+import nearjoin.cluster.verdicts.store.VerdictFilesTest;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.records.tokens.Rule;

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import nearjoin.cluster.log.VerdictLog;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
 import org.junit.jupiter.api.Test;
 
 class BulkWatchTest {

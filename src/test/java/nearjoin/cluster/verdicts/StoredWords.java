@@ -5,6 +5,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.Verdict;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.model.VerdictFile;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.records.tokens.Rule;
 
 /** What a voter has stored about verdicts, beyond what its API tells. */

@@ -11,7 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import nearjoin.cli.Cli;
 import nearjoin.cli.Cli.Outcome;
-import nearjoin.cli.ExitCode;
+import nearjoin.cli.command.ExitCode;
 import nearjoin.faults.Folders;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;

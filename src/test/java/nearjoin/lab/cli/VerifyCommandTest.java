@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import nearjoin.cli.Cli;
 import nearjoin.cli.Cli.Outcome;
-import nearjoin.cli.ExitCode;
+import nearjoin.cli.command.ExitCode;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import nearjoin.client.ingest.FileOptions;
+import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.lab.workload.DayFolders;
 import nearjoin.lab.workload.DayKind;
 import nearjoin.lab.workload.Profile;

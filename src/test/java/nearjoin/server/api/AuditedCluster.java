@@ -25,6 +25,14 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.admin.CredentialEndpoints;
+import nearjoin.server.api.admin.MemberEndpoints;
+import nearjoin.server.api.admin.MetricsEndpoints;
+import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.api.results.RunEndpoints;
+import nearjoin.server.api.results.SettingsEndpoints;
+import nearjoin.server.api.results.TrialEndpoint;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.trail.TrailEntry;
@@ -43,7 +51,7 @@ public final class AuditedCluster implements AutoCloseable {
   public final String writerSecret;
   public final String url;
   public final Path credentials;
-  final List<TrailEntry> trail = new CopyOnWriteArrayList<>();
+  public final List<TrailEntry> trail = new CopyOnWriteArrayList<>();
   private final HttpClient http = HttpClient.newHttpClient();
   private final ApiServer server;
 
@@ -107,7 +115,7 @@ public final class AuditedCluster implements AutoCloseable {
     return call(secret, "GET " + resource, "");
   }
 
-  void assertRefused(String asSecret, String call, String body, int status, String cause)
+  public void assertRefused(String asSecret, String call, String body, int status, String cause)
       throws Exception {
     HttpResponse<String> answer = send(asSecret, call, body);
     assertThat(answer.body()).contains(cause);
@@ -115,7 +123,7 @@ public final class AuditedCluster implements AutoCloseable {
   }
 
   /** Follows the link, as a browser does. */
-  HttpResponse<String> export(String query) throws Exception {
+  public HttpResponse<String> export(String query) throws Exception {
     return send(
         "nobody", "GET " + call(secret, "POST exports?" + query, "").path("url").asText(), "");
   }

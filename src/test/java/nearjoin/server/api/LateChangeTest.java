@@ -15,6 +15,7 @@ import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
+import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;

@@ -31,6 +31,13 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Route;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.api.records.RecordEndpoints;
+import nearjoin.server.api.records.SourceEndpoints;
 import org.jspecify.annotations.Nullable;
 
 /** An office's real store behind its real endpoints, with no cluster around it. */
@@ -181,7 +188,7 @@ public final class LoneOffice implements AutoCloseable {
     return records;
   }
 
-  void revokeWriter() throws IOException {
+  public void revokeWriter() throws IOException {
     CredentialFile.revoke(secretFile.resolveSibling("credentials.json"), "clerk");
   }
 

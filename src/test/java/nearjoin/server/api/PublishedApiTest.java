@@ -24,6 +24,7 @@ import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
+import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.node.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

@@ -26,6 +26,7 @@ import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
+import nearjoin.server.api.http.ApiServer;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;

@@ -12,7 +12,7 @@ import nearjoin.cluster.erasure.ErasureReceipt;
 import nearjoin.cluster.log.Retry;
 import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.verdicts.StoredWords;
-import nearjoin.cluster.verdicts.VerdictStore;
+import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.Protocol;
+import nearjoin.server.node.context.JoinFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -24,6 +24,8 @@ import nearjoin.config.access.HashedCredential;
 import nearjoin.config.access.Role;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.net.transport.Route;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.credentials.ClusterCredentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A call without a key, which its client gives up and never repeats. Office d is no voter. */
-class GivenUpCallTest {
+public class GivenUpCallTest {
   private TestCluster cluster;
 
   @BeforeEach
@@ -135,7 +137,7 @@ class GivenUpCallTest {
         });
   }
 
-  static void startUpgraded(TestCluster cluster) throws Exception {
+  public static void startUpgraded(TestCluster cluster) throws Exception {
     cluster.up();
     await(
         "all have checked in",

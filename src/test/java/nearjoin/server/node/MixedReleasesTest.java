@@ -10,6 +10,7 @@ import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Release;
 import nearjoin.net.transport.Route;
 import nearjoin.net.transport.Transport;
+import nearjoin.server.node.context.NodeCalls;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -22,6 +22,7 @@ import nearjoin.records.tokens.Rule;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.query.Result;
+import nearjoin.server.node.voter.PinnedInterim;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

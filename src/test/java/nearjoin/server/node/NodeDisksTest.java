@@ -19,6 +19,7 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
+import nearjoin.server.node.office.RecordsAtCutoff;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -24,20 +24,23 @@ import nearjoin.common.identity.ClusterId;
 import nearjoin.common.identity.Stamp;
 import nearjoin.records.store.Backup;
 import nearjoin.records.store.Restore;
+import nearjoin.server.node.context.ClusterCopies;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.office.ConfirmedWrites;
 
 /** Carries out the runbook's procedures on a {@link TestCluster}, repeating what breaks off. */
-record Operator(TestCluster cluster, Path backupFile) {
+public record Operator(TestCluster cluster, Path backupFile) {
   private static final Pattern NAMED_FOLDER = Pattern.compile("(?:Delete| and) (/\\S*[^\\s.])");
 
-  List<Member> members(String via) throws Exception {
+  public List<Member> members(String via) throws Exception {
     return persistently(() -> cluster.control(via).members());
   }
 
-  List<String> voters(String via) throws Exception {
+  public List<String> voters(String via) throws Exception {
     return members(via).stream().filter(Member::voter).map(Member::office).toList();
   }
 
-  void replace(String via, String leaving, String joining) throws Exception {
+  public void replace(String via, String leaving, String joining) throws Exception {
     persistently(
         () -> {
           cluster.control(via).replaceVoter(leaving, joining);
@@ -45,14 +48,14 @@ record Operator(TestCluster cluster, Path backupFile) {
         });
   }
 
-  void backUp(String via) throws Exception {
+  public void backUp(String via) throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     persistently(() -> cluster.control(via).backUpVoters()).writeTo(bytes);
     new BackupArchive(backupFile).save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL);
   }
 
   /** Their records come back from their mirrors. */
-  void swapDataDisks(List<String> offices) throws Exception {
+  public void swapDataDisks(List<String> offices) throws Exception {
     offices.forEach(cluster::stop);
     for (String office : offices) {
       Folders.delete(cluster.parts(office).data());
@@ -61,7 +64,7 @@ record Operator(TestCluster cluster, Path backupFile) {
     awaitReady(offices);
   }
 
-  void restore(String via) throws Exception {
+  public void restore(String via) throws Exception {
     restore(via, false);
   }
 
@@ -121,13 +124,13 @@ record Operator(TestCluster cluster, Path backupFile) {
   }
 
   /** After a restore, the first run may fail. */
-  RunReport runAtMostTwice(String via) throws Exception {
+  public RunReport runAtMostTwice(String via) throws Exception {
     RunReport first = cluster.awaitEnd(via, cluster.startRun(via, Duration.ofMinutes(1)));
     return first.state() == RunReport.State.COMPLETE ? first : cluster.completeRun(via);
   }
 
   /** Empties both disks of an office that is no voter, and accepts that. */
-  void loseRecords(String via, String office) throws Exception {
+  public void loseRecords(String via, String office) throws Exception {
     cluster.stop(office);
     cluster.wipe(office);
     cluster.start(office);
@@ -135,7 +138,7 @@ record Operator(TestCluster cluster, Path backupFile) {
     awaitReady(List.of(office));
   }
 
-  void awaitReady(List<String> offices) throws Exception {
+  public void awaitReady(List<String> offices) throws Exception {
     await(
         offices + " are ready", () -> offices.stream().allMatch(it -> cluster.node(it).isReady()));
   }

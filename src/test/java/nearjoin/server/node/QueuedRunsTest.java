@@ -11,6 +11,7 @@ import nearjoin.cluster.log.RunReport;
 import nearjoin.config.Timing;
 import nearjoin.join.signatures.messages.SignatureRoutes;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.server.node.context.RunView;
 import org.junit.jupiter.api.Test;
 
 /** Runs that are asked for while an earlier one waits for an office. */

@@ -1,9 +1,9 @@
 package nearjoin.server.node;
 
 import static nearjoin.common.disk.Failures.assertFails;
-import static nearjoin.server.node.LodgedPositionsTest.awaitLodged;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
+import static nearjoin.server.node.office.LodgedPositionsTest.awaitLodged;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -24,6 +24,11 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Position;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.AnyVoter;
+import nearjoin.server.node.membership.KnownLosses;
+import nearjoin.server.node.membership.KnownRoster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

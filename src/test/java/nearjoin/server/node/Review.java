@@ -4,8 +4,9 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.Verdict;
+import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.results.query.ClusterFilter;
+import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.review.Verdicts;
 
 /** An auditor's view of one run, on one voter of a {@link TestCluster}. */

@@ -21,6 +21,8 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
+import nearjoin.server.node.office.RecordsAtCutoff;
+import nearjoin.server.node.voter.PinnedResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

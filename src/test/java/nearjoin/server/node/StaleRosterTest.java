@@ -13,6 +13,7 @@ import nearjoin.cluster.log.Member;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.server.node.context.NodeCalls;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

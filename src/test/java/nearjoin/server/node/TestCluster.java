@@ -40,6 +40,8 @@ import nearjoin.records.store.Change;
 import nearjoin.records.store.Snapshots;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.node.context.JoinFactory;
+import nearjoin.server.node.context.NodeContext;
 
 /** Real nodes in one JVM, named a, b, c and so on. The first few are the voters. */
 public final class TestCluster implements AutoCloseable {

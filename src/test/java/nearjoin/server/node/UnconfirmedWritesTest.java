@@ -14,6 +14,8 @@ import nearjoin.common.disk.Disk;
 import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.office.LodgedPositionsTest;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

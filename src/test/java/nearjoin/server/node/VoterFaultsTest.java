@@ -29,6 +29,7 @@ import nearjoin.join.Join;
 import nearjoin.net.transport.Transport;
 import nearjoin.results.ListedPairs;
 import nearjoin.results.ResultDelta;
+import nearjoin.server.node.voter.PinnedResult;
 import nearjoin.server.review.Verdicts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

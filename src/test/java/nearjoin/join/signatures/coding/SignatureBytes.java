@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import nearjoin.client.ingest.FileOptions;
+import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.join.signatures.plan.Plan;
 import nearjoin.join.signatures.plan.Registry;
 import nearjoin.lab.oracle.Batch;

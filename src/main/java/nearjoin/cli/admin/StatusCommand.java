@@ -1,0 +1,109 @@
+package nearjoin.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.command.LocalNodes;
+import nearjoin.cli.text.InputText;
+import nearjoin.cli.text.RunText;
+import nearjoin.cli.text.Table;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** How the cluster is, and what to do about it. */
+@Command(name = "status", description = "Show every node, the run under way, and what to do next.")
+public final class StatusCommand extends ClusterCall {
+  @Option(
+      names = "--check",
+      description = "Exit 10 unless there is a leader and no node has a problem or a warning.")
+  boolean check;
+
+  @Override
+  public void execute(Terminal terminal, ClusterClient client)
+      throws IOException, InterruptedException {
+    JsonNode status = client.voters().get(Target.of("status"));
+    Optional<LocalNodes> local = cluster.local();
+    if (local.isPresent()) {
+      addPids(status, local.get());
+    }
+    json.print(terminal, status, () -> print(terminal, status));
+    if (check && !isHealthy(status)) {
+      exitWith(ExitCode.CHECK_FAILED);
+    }
+  }
+
+  private static void addPids(JsonNode status, LocalNodes local) throws IOException {
+    for (JsonNode node : status.path("nodes")) {
+      ((ObjectNode) node).put("pid", local.pid(node.path("office").asText()).orElse(null));
+    }
+  }
+
+  private static boolean isHealthy(JsonNode status) {
+    return status.hasNonNull("leader")
+        && status
+            .path("nodes")
+            .valueStream()
+            .allMatch(node -> node.path("up").asBoolean() && concerns(node).isEmpty());
+  }
+
+  private static String concerns(JsonNode node) {
+    return Stream.concat(Stream.of(node.path("problem")), node.path("warnings").valueStream())
+        .filter(JsonNode::isTextual)
+        .map(JsonNode::asText)
+        .collect(Collectors.joining(" "));
+  }
+
+  private static void print(Terminal terminal, JsonNode status) {
+    printNodes(terminal, status.path("nodes"));
+    InputText.printSources(terminal, status.path("nodes"));
+    terminal.line("");
+    JsonNode latest = status.path("latest_complete");
+    JsonNode newest = status.path("newest_run");
+    if (latest.isObject()) {
+      terminal.line(RunText.headline(latest) + " " + RunText.bytesMoved(latest));
+      if (latest.at("/notes/estimate").isTextual() && !status.hasNonNull("progress")) {
+        terminal.line(latest.at("/notes/estimate").asText());
+      }
+    }
+    boolean underWay = newest.path("run").equals(status.at("/progress/run"));
+    if (newest.isObject() && !RunText.isComplete(newest) && !underWay) {
+      terminal.line(RunText.headline(newest));
+    }
+    if (status.hasNonNull("progress")) {
+      RunText.progress(status.path("progress")).forEach(terminal::line);
+      terminal.line(
+          "  moved %s so far, of a budget of %s"
+              .formatted(
+                  Units.bytes(status.path("progress").path("bytes_moved").asLong()),
+                  Units.bytes(status.path("budget_bytes").asLong())));
+    }
+    status.path("next_steps").forEach(step -> terminal.line("Next: " + step.asText()));
+  }
+
+  private static void printNodes(Terminal terminal, JsonNode nodes) {
+    Table table =
+        new Table("OFFICE", "STATE", "ROLES", "RECORDS", "DATA", "RELEASE", "PID", "PROBLEM");
+    for (JsonNode node : nodes) {
+      boolean up = node.path("up").asBoolean();
+      table.row(
+          node.path("office").asText(),
+          up ? "up" : "DOWN",
+          node.path("roles").valueStream().map(JsonNode::asText).collect(Collectors.joining(",")),
+          up ? Units.count(node.path("records").asLong()) : "-",
+          up ? Units.bytes(node.path("data_bytes").asLong()) : "-",
+          node.path("release").asText("-"),
+          node.path("pid").asText("-"),
+          concerns(node));
+    }
+    table.print(terminal);
+  }
+}

@@ -1,0 +1,105 @@
+package nearjoin.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.TrailOutput;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import nearjoin.common.concurrent.Parallel;
+import nearjoin.common.concurrent.Replies;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Merges the audit trails of all nodes. */
+@Command(name = "trail", description = "List who changed the cluster, and who read which record.")
+public final class TrailCommand extends ClusterCall {
+  @Option(names = "--since", paramLabel = "TIME", description = "How far back. Default: 30d.")
+  Duration since = Duration.ofDays(30);
+
+  @Option(names = "--by", paramLabel = "NAME", description = "Only this credential's calls.")
+  @Nullable String by;
+
+  @Option(names = "--office", paramLabel = "OFFICE", description = "Only reads of its records.")
+  @Nullable String office;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "With --office: only reads of this record.")
+  @Nullable String id;
+
+  @Override
+  public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+    JsonNode members = client.voters().get(Target.of("members"));
+    List<String> nodes = members.path("members").findValuesAsText("office");
+    List<String> retired =
+        members
+            .path("retired_at")
+            .propertyStream()
+            .filter(it -> Instant.parse(it.getValue().asText()).isAfter(Instant.now().minus(since)))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (office != null && !nodes.contains(office)) {
+      terminal.progress("The cluster has no office '" + office + "' now.");
+    }
+    Replies<Long> replies;
+    try (TrailOutput output = new TrailOutput(json.wanted)) {
+      replies = Parallel.askEach(nodes, node -> copyEntries(client, node, output));
+      output.print(
+          terminal, Stream.concat(replies.failures().keySet().stream(), retired.stream()).toList());
+    } catch (IOException e) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED, "The trail cannot be sorted in the temporary folder: " + e, e);
+    }
+    terminal.flush();
+    if (!replies.failures().isEmpty()) {
+      NearjoinException first = replies.failures().values().iterator().next();
+      throw new NearjoinException(
+          // A node whose disks fail is missing, whether or not it had sent a line.
+          first.code() == ErrorCode.DISK_FAILED ? ErrorCode.UNREACHABLE : first.code(),
+          "This lacks the trails of %s. %s"
+              .formatted(String.join(", ", replies.failures().keySet()), first.getMessage()));
+    } else if (!retired.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.UNREACHABLE,
+          "This lacks the trails of %s, retired within --since. Read the folder 'trail' there."
+              .formatted(String.join(", ", retired)));
+    }
+  }
+
+  /** Returns how many there were. */
+  private long copyEntries(ClusterClient client, String node, TrailOutput output)
+      throws InterruptedException {
+    Target target =
+        Target.of("trail")
+            .with("since", Instant.now().minus(since))
+            .with("by", by)
+            .with("office", office)
+            .with("id", id);
+    try (InputStream lines = client.office(node).connection().once().stream(target)) {
+      MappingIterator<ObjectNode> entries =
+          Json.MAPPER.readerFor(ObjectNode.class).readValues(lines);
+      long count = 0;
+      for (; entries.hasNextValue(); count++) {
+        output.add(entries.nextValue().put("node", node));
+      }
+      return count;
+    } catch (IOException e) {
+      throw new NearjoinException(ErrorCode.UNREACHABLE, "The trail of " + node + " broke off.", e);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package nearjoin.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.stream.Collectors;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.text.Terminal;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Who holds the run log and the results. */
+@Command(
+    name = "voter",
+    description = "Replace or trust a voter, or back up and restore what the voters hold.",
+    subcommands = {
+      VoterCommand.Replace.class,
+      VoterCommand.Vouch.class,
+      VoterBackupCommands.Save.class,
+      VoterBackupCommands.Restore.class
+    })
+public final class VoterCommand {
+  private VoterCommand() {}
+
+  @Command(name = "replace", description = "Hand a voter's role to another office.")
+  static final class Replace extends ClusterCall {
+    @Parameters(index = "0", paramLabel = "LEAVING", description = "A voter. It may be down.")
+    String leaving;
+
+    @Parameters(index = "1", paramLabel = "JOINING", description = "An office that is up.")
+    String joining;
+
+    @Override
+    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      Map<String, String> change = Map.of("leaving", leaving, "joining", joining);
+      JsonNode members = client.voters().send("POST", Target.of("voters", "replace"), change);
+      // A repeat succeeds, and so do swapped names, so this claims no change.
+      String voters =
+          members
+              .path("members")
+              .valueStream()
+              .filter(it -> it.path("voter").asBoolean())
+              .map(it -> it.path("office").asText())
+              .collect(Collectors.joining(", "));
+      json.print(terminal, members, () -> terminal.line("The voters are " + voters + "."));
+    }
+  }
+
+  @Command(
+      name = "trust",
+      description = {
+        "Let a restarted voter go on without the voters that it cannot reach.",
+        "Anything that only they held, published runs too, is lost."
+      })
+  static final class Vouch extends ClusterCall {
+    @Parameters(paramLabel = "OFFICE", description = "The voter.")
+    String office;
+
+    @Option(names = "--yes", required = true, description = "Confirm that you accept the risk.")
+    boolean confirmed;
+
+    @Override
+    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      Target target = Target.of("offices", office, "trust-voter");
+      JsonNode answer = client.office(office).connection().send("POST", target, Map.of());
+      json.print(
+          terminal, answer, () -> terminal.line(office + " goes on without the absent voters."));
+    }
+  }
+}

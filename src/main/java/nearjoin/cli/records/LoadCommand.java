@@ -1,0 +1,131 @@
+package nearjoin.cli.records;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import nearjoin.cli.command.ClusterOptions;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.command.JsonOption;
+import nearjoin.cli.command.Subcommand;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Ticker;
+import nearjoin.cli.text.Units;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.ingest.Loader;
+import nearjoin.client.ingest.OfficeLoad;
+import nearjoin.client.ingest.RecordFolder;
+import nearjoin.client.ingest.Uploader.Totals;
+import nearjoin.common.error.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sends a folder's files to their offices, and says what was saved. */
+@Command(name = "load", description = "Write JSON or CSV files to their offices.")
+public final class LoadCommand extends Subcommand {
+  @Parameters(
+      paramLabel = "PATH",
+      description =
+          "A folder of OFFICE.jsonl, OFFICE.csv and OFFICE.deletes (one id a line), or one such file.")
+  Path path;
+
+  @Option(
+      names = "--office",
+      paramLabel = "OFFICE",
+      description = "Whose the one file is, if it is not named after its office.")
+  @Nullable String office;
+
+  @Option(
+      names = "--force",
+      description = "Load even if that undoes later changes, or overwrites another table.")
+  boolean force;
+
+  @Option(
+      names = "--new-files",
+      description = "Say that release 0.4.0 never loaded these files, in any form.")
+  boolean newFiles;
+
+  @Mixin ClusterOptions cluster;
+  @Mixin FileOptionsMixin files;
+  @Mixin JsonOption json;
+
+  private record Report(
+      boolean complete,
+      Totals saved,
+      double seconds,
+      List<OfficeLoad> offices,
+      List<String> notes) {}
+
+  @Override
+  public void execute(Terminal terminal) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    List<String> notes = new ArrayList<>();
+    List<OfficeLoad> loads = load(find(), notes, terminal);
+    loads.forEach(load -> load.messages().forEach(terminal::progress));
+    notes.forEach(terminal::progress);
+
+    List<ErrorCode> errors =
+        loads.stream().map(OfficeLoad::error).filter(Objects::nonNull).toList();
+    Totals saved = loads.stream().map(OfficeLoad::saved).reduce(Totals.NOTHING, Totals::plus);
+    Report report =
+        new Report(errors.isEmpty(), saved, (System.nanoTime() - start) / 1e9, loads, notes);
+    json.print(terminal, report, () -> terminal.line(summary(report, errors.size())));
+    if (!errors.isEmpty()) {
+      exitWith(ExitCode.of(errors.getFirst()));
+    }
+  }
+
+  private RecordFolder find() throws IOException {
+    if (office == null && Files.isDirectory(path)) {
+      return RecordFolder.scan(path);
+    }
+    if (Files.notExists(path)) {
+      throw new NoSuchFileException(path.toString());
+    }
+    return RecordFolder.ofFile(path, office);
+  }
+
+  private List<OfficeLoad> load(RecordFolder found, List<String> notes, Terminal terminal)
+      throws IOException, InterruptedException {
+    found.others().forEach(file -> terminal.progress(file + " is no office's file; skipped."));
+    try (ClusterClient client = cluster.client()) {
+      Loader loader = new Loader(client, files.options(), mode());
+      try (var _ = new Ticker(terminal, () -> progress(loader))) {
+        List<OfficeLoad> loads = loader.load(found);
+        notes.addAll(loader.notes());
+        return loads;
+      }
+    }
+  }
+
+  private Loader.Mode mode() {
+    if (force) {
+      return Loader.Mode.FORCED;
+    }
+    return newFiles ? Loader.Mode.NEW_FILES : Loader.Mode.GUARDED;
+  }
+
+  private static String progress(Loader loader) {
+    return "Loading: %s checked, %s saved"
+        .formatted(Units.count(loader.checked()), Units.count(loader.saved()));
+  }
+
+  private static String summary(Report report, int failed) {
+    int offices = report.offices().size();
+    return "%s: %s (%s new or changed) and %s saved in %s."
+        .formatted(
+            failed == 0
+                ? "Loaded " + Units.count(offices, "office")
+                : "INCOMPLETE, " + failed + " of " + offices + " offices failed",
+            Units.count(report.saved().records(), "record"),
+            Units.count(report.saved().written()),
+            Units.count(report.saved().deletions(), "deletion"),
+            Units.seconds(report.seconds()));
+  }
+}

@@ -1,0 +1,97 @@
+package nearjoin.cli.records;
+
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.client.ingest.rows.CellRules;
+import nearjoin.client.ingest.rows.IdRule;
+import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How the rows of a file or a database become records. */
+final class RowOptionsMixin {
+  @Option(
+      names = "--id-column",
+      paramLabel = "NAME",
+      description = "The column that holds the id. Repeat it where files differ. Default: id.")
+  List<String> idColumns = List.of();
+
+  @Option(
+      names = "--key",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description = "Instead of --id-column: the columns that together make the id.")
+  List<String> key = List.of();
+
+  @Option(
+      names = "--id-prefix",
+      paramLabel = "TEXT",
+      description = "Put this before each id, to keep tables apart.")
+  String idPrefix = "";
+
+  @Option(
+      names = "--exclude",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description = "Columns to leave out.")
+  List<String> excluded = List.of();
+
+  @Option(
+      names = "--null",
+      paramLabel = "WORD",
+      split = ListItem.OfCells.SEPARATOR_OF_CELLS,
+      splitSynopsisLabel = ",",
+      converter = ListItem.OfCells.class,
+      description = "Cells that mean no value, such as NULL.")
+  List<String> nulls = List.of();
+
+  @Option(
+      names = "--dates",
+      paramLabel = "dmy|mdy",
+      description = "Whether 03/04/2019 is in April or in March.")
+  CellRules.@Nullable DateOrder dates;
+
+  @Option(
+      names = "--date-columns",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description = "The columns to which --dates applies. Default: all but the id's.")
+  List<String> dateColumns = List.of();
+
+  @Option(names = "--decimal-comma", description = "Read 1.250 as 1250, and 1,250 as 1.25.")
+  boolean decimalComma;
+
+  @Option(
+      names = "--strip-zeros",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description = "Columns in which 06520 is 6520.")
+  List<String> zerosStripped = List.of();
+
+  RowOptions options(boolean numberRows) {
+    if (Stream.of(numberRows, !key.isEmpty(), !idColumns.isEmpty()).filter(given -> given).count()
+        > 1) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "Give only one of --id-column, --key and --row-numbers.");
+    }
+    if (dates == null && !dateColumns.isEmpty()) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "--date-columns needs --dates.");
+    }
+    List<List<String>> keys =
+        numberRows || !key.isEmpty() ? List.of(key) : idColumns.stream().map(List::of).toList();
+    return new RowOptions(
+        new IdRule(keys.isEmpty() ? IdRule.DEFAULT.keys() : keys, idPrefix),
+        excluded,
+        new CellRules(nulls, dates, dateColumns, decimalComma, zerosStripped));
+  }
+}

@@ -1,0 +1,97 @@
+package nearjoin.cli.records;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import nearjoin.client.sync.Database;
+import nearjoin.client.sync.SourceTable;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The rows that {@code sync} follows. */
+final class SourceOptions {
+  @Option(
+      names = "--database",
+      paramLabel = "URL",
+      description = "jdbc:postgresql://HOST:PORT/NAME, jdbc:sqlite:FILE, or one for --driver.")
+  @Nullable String url;
+
+  @Option(
+      names = "--driver",
+      paramLabel = "JAR",
+      description = "The JDBC driver for another kind of database.")
+  List<Path> drivers = List.of();
+
+  @Option(names = "--user", paramLabel = "NAME", description = "The database user.")
+  @Nullable String user;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description = "Holds that user's password on its first line.")
+  @Nullable Path passwordFile;
+
+  @Option(names = "--table", paramLabel = "NAME", description = "The table or view to follow.")
+  @Nullable String table;
+
+  @Option(names = "--query", paramLabel = "SQL", description = "Instead of --table: one SELECT.")
+  @Nullable String query;
+
+  @Option(
+      names = "--max-age",
+      paramLabel = "TIME",
+      description = "Runs wait while the last good pass is older. With --every: 3 pauses and 1h.")
+  @Nullable Duration maxAge;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "PostgreSQL: write instants in this zone, not the database's.")
+  @Nullable String zone;
+
+  @Option(
+      names = "--row-security",
+      description = "PostgreSQL: follow only the rows that policies show.")
+  boolean rowSecurity;
+
+  @Option(
+      names = "--replaces",
+      paramLabel = "SOURCE",
+      description = "Take over this source's records, as after an edit of the query, URL or user.")
+  List<String> replaces = List.of();
+
+  @Option(
+      names = "--origin",
+      paramLabel = "NAME",
+      description = "Your own name for the database, if its machine changes from pass to pass.")
+  @Nullable String origin;
+
+  @Mixin RowOptionsMixin rows;
+
+  SourceTable source(@Nullable Duration pause) {
+    if (url == null) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
+    }
+    return new SourceTable(
+        new Database(
+            url, user, passwordFile, new Database.Options(drivers, zone, rowSecurity, origin)),
+        relation(),
+        rows.options(false),
+        maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,
+        replaces,
+        true);
+  }
+
+  private SourceTable.Relation relation() {
+    if (table != null && query == null) {
+      return new SourceTable.Table(table);
+    }
+    if (query != null && table == null) {
+      return new SourceTable.Query(query);
+    }
+    throw new NearjoinException(ErrorCode.BAD_INPUT, "Give either --table or --query.");
+  }
+}

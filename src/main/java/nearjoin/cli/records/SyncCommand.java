@@ -1,0 +1,213 @@
+package nearjoin.cli.records;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import nearjoin.cli.command.ClusterOptions;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.command.JsonOption;
+import nearjoin.cli.command.NativeCode;
+import nearjoin.cli.command.Subcommand;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Ticker;
+import nearjoin.cli.text.Units;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.OfficeClient;
+import nearjoin.client.sync.Pass;
+import nearjoin.client.sync.SourceClient;
+import nearjoin.client.sync.SourceTable;
+import nearjoin.client.sync.SyncPlan;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+
+/** Runs one pass of a sync, or one after another. */
+@Command(
+    name = "sync",
+    description = "Keep an office's records equal to a database table or query.")
+public final class SyncCommand extends Subcommand {
+  @Option(names = "--office", required = true, paramLabel = "NAME", description = "Whose records.")
+  String office;
+
+  @Option(
+      names = "--every",
+      paramLabel = "TIME",
+      description = "Go on for ever, with this pause between passes, such as 15m.")
+  @Nullable Duration pause;
+
+  @Option(names = "--dry-run", description = "Count the differences, and change nothing.")
+  boolean dryRun;
+
+  @Option(names = "--force", description = "Allow one pass to delete or replace most records.")
+  boolean force;
+
+  @Option(
+      names = "--adopt",
+      description = "Take all records under the prefix for this source's own, whoever wrote them.")
+  boolean adopt;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Follow all the sources in this JSON file.")
+  @Nullable Path config;
+
+  @Option(
+      names = "--forget",
+      paramLabel = "SOURCE",
+      description = "Have runs wait for this source no more. Its records stay.")
+  @Nullable String forgotten;
+
+  @Mixin SourceOptions rows;
+  @Mixin ClusterOptions cluster;
+  @Mixin JsonOption json;
+
+  /** A source's entry in the JSON of a round, in place of its outcome. */
+  record Failed(String source, Cause error) {
+    record Cause(ErrorCode code, @Nullable String message) {}
+  }
+
+  @Override
+  public void execute(Terminal terminal) throws IOException, InterruptedException {
+    // In a service's command line they would lift the guards at every restart.
+    require(
+        pause == null || !(force || adopt),
+        "--force and --adopt are for one pass, without --every.");
+    require(config == null || !adopt, "--adopt is for one source, without --config.");
+    require(
+        Stream.of(rows.url, config, forgotten).filter(Objects::nonNull).count() == 1,
+        "Give one of --database, --config and --forget.");
+    if (rows.url == null) {
+      refuseSourceOptions();
+    }
+    if (forgotten != null) {
+      require(
+          !dryRun && !force && !adopt && pause == null,
+          "--forget goes without --dry-run, --force, --adopt and --every. Nothing was forgotten.");
+      try (ClusterClient client = cluster.client()) {
+        new SourceClient(office, client.office(office).connection()).forget(forgotten);
+      }
+      terminal.line(office + " has forgotten " + forgotten + ", and keeps its records.");
+      return;
+    }
+    NativeCode.prepare();
+    List<SourceTable> sources =
+        config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
+    try (ClusterClient client = cluster.client()) {
+      OfficeClient target = client.office(office);
+      runRound(sources, target, terminal, true);
+      while (pause != null) {
+        Thread.sleep(pause);
+        runRound(sources, target, terminal, false);
+      }
+    }
+  }
+
+  /** They would be ignored, and the rows saved in another way than was asked for. */
+  private void refuseSourceOptions() {
+    ParseResult given = spec.commandLine().getParseResult();
+    for (OptionSpec option : CommandSpec.forAnnotatedObject(new SourceOptions()).options()) {
+      String name = option.longestName();
+      require(
+          !given.hasMatchedOption(name) || (config != null && name.equals("--max-age")),
+          config == null
+              ? name + " does not go with --forget."
+              : name + " does not go with --config. Give it as a key in the file.");
+    }
+  }
+
+  /**
+   * One source's failure does not hold up the others. The first one ends a single round. It ends a
+   * service only if all of its first round failed for good, which shows a mistake in the options.
+   */
+  private void runRound(
+      List<SourceTable> sources, OfficeClient target, Terminal terminal, boolean first)
+      throws InterruptedException {
+    var mode =
+        new Pass.Mode(dryRun, force, adopt, sources.stream().map(SourceTable::name).toList());
+    List<Object> results = new ArrayList<>();
+    List<NearjoinException> failures = new ArrayList<>();
+    for (SourceTable source : sources) {
+      try {
+        Pass pass = new Pass(source, target, new SourceClient(office, target.connection()));
+        results.add(runPass(pass, mode, terminal));
+      } catch (NearjoinException e) {
+        String message = "The pass of " + source.name() + " failed. " + e.getMessage();
+        failures.add(new NearjoinException(e.code(), message, e));
+        results.add(new Failed(source.name(), new Failed.Cause(e.code(), e.getMessage())));
+      }
+    }
+    if (json.wanted && (config != null || failures.isEmpty())) {
+      terminal.json(config == null ? results.getFirst() : Map.of("sources", results));
+      terminal.flush();
+    }
+    boolean mistaken =
+        first && failures.stream().filter(it -> !it.code().mayPass()).count() == sources.size();
+    boolean ends = !failures.isEmpty() && (pause == null || mistaken);
+    failures.stream()
+        .skip(ends ? 1 : 0)
+        .flatMap(failure -> String.valueOf(failure.getMessage()).lines())
+        .forEach(terminal::progress);
+    if (ends) {
+      throw failures.getFirst();
+    }
+  }
+
+  private Pass.Outcome runPass(Pass pass, Pass.Mode mode, Terminal terminal)
+      throws InterruptedException {
+    Pass.Outcome outcome;
+    try (var _ = new Ticker(terminal, () -> describe(pass.progress()))) {
+      outcome = pass.run(mode);
+    }
+    outcome.messages().forEach(terminal::progress);
+    if (!json.wanted) {
+      terminal.line(describe(outcome));
+      terminal.flush();
+    }
+    if (outcome.skipped() > 0) {
+      exitWith(ExitCode.BAD_INPUT);
+    }
+    return outcome;
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, otherwise);
+    }
+  }
+
+  private static String describe(Pass.Progress progress) {
+    return "Syncing: %s records listed, %s rows compared, %s changes saved"
+        .formatted(
+            Units.count(progress.listed()),
+            Units.count(progress.rows()),
+            Units.count(progress.saved()));
+  }
+
+  private String describe(Pass.Outcome outcome) {
+    return "%s: %s read, %s added, %s changed, %s deleted, %s skipped.%s"
+        .formatted(
+            config == null ? office : office + ", " + outcome.source(),
+            Units.count(outcome.rows()),
+            Units.count(outcome.plan().added()),
+            Units.count(outcome.plan().changed()),
+            Units.count(outcome.plan().deleted()),
+            Units.count(outcome.skipped()),
+            dryRun ? dryRunNotice(outcome.plan()) : "");
+  }
+
+  private static String dryRunNotice(SyncPlan plan) {
+    return " Dry run: nothing was saved." + (plan.isDrastic() ? " It would need --force." : "");
+  }
+}

@@ -1,0 +1,79 @@
+package nearjoin.cli.runs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Locale;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
+import nearjoin.client.ClusterClient;
+import nearjoin.common.json.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Has a voter check a published run on a sample. */
+@Command(
+    name = "audit",
+    description = "Check a run on random records, by a plain scan. Exits 10 if it is wrong.")
+public final class AuditCommand extends ClusterCall {
+  @Mixin RunOption which;
+
+  @Option(names = "--sample", paramLabel = "N", description = "Up to 10000. Default: 1000.")
+  @Nullable Integer sample;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Draw an earlier audit's sample again.")
+  @Nullable Long seed;
+
+  @Override
+  public void execute(Terminal terminal, ClusterClient client) throws Exception {
+    ObjectNode request =
+        Json.object().put("run", which.number).put("sample", sample).put("seed", seed);
+    JsonNode report = OfficeScan.await("audits", request, terminal, client);
+    json.print(terminal, report, () -> print(terminal, report));
+    exitWith(report.path("agrees").asBoolean() ? ExitCode.OK : ExitCode.CHECK_FAILED);
+  }
+
+  private static void print(Terminal terminal, JsonNode report) {
+    boolean agrees = report.path("agrees").asBoolean();
+    terminal.line(
+        agrees
+            ? "Run " + report.path("run") + " agrees with the sample."
+            : "Run %s is WRONG. Disagreements: %s."
+                .formatted(report.path("run"), count(report, "disagreement_count")));
+    report.path("disagreements").forEach(line -> terminal.line("  " + line.asText()));
+    terminal.line(
+        "Drew %s of %s records, with seed %s. A scan found partners for %s of them, in %s pairs."
+            .formatted(
+                count(report, "sampled"),
+                count(report, "records"),
+                report.path("seed"),
+                count(report, "sampled_with_partners"),
+                count(report, "pairs_compared")));
+    terminal.line("Scored %s published pairs again.".formatted(count(report, "pairs_rescored")));
+    if (agrees && report.path("sampled").asLong() < report.path("records").asLong()) {
+      terminal.line(
+          "With 95%% confidence, under %s of all records have wrong partners, and under %s of those with partners lack one."
+              .formatted(
+                  percent(report.path("wrong_records_bound").asDouble()),
+                  percent(report.path("miss_rate_bound").asDouble())));
+    }
+    long bytes = report.path("bytes_moved").asLong();
+    terminal.line(
+        "Moved %s, %s of the data, in %s."
+            .formatted(
+                Units.bytes(bytes),
+                percent((double) bytes / Math.max(1, report.path("data_bytes").asLong())),
+                Units.seconds(report.path("seconds").asDouble())));
+  }
+
+  private static String count(JsonNode report, String field) {
+    return Units.count(report.path(field).asLong());
+  }
+
+  private static String percent(double share) {
+    return String.format(Locale.ROOT, "%.2f%%", 100 * share);
+  }
+}

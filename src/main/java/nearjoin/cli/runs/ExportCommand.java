@@ -1,0 +1,62 @@
+package nearjoin.cli.runs;
+
+import java.io.IOException;
+import java.io.InputStream;
+import nearjoin.cli.command.ClusterOptions;
+import nearjoin.cli.command.Subcommand;
+import nearjoin.cli.text.Terminal;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Copies one of the auditors' exports to standard output. */
+@Command(
+    name = "export",
+    description = "Write a worklist, the verdicts, the findings or the gone pairs as a table.")
+public final class ExportCommand extends Subcommand {
+  @Parameters(
+      paramLabel = "WHAT",
+      description = "worklist, verdicts, findings, or gone: the pairs that are gone, and why.")
+  String content;
+
+  @Mixin ClusterOptions cluster;
+  @Mixin RunOption run;
+  @Mixin SelectionOptions selection;
+
+  @Option(
+      names = "--fields",
+      paramLabel = "FIELD,...",
+      description = "A worklist's fields of both records.")
+  @Nullable String fields;
+
+  @Option(
+      names = "--fixed",
+      description = "The findings that are fixed, not those still to correct.")
+  boolean fixed;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "csv (the default), for spreadsheets, or jsonl, with exact text.")
+  @Nullable String format;
+
+  @Override
+  public void execute(Terminal terminal) throws IOException, InterruptedException {
+    try (ClusterClient client = cluster.client()) {
+      Target target =
+          selection
+              .addTo(run.target("exports", client, terminal))
+              .with("content", content)
+              .with("fields", fields)
+              .with("state", fixed ? "fixed" : null)
+              .with("format", format);
+      try (InputStream table = client.voters().stream(target)) {
+        table.transferTo(terminal.out());
+      }
+    }
+  }
+}

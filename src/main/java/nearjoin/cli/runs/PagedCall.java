@@ -1,0 +1,52 @@
+package nearjoin.cli.runs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.text.Table;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that prints one window of a list from a run. */
+abstract class PagedCall extends ClusterCall {
+  @Mixin RunOption run;
+
+  @Option(names = "--offset", paramLabel = "N", description = "Skip the first N. Default: 0.")
+  @Nullable Long offset;
+
+  /** Adds the command's own parameters. */
+  abstract Target narrow(Target list);
+
+  abstract Table table(JsonNode items);
+
+  /** What the list holds, in the plural, which is its name in the API too. */
+  abstract String noun();
+
+  @Override
+  public final void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+    JsonNode page =
+        client.voters().get(narrow(run.target(noun(), client, terminal)).with("offset", offset));
+    JsonNode items = page.path("items");
+    json.print(terminal, page, () -> table(items).print(terminal));
+    terminal.flush();
+    if (page.has("notice")) {
+      terminal.progress(page.path("notice").asText());
+    }
+    String source = run.interim ? "--interim" : "--run " + page.path("run");
+    long total = page.path("total").asLong();
+    long next = page.path("offset").asLong() + items.size();
+    terminal.progress(
+        "Run %s%s: %s of %s %s.%s"
+            .formatted(
+                page.path("run"),
+                run.interim ? " (incomplete)" : "",
+                Units.count(items.size()),
+                Units.count(total),
+                noun(),
+                next < total ? " For more: " + source + " --offset " + next : ""));
+  }
+}

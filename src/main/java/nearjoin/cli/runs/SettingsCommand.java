@@ -1,0 +1,107 @@
+package nearjoin.cli.runs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.text.Table;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.Units;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Target;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Shows the cluster's settings, after changing those that are given. */
+@Command(
+    name = "settings",
+    description = "Show or change the cluster's settings. A change holds from the next run.")
+public final class SettingsCommand extends ClusterCall {
+  @Mixin MatchOptions match;
+
+  @Option(
+      names = "--protocol",
+      paramLabel = "signatures|postings",
+      description = "How pairs are found. A change makes the next run start from nothing.")
+  @Nullable String protocol;
+
+  @Option(names = "--nightly", paramLabel = "HH:MM|off", description = "When to run each night.")
+  @Nullable String nightly;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The time zone of --nightly, such as Europe/Lisbon or UTC.")
+  @Nullable String zone;
+
+  @Option(
+      names = "--keep-runs",
+      paramLabel = "N",
+      description = "How many complete runs stay readable.")
+  @Nullable Integer keepRuns;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      description = "How long a run may take, such as 6h.")
+  @Nullable Duration deadline;
+
+  @Override
+  public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+    ObjectNode changes = changes();
+    JsonNode settings =
+        changes.isEmpty()
+            ? client.voters().get(Target.of("settings"))
+            : client.voters().send("PATCH", Target.of("settings"), changes);
+    json.print(terminal, settings, () -> print(terminal, settings));
+  }
+
+  private ObjectNode changes() {
+
+    require(
+        (nightly != null && !nightly.equals("off")) == (zone != null),
+        "A schedule needs both a time and a zone: --nightly 02:30 --zone Europe/Lisbon");
+    Map<String, @Nullable Object> given = new HashMap<>();
+    given.put("protocol", protocol);
+    given.put("keep_runs", keepRuns);
+    given.put("deadline_seconds", deadline == null ? null : deadline.toSeconds());
+    given.values().removeIf(Objects::isNull);
+    if (nightly != null) {
+      given.put("nightly", zone == null ? null : Map.of("time", nightly, "zone", zone));
+    }
+    return match.given().setAll(Json.MAPPER.<ObjectNode>valueToTree(given));
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, otherwise);
+    }
+  }
+
+  private static void print(Terminal terminal, JsonNode settings) {
+    JsonNode schedule = settings.path("nightly");
+    JsonNode counted = settings.path("fields");
+    Table table = new Table("SETTING", "VALUE");
+    table.row("threshold", settings.path("threshold").asText());
+    table.row("tokeniser", settings.path("tokeniser").asText());
+    table.row("fields", counted.isEmpty() ? "all" : counted);
+    table.row("values", settings.path("values").asText());
+    table.row("protocol", settings.path("protocol").asText());
+    table.row(
+        "nightly",
+        schedule.isObject()
+            ? schedule.path("time").asText() + " " + schedule.path("zone").asText()
+            : "off");
+    table.row("keep-runs", settings.path("keep_runs"));
+    table.row("deadline", Units.seconds(settings.path("deadline_seconds").asDouble()));
+    table.print(terminal);
+  }
+}

@@ -1,0 +1,66 @@
+package nearjoin.cli.runs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import nearjoin.cli.command.ClusterCall;
+import nearjoin.cli.text.Terminal;
+import nearjoin.cli.text.TrialText;
+import nearjoin.client.ClusterClient;
+import nearjoin.records.tokens.RulesJson;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Has a voter try settings or rules on a sample. */
+@Command(
+    name = "trial",
+    description = "Estimate the pairs, bytes and time of other settings or rules. Changes nothing.")
+public final class TrialCommand extends ClusterCall {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "Rules to try. Default: the cluster's.")
+  @Nullable Path file;
+
+  @Mixin MatchOptions match;
+
+  @Option(
+      names = "--sample",
+      paramLabel = "N",
+      description = "Records for each rule, up to 10000. Default: 2000.")
+  @Nullable Integer sample;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Draw an earlier trial's sample again.")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--records",
+      paramLabel = "N",
+      description = "Estimate for so many records, like those loaded.")
+  @Nullable Long records;
+
+  @Option(
+      names = "--offices",
+      paramLabel = "N",
+      description = "With --records: in so many offices.")
+  @Nullable Integer offices;
+
+  @Override
+  public void execute(Terminal terminal, ClusterClient client) throws Exception {
+    ObjectNode request =
+        match
+            .given()
+            .put("sample", sample)
+            .put("seed", seed)
+            .put("records", records)
+            .put("offices", offices);
+    if (file != null) {
+      request.set("rules", RulesJson.of(RulesFile.read(file)));
+    }
+    JsonNode report = OfficeScan.await("trials", request, terminal, client);
+    json.print(terminal, report, () -> new TrialText(report, terminal).print());
+  }
+}

@@ -1,0 +1,160 @@
+package nearjoin.cli.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import nearjoin.config.MachineSize;
+
+/** A trial's report for people. */
+public record TrialText(JsonNode report, Terminal terminal) {
+  private static final int CHARACTERS_OF_A_RECORD = 110;
+
+  /** Under this many, the sample says little about the number of pairs. */
+  private static final int FEW_WITH_PARTNERS = 10;
+
+  private static final int SECONDS_WORTH_SHORTENING = 30;
+
+  public void print() {
+    report.path("rules").forEach(this::printRule);
+    JsonNode planned = report.path("planned");
+    terminal.line(
+        planned.isObject()
+            ? "Planned: %s, if the rest are like the %s loaded."
+                .formatted(size(planned), count(report.path("loaded"), "records"))
+            : "Loaded: %s.".formatted(size(report.path("loaded"))));
+    Table table = new Table("", "EXPECT", "FROM", "TO");
+    row(table, "Pairs", report.path("pairs"), Units::count);
+    long data = report.path("data_bytes").asLong();
+    for (var run :
+        List.of(List.of("first_run", "A first run"), List.of("night", "A night with 1.25% new"))) {
+      JsonNode cost = report.path(run.getFirst());
+      row(table, run.getLast() + " moves", cost.path("bytes"), Units::bytes);
+      row(table, "  of the data", cost.path("bytes"), bytes -> Units.percent(bytes, data));
+      row(
+          table,
+          "  and takes",
+          cost.path("seconds"),
+          seconds -> Units.seconds((double) seconds).replace(".0 ", " "));
+    }
+    table.print(terminal);
+    if (planned.isObject()) {
+      terminal.line(
+          "EXPECT takes duplicates to be filed in any office, so that pairs grow with the square of the records. If the loaded offices already hold most of their own duplicates, go by FROM.");
+    }
+    if (report.at("/first_run/seconds/expected").asLong() >= SECONDS_WORTH_SHORTENING) {
+      terminal.line(report.path("bottleneck").asText());
+    }
+    MachineSize.heapAdvice(report.at("/pairs/expected").asLong()).ifPresent(terminal::line);
+    report
+        .path("absent")
+        .forEachEntry(
+            (office, why) -> terminal.line("Left out: %s. %s".formatted(office, why.asText())));
+    terminal.line(
+        "Nothing was changed or published. This trial, with seed %s, moved %s in %s."
+            .formatted(
+                report.path("seed"),
+                Units.bytes(report.path("bytes_moved").asLong()),
+                Units.seconds(report.path("seconds").asDouble())));
+  }
+
+  private void printRule(JsonNode rule) {
+    String name = rule.path("rule").asText();
+    terminal.line(
+        "%s: threshold %s, %s, %s."
+            .formatted(
+                name.isEmpty() ? "All records" : "Rule " + name,
+                rule.path("threshold").asText(),
+                rule.path("tokeniser").asText(),
+                rule.path("fields").isEmpty() ? "all fields" : "fields " + rule.path("fields")));
+    if (rule.path("offices").asInt() < 2) {
+      terminal.line(
+          rule.path("records").asLong() == 0
+              ? "  No record has tokens under it. Check the names of its fields, and their values."
+              : "  Its %s records are all in one office, so they can have no partner."
+                  .formatted(count(rule, "records")));
+    } else {
+      printEstimate(rule);
+      rule.path("examples").forEach(this::printExample);
+    }
+    terminal.line("");
+  }
+
+  private void printEstimate(JsonNode rule) {
+    terminal.line(
+        "  Drew %s of its %s records. With partners: %s. The most partners: %s."
+            .formatted(
+                count(rule, "sampled"),
+                count(rule, "records"),
+                count(rule, "sampled_with_partners"),
+                count(rule, "most_partners")));
+    terminal.line(
+        "  Pairs: %s. Bytes: %s."
+            .formatted(
+                range(rule.path("pairs"), Units::count), range(rule.path("bytes"), Units::bytes)));
+    if (rule.path("unseen_cluster").asLong() > 2) {
+      terminal.line(
+          "  A cluster of under %s records can escape the sample, and add its pairs to these.%s"
+              .formatted(
+                  count(rule, "unseen_cluster"),
+                  rule.path("sampled_with_partners").asLong() < FEW_WITH_PARTNERS
+                      ? " A larger --sample tells more."
+                      : ""));
+    }
+  }
+
+  private void printExample(JsonNode pair) {
+    long partners = pair.path("partners_of_a").asLong();
+    terminal.line(
+        String.format(
+            Locale.ROOT,
+            "  %.4f%s",
+            pair.path("jaccard").asDouble(),
+            partners > 1 ? ", one of the first record's " + Units.count(partners, "pair") : ""));
+    for (String side : List.of("_a", "_b")) {
+      JsonNode fields = pair.path("fields" + side);
+      String text = fields.valueStream().map(JsonNode::asText).collect(Collectors.joining(" | "));
+      terminal.line(
+          "    %s %s: %s"
+              .formatted(
+                  pair.path("office" + side).asText(),
+                  pair.path("id" + side).asText(),
+                  fields.isNull() ? "(not available now)" : shortened(text)));
+    }
+  }
+
+  private static String shortened(String text) {
+    String line = text.replaceAll("\\s+", " ");
+    return line.codePointCount(0, line.length()) <= CHARACTERS_OF_A_RECORD
+        ? line
+        : line.substring(0, line.offsetByCodePoints(0, CHARACTERS_OF_A_RECORD)) + "...";
+  }
+
+  private static void row(Table table, String name, JsonNode range, LongFunction<String> unit) {
+    table.row(
+        name,
+        unit.apply(range.path("expected").asLong()),
+        unit.apply(range.path("low").asLong()),
+        unit.apply(range.path("high").asLong()));
+  }
+
+  private static String range(JsonNode range, LongFunction<String> unit) {
+    long low = range.path("low").asLong();
+    long high = range.path("high").asLong();
+    String expected = unit.apply(range.path("expected").asLong());
+    return low == high
+        ? expected
+        : "about %s (%s to %s)".formatted(expected, unit.apply(low), unit.apply(high));
+  }
+
+  private static String size(JsonNode size) {
+    return Units.count(size.path("records").asLong(), "record")
+        + " in "
+        + Units.count(size.path("offices").asLong(), "office");
+  }
+
+  private static String count(JsonNode json, String field) {
+    return Units.count(json.path(field).asLong());
+  }
+}

@@ -1,0 +1,2 @@
+/** How commands print for people: the terminal, tables, units and reports. */
+package nearjoin.cli.text;

@@ -1,0 +1,160 @@
+package nearjoin.client.ingest.csv;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import nearjoin.client.ingest.files.EncodedFile;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.rows.IdRule;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * A CSV file's header: the first row that, under one of the delimiters, names the id column. This
+ * one rule settles the delimiter and passes over titles, with no guess from the data.
+ *
+ * @param line 0 if the user gave the names
+ */
+public record CsvHeader(char delimiter, long line, List<String> names) {
+  /** A spreadsheet's own way to name the delimiter. */
+  static final Pattern SEP_LINE = Pattern.compile("(?i)\"?sep=([^\"\r\n])\"?[\r\n]");
+
+  private static final int MAX_TITLE_ROWS = 30;
+  private static final int NAMES_SHOWN = 8;
+
+  /** Empty if the file has no rows. */
+  public static Optional<CsvHeader> find(EncodedFile file, FileOptions options) throws IOException {
+    Matcher stated = SEP_LINE.matcher(file.head(8));
+    List<Character> delimiters =
+        stated.lookingAt() ? List.of(stated.group(1).charAt(0)) : options.csv().delimiters();
+    List<CsvHeader> rows = new ArrayList<>();
+    List<NearjoinException> refusals = new ArrayList<>();
+    for (char delimiter : delimiters) {
+      try (CsvRows top = new CsvRows(file.open(), delimiter, options.csv())) {
+        readTop(top, delimiter, rows).ifPresent(refusals::add);
+      }
+    }
+    if (stated.lookingAt()) {
+      rows.removeIf(row -> row.line == 1);
+    }
+    if (rows.isEmpty() && refusals.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<CsvHeader> header = choose(rows, options);
+    if (header.isPresent()) {
+      return header;
+    }
+    throw refusals.size() == delimiters.size() ? refusals.getFirst() : notFound(rows, options);
+  }
+
+  /** Adds the rows that could be the header. Under a wrong delimiter, quoted cells are refused. */
+  private static Optional<NearjoinException> readTop(
+      CsvRows top, char delimiter, List<CsvHeader> rows) throws IOException {
+    try {
+      for (int count = 0; count <= MAX_TITLE_ROWS; count++) {
+        CsvRows.Row row = top.next();
+        if (row == null) {
+          break;
+        }
+        rows.add(new CsvHeader(delimiter, row.line(), top.requireValid(row)));
+      }
+      return Optional.empty();
+    } catch (NearjoinException e) {
+      return Optional.of(
+          new NearjoinException(e.code(), "Line " + top.line() + ": " + e.getMessage()));
+    }
+  }
+
+  private static Optional<CsvHeader> choose(List<CsvHeader> rows, FileOptions options) {
+    List<String> given = options.csv().columns();
+    if (!given.isEmpty()) {
+      return new TableStart(rows, options.csv().allRows()).ofColumns(given);
+    }
+    IdRule id = options.rows().id();
+    if (id.numbersRows()) {
+      return new TableStart(rows, options.csv().allRows()).ofNumberedRows();
+    }
+    List<CsvHeader> naming =
+        rows.stream()
+            .filter(row -> id.keyAmong(row.names).isPresent())
+            .sorted(comparingLong(CsvHeader::line))
+            .toList();
+    return naming.isEmpty()
+        ? Optional.empty()
+        : Optional.of(unambiguousFirst(naming).belowTitlesOnly(rows));
+  }
+
+  /** Otherwise a row of data, say from Idaho, could pass for the header. */
+  private CsvHeader belowTitlesOnly(List<CsvHeader> rows) {
+    for (CsvHeader row : rows) {
+      if (row.delimiter == delimiter && row.line < line && row.filled() >= Math.max(2, filled())) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            """
+            Line %d names the id column, but line %d is as wide and may be the header. \
+            If it is, name its id column with --id-column; if not, remove it."""
+                .formatted(line, row.line));
+      }
+    }
+    return this;
+  }
+
+  long filled() {
+    return filled(names);
+  }
+
+  static long filled(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isEmpty()).count();
+  }
+
+  private static CsvHeader unambiguousFirst(List<CsvHeader> naming) {
+    CsvHeader first = naming.getFirst();
+    if (naming.stream().anyMatch(row -> row.line == first.line && !row.names.equals(first.names))) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The header on line %d names the id column under two delimiters. Choose with --delimiter."
+              .formatted(first.line));
+    }
+    for (CsvHeader row : naming) {
+      if (first.filled() == 1 && row.filled() > 1) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "Line %d is only the id column's name, and may be a title above line %d. If so, remove it."
+                .formatted(first.line, row.line));
+      }
+    }
+    return first;
+  }
+
+  private static NearjoinException notFound(List<CsvHeader> rows, FileOptions options) {
+    CsvHeader widest = rows.stream().max(comparingInt(row -> row.names.size())).orElseThrow();
+    int given = options.csv().columns().size();
+    if (given > 0) {
+      return new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "--columns names %d columns, but line %d has %d."
+              .formatted(given, widest.line, widest.names.size()));
+    }
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        """
+        No header names a column %s. Name the id column with --id-column%s. Line %d has %s%s. \
+        A file without a header needs --columns, a key of several columns --key, and no key --row-numbers."""
+            .formatted(
+                options.rows().id().wanted(),
+                widest.names.size() == 1 ? ", or the delimiter with --delimiter" : "",
+                widest.line,
+                widest.names.stream()
+                    .limit(NAMES_SHOWN)
+                    .map("'%.40s'"::formatted)
+                    .collect(joining(", ")),
+                widest.names.size() > NAMES_SHOWN ? " and more" : ""));
+  }
+}

@@ -1,0 +1,213 @@
+package nearjoin.client.ingest.csv;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Pattern;
+import nearjoin.client.ingest.csv.CsvRows.Row;
+import nearjoin.client.ingest.csv.Decoration.Kind;
+import nearjoin.client.ingest.files.EncodedFile;
+import nearjoin.client.ingest.files.EntryReader;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.rows.Columns;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The records of a CSV file: one for each row below the header, but for footers. */
+public final class CsvReader implements EntryReader<ValidRecord> {
+  private static final int MAX_FOOTER_ROWS = 5;
+  private static final Pattern ESCAPE = Pattern.compile("\\\\[nrt\\\\]");
+  private static final String IF_A_RECORD = " If it is a record, add --all-rows.";
+  private static final String MAY_BE_TOTAL =
+      "The row may be a total or a remark. If it is, remove it." + IF_A_RECORD;
+
+  private record Sorted(Row row, Kind kind) {}
+
+  private final CsvHeader header;
+  private final Columns columns;
+  private final Decoration decoration;
+  private final CsvRows rows;
+  private final List<String> notes = new ArrayList<>();
+
+  /** Records, and rows that are refused. */
+  private final Deque<Row> entries = new ArrayDeque<>();
+
+  /** Rows whose meaning depends on whether a record follows them. */
+  private final Deque<Sorted> inDoubt = new ArrayDeque<>();
+
+  private final List<Long> footers = new ArrayList<>();
+  private final List<List<String>> titles = new ArrayList<>();
+  private final long firstTitleLine;
+  private final boolean allRows;
+  private @Nullable Row lastRecord;
+  private boolean watchesEscapes;
+  private long count;
+
+  public CsvReader(EncodedFile file, CsvHeader header, FileOptions options) throws IOException {
+    this.header = header;
+    columns = new Columns(header.names(), options.rows());
+    allRows = options.csv().allRows();
+    decoration = new Decoration(header.names(), columns, allRows);
+    firstTitleLine = CsvHeader.SEP_LINE.matcher(file.head(8)).lookingAt() ? 2 : 1;
+    watchesEscapes = header.delimiter() == '\t' && !options.csv().escapes();
+    notes.addAll(columns.notes());
+    columns.lacking().forEach(name -> notes.add("There is no column '" + name + "'."));
+    rows = new CsvRows(file.open(), header.delimiter(), options.csv());
+  }
+
+  @Override
+  public @Nullable Entry<ValidRecord> next() throws IOException {
+    while (entries.isEmpty()) {
+      Row row = rows.next();
+      if (row != null) {
+        sort(row);
+      } else if (inDoubt.isEmpty()) {
+        return null;
+      } else {
+        endTable();
+      }
+    }
+    Row row = entries.remove();
+    long number = ++count;
+    int chars = row.cells().size() + row.cells().stream().mapToInt(String::length).sum();
+    return new Entry<>(row.line(), chars, () -> parse(row, number));
+  }
+
+  @Override
+  public long line() {
+    return rows.line();
+  }
+
+  @Override
+  public IdSource idSource() {
+    return IdSource.NAMED_COLUMN;
+  }
+
+  @Override
+  public List<String> notes() {
+    List<String> all = new ArrayList<>(notes);
+    all.addAll(columns.notesOnKey());
+    if (!titles.isEmpty()) {
+      all.add("What stands above the header on line " + header.line() + " is not loaded.");
+    }
+    footers.forEach(
+        line ->
+            all.add(
+                "Line " + line + " is a footer, such as a count or a total, and is not loaded."));
+    return all;
+  }
+
+  @Override
+  public void close() throws IOException {
+    rows.close();
+  }
+
+  private void sort(Row row) {
+    if (row.line() < Math.max(header.line(), firstTitleLine)) {
+      if (row.line() >= firstTitleLine) {
+        titles.add(row.cells());
+      }
+      return;
+    }
+    // Files that were joined end to end repeat their titles and their header.
+    Kind kind = !allRows && titles.contains(row.cells()) ? Kind.RULE : decoration.of(row.cells());
+    switch (kind) {
+      case RULE -> {}
+      case REPEATED_HEADER -> {
+        refuseAnyTitleBefore(row);
+        endTable();
+      }
+      case OTHER_HEADER ->
+          refuse(
+              row,
+              "The row looks like a header with other columns. Load each table from its own file."
+                  + IF_A_RECORD);
+      case UNCLEAR -> refuse(row, MAY_BE_TOTAL);
+      case FOOTER, UNCLEAR_IF_LAST -> {
+        inDoubt.add(new Sorted(row, kind));
+        if (inDoubt.size() > MAX_FOOTER_ROWS) {
+          placeAmongRecords(inDoubt.remove());
+        }
+      }
+      case RECORD -> {
+        inDoubt.forEach(this::placeAmongRecords);
+        inDoubt.clear();
+        entries.add(row);
+        lastRecord = row;
+        noteEscapes(row);
+      }
+    }
+  }
+
+  private void placeAmongRecords(Sorted doubtful) {
+    if (doubtful.kind == Kind.FOOTER) {
+      refuse(doubtful.row, MAY_BE_TOTAL);
+    } else {
+      entries.add(doubtful.row);
+    }
+  }
+
+  private void endTable() {
+    for (Sorted last : inDoubt) {
+      if (last.kind == Kind.FOOTER) {
+        footers.add(last.row.line());
+      } else {
+        refuse(last.row, MAY_BE_TOTAL);
+      }
+    }
+    inDoubt.clear();
+    lastRecord = null;
+  }
+
+  /** A later file's title may differ from the first's, as by its date. */
+  private void refuseAnyTitleBefore(Row repeatedHeader) {
+    if (!allRows
+        && lastRecord != null
+        && !titles.isEmpty()
+        && CsvHeader.filled(lastRecord.cells())
+            <= titles.stream().mapToLong(CsvHeader::filled).max().orElseThrow()) {
+      refuse(
+          lastRecord,
+          "The row may be a title of the header on line %d. If it is, remove it.%s"
+              .formatted(repeatedHeader.line(), IF_A_RECORD));
+    }
+  }
+
+  private void refuse(Row row, String reason) {
+    entries.add(new Row(row.line(), List.of(), new NearjoinException(ErrorCode.BAD_INPUT, reason)));
+  }
+
+  private void noteEscapes(Row row) {
+    if (watchesEscapes
+        && row.cells().stream()
+            .anyMatch(cell -> cell.indexOf('\\') >= 0 && ESCAPE.matcher(cell).find())) {
+      watchesEscapes = false;
+      notes.add(
+          """
+          Line %d has \\n, \\t, \\r or \\\\, which is read as it stands. If a database wrote the file, \
+          and they are escapes for line breaks and the like, load it again with --escapes."""
+              .formatted(row.line()));
+    }
+  }
+
+  private ValidRecord parse(Row row, long number) {
+    List<String> cells = rows.requireValid(row);
+    if (cells.size() != header.names().size()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The row has %d cells, but %s has %d. %s"
+              .formatted(
+                  cells.size(),
+                  header.line() == 0 ? "--columns" : "the header on line " + header.line(),
+                  header.names().size(),
+                  cells.size() == 1
+                      ? "If it is a footer or a remark, remove it."
+                      : "A cell with a delimiter or a line break in it needs quotes."));
+    }
+    return columns.toRecord(columns.id(cells, number), cells);
+  }
+}

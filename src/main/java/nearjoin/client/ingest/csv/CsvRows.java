@@ -1,0 +1,137 @@
+package nearjoin.client.ingest.csv;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Pattern;
+import nearjoin.client.ingest.files.CsvOptions;
+import nearjoin.client.ingest.files.LineFeed;
+import nearjoin.client.ingest.files.TextFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a CSV file that are not empty. It goes on after a row with bad quotes. */
+final class CsvRows implements Closeable {
+  /**
+   * A row and where it starts.
+   *
+   * @param cells without the padding around them; none if there is a fault
+   */
+  record Row(long line, List<String> cells, @Nullable NearjoinException fault) {}
+
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?s)(?<null>(?<![^\t])\\\\N(?![^\t\r\n]))|\\\\.");
+
+  private static final String CUT_SHORT =
+      """
+      The file ends in zero bytes within this row, as a copy that broke off does. \
+      If the row is whole, end it with a line break.""";
+
+  private final TextFile file;
+  private final LineFeed feed;
+  private final CSVFormat format;
+  private final StrayQuotes strayQuotes;
+  private CSVParser parser;
+  private Iterator<CSVRecord> rows;
+  private long linesBeforeParser;
+  private long line;
+
+  CsvRows(TextFile file, char delimiter, CsvOptions options) throws IOException {
+    this.file = file;
+    format = options.format(delimiter);
+    strayQuotes = new StrayQuotes(delimiter, options.quotes());
+    feed =
+        new LineFeed(
+            file, options.hasEscapes(delimiter) ? CsvRows::undoOtherEscapes : strayQuotes::observe);
+    parser = format.parse(feed);
+    rows = parser.iterator();
+  }
+
+  /** Null at the end. */
+  @Nullable Row next() throws IOException {
+    while (true) {
+      line = linesBeforeParser + parser.getCurrentLineNumber() + 1;
+      file.beginEntry();
+      Row row = read();
+      if (row == null || row.fault != null || !row.cells.stream().allMatch(String::isEmpty)) {
+        return row;
+      }
+    }
+  }
+
+  /** The cells of a row of this file, unless it has a fault or bytes that could not be decoded. */
+  List<String> requireValid(Row row) {
+    if (row.fault != null) {
+      throw row.fault;
+    }
+    row.cells.forEach(file::requireValid);
+    return row.cells;
+  }
+
+  /** Where the row last asked for starts. */
+  long line() {
+    return line;
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+
+  private @Nullable Row read() throws IOException {
+    try {
+      if (!rows.hasNext()) {
+        return null;
+      }
+      List<String> cells = rows.next().toList();
+      boolean quoted = format.getQuoteCharacter() != null;
+      return row(cells, quoted && feed.lines() > line ? strayQuotes.swallowed(cells, line) : null);
+    } catch (UncheckedIOException e) {
+      if (!(e.getCause() instanceof CSVException)) {
+        throw e.getCause();
+      }
+      String text = feed.dropLine();
+      linesBeforeParser = feed.lines();
+      parser = format.parse(feed);
+      rows = parser.iterator();
+      List<String> cells = feed.lines() == line ? strayQuotes.readLoosely(text) : List.of();
+      return row(cells, cells.isEmpty() ? StrayQuotes.malformed() : null);
+    }
+  }
+
+  /** The parser knows neither {@code \v} nor {@code \0}, and takes {@code \\N} for a null too. */
+  private static void undoOtherEscapes(StringBuilder line) {
+    if (line.indexOf("\\") >= 0) {
+      String undone =
+          ESCAPE
+              .matcher(line)
+              .replaceAll(
+                  found ->
+                      switch (found.group()) {
+                        case "\\v" -> "\u000b";
+                        case "\\0" -> "\0";
+                        default -> found.group("null") == null ? "$0" : " ";
+                      });
+      line.replace(0, line.length(), undone);
+    }
+  }
+
+  private Row row(List<String> cells, @Nullable NearjoinException fault) {
+    if (feed.breaksOffInZeros()) {
+      return new Row(line, List.of(), new NearjoinException(ErrorCode.BAD_INPUT, CUT_SHORT));
+    }
+    List<String> stripped = new ArrayList<>(cells.size());
+    if (fault == null) {
+      cells.forEach(cell -> stripped.add(TextFile.withoutPadding(cell)));
+    }
+    return new Row(line, stripped, fault);
+  }
+}

@@ -1,0 +1,2 @@
+/** The records of a CSV file. */
+package nearjoin.client.ingest.csv;

@@ -1,0 +1,99 @@
+package nearjoin.client.ingest.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.HexFormat;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipUtils;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+
+/** A text file, perhaps in gzip, whose encoding is settled. */
+public record EncodedFile(PinnedFile file, Charset encoding) {
+  private static final String GZIP = "1f8b";
+
+  /** How zip (and so a workbook), an old workbook, xz and zstd begin. */
+  private static final String NOT_TEXT = "504b0304|d0cf11e0|fd377a58|28b52ffd";
+
+  /** One option serves a whole folder, so it must not garble the offices that use UTF-8. */
+  public static EncodedFile of(PinnedFile file, FileOptions options) throws IOException {
+    try (BOMInputStream bytes = bytes(file)) {
+      if (bytes.hasBOM()) {
+        return new EncodedFile(file, Charset.forName(bytes.getBOMCharsetName()));
+      }
+      Charset stated = options.encoding();
+      boolean utf8 =
+          stated.equals(UTF_8) || (options.mayBeUtf8() && Utf8Check.isUtf8(bytes, stated));
+      return new EncodedFile(file, utf8 ? UTF_8 : stated);
+    }
+  }
+
+  public TextFile open() throws IOException {
+    return new TextFile(bytes(file), encoding);
+  }
+
+  /** The first characters, for telling the file's layout. */
+  public String head(int chars) throws IOException {
+    try (TextFile text = open()) {
+      char[] head = new char[chars];
+      return new String(head, 0, IOUtils.read(text, head));
+    }
+  }
+
+  private static BOMInputStream bytes(PinnedFile file) throws IOException {
+    InputStream bytes = new BufferedInputStream(file.open());
+    try {
+      bytes.mark(4);
+      String magic = HexFormat.of().formatHex(bytes.readNBytes(4));
+      bytes.reset();
+      if (magic.matches(NOT_TEXT)) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "This is a workbook, or is compressed with other than gzip. Save it as CSV, or unpack it.");
+      }
+      // A download may break off before the magic number, and must not pass for an empty table.
+      boolean packed =
+          magic.startsWith(GZIP)
+              || (GZIP.startsWith(magic) && GzipUtils.isCompressedFileName(file.path().toString()));
+      return BOMInputStream.builder()
+          .setInputStream(packed ? unpacked(bytes) : bytes)
+          .setByteOrderMarks(ByteOrderMark.UTF_8, UTF_16LE, UTF_16BE)
+          .get();
+    } catch (IOException | RuntimeException e) {
+      bytes.close();
+      throw e;
+    }
+  }
+
+  private static InputStream unpacked(InputStream gzip) {
+    try {
+      return new ProxyInputStream(
+          GzipCompressorInputStream.builder()
+              .setInputStream(gzip)
+              .setDecompressConcatenated(true)
+              .get()) {
+        @Override
+        protected void handleIOException(IOException e) {
+          throw damagedGzip(e);
+        }
+      };
+    } catch (IOException e) {
+      throw damagedGzip(e);
+    }
+  }
+
+  private static NearjoinException damagedGzip(IOException cause) {
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT, "The gzip file is cut short or damaged. Get a whole copy.", cause);
+  }
+}

@@ -1,0 +1,48 @@
+package nearjoin.client.ingest.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import nearjoin.client.ingest.rows.CellRules;
+import nearjoin.client.ingest.rows.RowOptions;
+
+/**
+ * What a user can say about files.
+ *
+ * @param encoding of files that have no byte order mark and are not UTF-8
+ * @param mayBeUtf8 false if the user says that what looks like UTF-8 does so by chance
+ * @param lastRepeatWins whether an id may occur twice in a file
+ */
+public record FileOptions(
+    RowOptions rows, CsvOptions csv, Charset encoding, boolean mayBeUtf8, boolean lastRepeatWins) {
+  public static final FileOptions DEFAULT =
+      new FileOptions(RowOptions.DEFAULT, CsvOptions.DEFAULT, UTF_8, false);
+
+  public FileOptions(RowOptions rows, CsvOptions csv, Charset encoding, boolean lastRepeatWins) {
+    this(rows, csv, encoding, true, lastRepeatWins);
+  }
+
+  /** Went into the digests under which release 0.4.0 noted its loads, so it must never change. */
+  public String digestText() {
+    CellRules cells = rows.cells();
+    return """
+        FileOptions[rows=RowOptions[id=IdRule[keys=%s, prefix=%s], excluded=%s, \
+        cells=CellRules[nulls=%s, dates=%s, decimalComma=%s, zerosStripped=%s]], \
+        csv=CsvOptions[delimiters=%s, columns=%s, quotes=%s, escapes=%s], \
+        encoding=%s, lastRepeatWins=%s]"""
+        .formatted(
+            rows.id().keys(),
+            rows.id().prefix(),
+            rows.excluded(),
+            cells.nulls(),
+            cells.dates(),
+            cells.decimalComma(),
+            cells.zerosStripped(),
+            csv.delimiters(),
+            csv.columns(),
+            csv.quotes(),
+            csv.escapes(),
+            encoding,
+            lastRepeatWins);
+  }
+}

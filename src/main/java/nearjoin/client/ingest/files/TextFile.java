@@ -1,0 +1,94 @@
+package nearjoin.client.ingest.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+
+/** A file's text, for a parser that takes one entry at a time. */
+public final class TextFile extends Reader {
+  /**
+   * Stands for bytes that are not text. A decoder that threw instead would do so a buffer ahead of
+   * the parser, where the line is unknown. Valid text never has a lone surrogate.
+   */
+  private static final String NOT_TEXT = String.valueOf(Character.MAX_LOW_SURROGATE);
+
+  /** Parsers read ahead, so the limit here is loose. The exact one is {@link ValidRecord}'s. */
+  private static final int MAX_ENTRY_CHARS = 2 * ValidRecord.MAX_INPUT_BYTES;
+
+  private final Charset encoding;
+  private final Reader text;
+  private long entryChars;
+
+  TextFile(InputStream bytes, Charset encoding) {
+    this.encoding = encoding;
+    text =
+        new InputStreamReader(
+            bytes,
+            encoding
+                .newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(NOT_TEXT));
+  }
+
+  /** Without spaces around it, nor the zeros and the end mark, Ctrl-Z, of old systems after it. */
+  public static String withoutPadding(String piece) {
+    int end = piece.length();
+    while (end > 0 && "\0\u001a ".indexOf(piece.charAt(end - 1)) >= 0) {
+      end--;
+    }
+    return piece.substring(0, end).strip();
+  }
+
+  static boolean hasUndecodedBytes(String piece) {
+    return piece.contains(NOT_TEXT) && !UTF_8.newEncoder().canEncode(piece);
+  }
+
+  public void beginEntry() {
+    entryChars = 0;
+  }
+
+  /** Returns a piece of this file's text, unless some of its bytes could not be decoded. */
+  public String requireValid(String piece) {
+    if (piece.indexOf('\0') >= 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "There is a zero byte within a value. If the whole file is UTF-16, add --encoding UTF-16LE.");
+    }
+    if (hasUndecodedBytes(piece)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          """
+          These bytes are not %s text. Correct them, or if the whole file is in another encoding \
+          and has no byte order mark, name that, as in --encoding windows-1252."""
+              .formatted(encoding));
+    }
+    return piece;
+  }
+
+  @Override
+  public int read(char[] buffer, int offset, int length) throws IOException {
+    if (entryChars > MAX_ENTRY_CHARS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "The record is far over the limit of %d bytes. Is a closing quote or a line break missing?"
+              .formatted(ValidRecord.MAX_BYTES));
+    }
+    int count = text.read(buffer, offset, length);
+    entryChars += count;
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+}

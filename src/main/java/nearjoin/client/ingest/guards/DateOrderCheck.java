@@ -1,0 +1,74 @@
+package nearjoin.client.ingest.guards;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import nearjoin.client.ingest.rows.CellRules.DateOrder;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * Tells typing errors from a wrong {@code --dates}, in columns that are known to hold dates. The
+ * evidence is the dates that can be read in only one order.
+ */
+public final class DateOrderCheck {
+  private static final int FEW_STRAYS = 10;
+
+  /** One column's dates. A stray is a date only in the other order. */
+  private static final class Tally {
+    final Findings strays = new Findings();
+    long onlyInOrder;
+    boolean rewritten;
+
+    boolean isInDoubt() {
+      return rewritten
+          && strays.count() > 0
+          && (strays.count() >= onlyInOrder
+              || strays.count() > Math.max(FEW_STRAYS, onlyInOrder / 10));
+    }
+  }
+
+  private final DateOrder stated;
+  private final DateOrder other;
+  private final Map<String, Tally> tallies = new TreeMap<>();
+
+  public DateOrderCheck(DateOrder stated) {
+    this.stated = stated;
+    other = stated == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY;
+  }
+
+  /** Takes a cell as the source has it. */
+  public void add(String id, String field, String cell) {
+    Tally tally = tallies.computeIfAbsent(field, _ -> new Tally());
+    boolean inOther = other.toIso(cell).isPresent();
+    if (stated.toIso(cell).isPresent()) {
+      tally.rewritten = true;
+      tally.onlyInOrder += inOther ? 0 : 1;
+    } else if (inOther) {
+      tally.strays.add("%.40s in the row '%s'".formatted(cell, id));
+    }
+  }
+
+  /** Notes on the strays. Throws if they are so many that rewritten dates may be wrong. */
+  public List<String> finish() {
+    List<String> notes = new ArrayList<>();
+    tallies.forEach(
+        (field, tally) -> {
+          String strays = String.join(", ", tally.strays.lines());
+          if (tally.isInDoubt()) {
+            throw new NearjoinException(
+                ErrorCode.BAD_INPUT,
+                """
+                In '%s', %d dates fit only the order of --dates, and %d only the other, so nothing was changed. \
+                Check the order. If the column has both, convert it in a --query, or have these corrected: %s"""
+                    .formatted(field, tally.onlyInOrder, tally.strays.count(), strays));
+          } else if (tally.strays.count() > 0) {
+            notes.add(
+                "In '%s', dates that are not in the order of --dates stay as written: %s"
+                    .formatted(field, strays));
+          }
+        });
+    return notes;
+  }
+}

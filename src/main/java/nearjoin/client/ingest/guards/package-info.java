@@ -1,0 +1,2 @@
+/** Checks that stop a load which would misread values, or undo later changes. */
+package nearjoin.client.ingest.guards;

@@ -1,0 +1,62 @@
+package nearjoin.client.ingest.json;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import nearjoin.client.ingest.files.EncodedFile;
+import nearjoin.client.ingest.files.EntryReader;
+import nearjoin.client.ingest.files.LineEntryReader;
+import nearjoin.client.ingest.files.TextFile;
+import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The records of a JSON file, in any of its layouts. */
+public final class JsonReader implements EntryReader<ValidRecord> {
+  private final JsonRecords records;
+  private final EntryReader<ValidRecord> entries;
+
+  /**
+   * @param document whether the file's name says that it is not one record a line
+   */
+  public JsonReader(EncodedFile file, boolean document, RowOptions options) throws IOException {
+    records = new JsonRecords(options);
+    if (document || JsonDocumentReader.isNeededFor(file)) {
+      entries = new JsonDocumentReader(file, records);
+    } else {
+      TextFile text = file.open();
+      entries = new LineEntryReader<>(text, line -> records.parserOf(line, text));
+    }
+  }
+
+  @Override
+  public @Nullable Entry<ValidRecord> next() throws IOException {
+    return entries.next();
+  }
+
+  @Override
+  public long line() {
+    return entries.line();
+  }
+
+  @Override
+  public IdSource idSource() {
+    return records.idSource();
+  }
+
+  @Override
+  public Optional<NearjoinException> faultOfTheWhole() {
+    return records.keyPartNeverSeen();
+  }
+
+  @Override
+  public List<String> notes() {
+    return records.notes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    entries.close();
+  }
+}

@@ -1,0 +1,179 @@
+package nearjoin.client.ingest.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import nearjoin.client.ingest.files.EntryReader.IdSource;
+import nearjoin.client.ingest.files.TextFile;
+import nearjoin.client.ingest.rows.Columns;
+import nearjoin.client.ingest.rows.IdRule;
+import nearjoin.client.ingest.rows.JsonText;
+import nearjoin.client.ingest.rows.RowOptions;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.tokens.ValidRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes records of one file's JSON objects, whose members are treated as a table's columns. The
+ * first record settles which key the file has, as a header would, and every other must agree.
+ */
+final class JsonRecords {
+  private static final List<String> OWN_ID = List.of(ValidRecord.ID);
+  private static final int MAX_NOTES = 20;
+
+  private final RowOptions options;
+
+  /** Last comes the records' own id, since --id-column may be meant for a folder's other files. */
+  private final List<List<String>> keys;
+
+  private final Set<String> unseenKeyParts = new ConcurrentSkipListSet<>();
+  private final Set<String> unseenFields = new ConcurrentSkipListSet<>();
+  private final Set<String> notes = new ConcurrentSkipListSet<>();
+  private @Nullable List<String> fileKey;
+  private long count;
+
+  JsonRecords(RowOptions options) {
+    this.options = options;
+    keys = Stream.concat(options.id().keys().stream(), Stream.of(OWN_ID)).toList();
+    unseenFields.addAll(options.namedColumns());
+  }
+
+  /** Call it in the file's order. What it returns may run on any thread. */
+  Supplier<ValidRecord> parserOf(String json, TextFile file) {
+    if (fileKey == null) {
+      settleKey(json);
+    }
+    long number = ++count;
+    List<String> key = fileKey == null ? keys.getFirst() : fileKey;
+    return () -> parse(JsonText.encodable(file.requireValid(json)), key, number);
+  }
+
+  IdSource idSource() {
+    if (fileKey == null) {
+      return IdSource.UNKNOWN;
+    }
+    return options.id().keys().contains(fileKey) ? IdSource.NAMED_COLUMN : IdSource.OWN_ID;
+  }
+
+  /** A record may leave out an empty part of its key. If all do, the name may be mistyped. */
+  Optional<NearjoinException> keyPartNeverSeen() {
+    return unseenKeyParts.stream()
+        .findFirst()
+        .map(part -> refusal("No record has the field '%s' that --key names.".formatted(part)));
+  }
+
+  List<String> notes() {
+    List<String> all = new ArrayList<>(notes);
+    if (count > 0) {
+      unseenFields.forEach(name -> all.add("No record has a field '" + name + "'."));
+    }
+    return all;
+  }
+
+  private void settleKey(String json) {
+    Map<String, Object> members = JsonText.members(json);
+    try {
+      if (members != null) {
+        GeoJson.flatten(members, options.id());
+        fileKey = keyOf(members.keySet()).orElse(null);
+      }
+    } catch (NearjoinException reportedWhenParsed) {
+      return;
+    }
+    if (fileKey != null && fileKey.size() > 1) {
+      unseenKeyParts.addAll(fileKey);
+    }
+  }
+
+  private ValidRecord parse(String json, List<String> key, long number) {
+    boolean plain = options.equals(RowOptions.DEFAULT);
+    boolean asItIs = plain && json.contains("\"id\"") && !json.contains(GeoJson.FEATURE);
+    Map<String, Object> members = asItIs ? null : JsonText.members(json);
+    if (members == null) {
+      return ValidRecord.parse(json.getBytes(UTF_8));
+    }
+    boolean feature = GeoJson.flatten(members, options.id());
+    if (plain && !feature && members.containsKey(ValidRecord.ID)) {
+      return ValidRecord.parse(json.getBytes(UTF_8));
+    }
+    List<String> own = keyOf(members.keySet()).orElseThrow(this::noId);
+    if (!own.equals(key)) {
+      throw refusal(
+          "The record's id would come from %s, but that of the file's first record from %s."
+              .formatted(own, key));
+    }
+    for (String part : key) {
+      if (Columns.isAmong(part, members.keySet())) {
+        unseenKeyParts.remove(part);
+      } else {
+        members.put(part, "");
+      }
+    }
+    // Without options, a record's own id is saved as it is, and no option may make it another.
+    boolean ownId =
+        !feature
+            && options.id().prefix().isEmpty()
+            && members.containsKey(ValidRecord.ID)
+            && key.size() == 1
+            && Columns.isAmong(ValidRecord.ID, key);
+    ValidRecord record = toRecord(members, key, number);
+    return ownId
+            && members.get(ValidRecord.ID) instanceof String id
+            && id.strip().equals(record.id())
+        ? new ValidRecord(ValidRecord.checkId(id), record.fields())
+        : record;
+  }
+
+  private ValidRecord toRecord(Map<String, Object> members, List<String> key, long number) {
+    IdRule id = new IdRule(List.of(key), options.id().prefix());
+    Columns columns =
+        new Columns(
+            List.copyOf(members.keySet()), new RowOptions(id, options.excluded(), options.cells()));
+    List<Object> row = new ArrayList<>(members.values());
+    columns.key().forEach(column -> row.set(column, idPart(row.get(column))));
+    ValidRecord record = columns.toRecord(columns.id(row, number), row);
+    if (!unseenFields.isEmpty()) {
+      unseenFields.retainAll(columns.lacking());
+    }
+    List<String> remarks = columns.notesOnKey();
+    if (!remarks.isEmpty() && notes.size() < MAX_NOTES) {
+      notes.addAll(remarks);
+    }
+    return record;
+  }
+
+  /** The first of which the record has any part. */
+  private Optional<List<String>> keyOf(Collection<String> names) {
+    return keys.stream()
+        .filter(key -> key.isEmpty() || key.stream().anyMatch(it -> Columns.isAmong(it, names)))
+        .findFirst();
+  }
+
+  private static String idPart(Object value) {
+    String text = JsonText.plain(value);
+    if (value instanceof RawValue && !text.matches("-?[0-9]+")) {
+      throw refusal("An id is text or a whole number.");
+    }
+    return text;
+  }
+
+  private NearjoinException noId() {
+    return refusal(
+        "The record has no field %s. Name the one that holds its id with --id-column."
+            .formatted(options.id().wanted()));
+  }
+
+  private static NearjoinException refusal(String message) {
+    return new NearjoinException(ErrorCode.BAD_INPUT, message);
+  }
+}

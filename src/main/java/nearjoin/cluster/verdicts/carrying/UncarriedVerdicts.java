@@ -1,0 +1,111 @@
+package nearjoin.cluster.verdicts.carrying;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.model.Word;
+import nearjoin.cluster.verdicts.model.Words;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Segments;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the dossiers on which a new result may bear. It goes through the result's new clusters,
+ * where each subject is at hand. A dossier that it does not meet there, and whose cluster has gone,
+ * has no subject any more. So it never searches all segments for a record.
+ */
+final class UncarriedVerdicts {
+  private final VerdictView view;
+  private final RunSubjects run;
+
+  /** By serial number, the events of the dossiers whose subjects the new clusters have. */
+  private final boolean[] met;
+
+  private UncarriedVerdicts(VerdictView view, RunSubjects run) {
+    this.view = view;
+    this.run = run;
+    met = new boolean[Math.toIntExact(view.serial() + 1)];
+  }
+
+  /**
+   * Their anchors.
+   *
+   * @param before a complete run that has been looked at, if there is one
+   */
+  static long[] anchors(VerdictView view, RunSubjects run, @Nullable RunSubjects before) {
+    UncarriedVerdicts search = new UncarriedVerdicts(view, run);
+    boolean comparable = before != null && run.hasTheTermsOf(before);
+    Segments earlier = (before != null && comparable ? before.result() : Result.EMPTY).segments();
+    long[] present = search.inNewClusters(earlier);
+    Stream<Dossier> gone = run.isComplete() ? search.withoutSubject(earlier) : Stream.empty();
+    // Under other terms, a confirmation that has lapsed may lose its last matches. And the run
+    // that parted one may have made way for a rerun under the former terms.
+    Predicate<Word> concerned =
+        it ->
+            it.verdict() != null
+                && (it.lapse().isEmpty()
+                    || it.aftermath().hasEverParted()
+                    || (before == null
+                        ? it.unexaminedLapse().isPresent()
+                        : !comparable && it.confirms()));
+    return LongStream.concat(
+            Arrays.stream(present),
+            gone.filter(it -> it.standing().stream().anyMatch(concerned))
+                .mapToLong(Dossier::anchor))
+        .toArray();
+  }
+
+  private long[] inNewClusters(Segments before) {
+    Segments now = run.result().segments();
+    List<BitSet> arrived = now.clustersNotIn(before);
+    return now.all().parallelStream()
+        .flatMapToLong(
+            segment ->
+                view.within(segment, arrived.get(segment.place()))
+                    .filter(
+                        dossier ->
+                            run.find(segment, dossier)
+                                .filter(it -> !isSettled(dossier, it))
+                                .isPresent())
+                    .mapToLong(Dossier::anchor))
+        .toArray();
+  }
+
+  /** Another rule may lack the subject, so it is met only if all its words count under this one. */
+  private boolean isSettled(Dossier dossier, Sighting sighting) {
+    Words words = dossier.on(sighting);
+    long versions = sighting.subject().versions();
+    if (words.areAllOfTheirDossier()) {
+      dossier.events().forEach(it -> met[(int) it.serial()] = true);
+    }
+    return words.standing().stream()
+        .allMatch(
+            it ->
+                it.lapse().isEmpty()
+                    && it.isAnnouncedOn(versions)
+                    && it.fit(sighting) == Word.Fit.HOLDS);
+  }
+
+  private Stream<Dossier> withoutSubject(Segments before) {
+    Segments now = run.result().segments();
+    List<BitSet> gone = before.clustersNotIn(now);
+    Stream<Dossier> dossiers =
+        Collections.disjoint(identities(before), identities(now))
+            ? view.withEvents(serial -> !met[(int) serial]).parallel()
+            : before.all().parallelStream().flatMap(it -> view.within(it, gone.get(it.place())));
+    return dossiers.filter(it -> !met[(int) it.events().findFirst().orElseThrow().serial()]);
+  }
+
+  private static List<List<String>> identities(Segments segments) {
+    return segments.all().stream().map(LiveSegment::identity).toList();
+  }
+}

@@ -1,0 +1,175 @@
+package nearjoin.cluster.verdicts.carrying;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.VerdictLog;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.model.Word;
+import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.common.concurrent.ComputePool;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * The leader's work of settling, for every result that auditors can open, each word whose fit is
+ * unknown. It then logs which verdicts have lapsed in the latest run, or were carried to it.
+ *
+ * <p>It remembers only how far it has looked. A new leader looks at everything once.
+ */
+public final class VerdictCarrier {
+  private final VerdictStore store;
+  private final ResultStore results;
+  private final Backlog backlog;
+
+  /** The anchors of verdicts that no complete run shows, and that the next may bear on. */
+  private final Set<Long> watched = ConcurrentHashMap.newKeySet();
+
+  private Moment seen = new Moment(0, Map.of(), "");
+
+  /**
+   * All that its work depends on.
+   *
+   * @param kept the digests of the results, by run
+   */
+  private record Moment(long serial, Map<Long, String> kept, String interim) {
+    static Moment of(LogState state) {
+      return new Moment(
+          state.verdictLog().head().serial(),
+          state.runs().kept().stream()
+              .collect(Collectors.toMap(RunReport::run, it -> it.facts().digest())),
+          state.runs().interim().map(it -> it.facts().run() + it.facts().digest()).orElse(""));
+    }
+
+    /** As after an erasure. */
+    boolean replacesAResultOf(Moment earlier) {
+      return kept.entrySet().stream()
+          .anyMatch(
+              it -> !it.getValue().equals(earlier.kept.getOrDefault(it.getKey(), it.getValue())));
+    }
+
+    long latest() {
+      return kept.keySet().stream().max(Long::compare).orElse(0L);
+    }
+  }
+
+  public VerdictCarrier(VerdictStore store, ResultStore results) {
+    this.store = store;
+    this.results = results;
+    backlog = new Backlog(store);
+  }
+
+  /** Returns the offices that did not answer. Their verdicts are left for another call. */
+  public Set<String> carry() throws InterruptedException {
+    RunLog log = store.context().log();
+    Moment now = log.read(Moment::of);
+    VerdictLog.Head head = store.files().head();
+    if (now.equals(seen) && backlog.isEmpty() && head.carriedRun() >= now.latest()) {
+      return Set.of();
+    }
+    ReadableResults readable = catchUp(now);
+    Set<String> absent =
+        backlog.work(readable, (dossier, tokens) -> next(dossier, tokens, readable));
+    if (head.triedRun() < now.latest() || (absent.isEmpty() && head.carriedRun() < now.latest())) {
+      log.append(new Entry.CarriedVerdicts(now.latest(), now.serial(), absent.isEmpty()));
+    }
+    return absent;
+  }
+
+  /** The same, for a follower: it only settles fits, and leaves the rest to its leader. */
+  public Set<String> compare() throws InterruptedException {
+    Moment now = store.context().log().read(Moment::of);
+    if (now.equals(seen) && backlog.isEmpty()) {
+      return Set.of();
+    }
+    ReadableResults readable = catchUp(now);
+    return backlog.work(readable, (dossier, tokens) -> settle(dossier, tokens, readable));
+  }
+
+  /** Adds to the backlog what has become due by a moment, and returns the results to work on. */
+  private ReadableResults catchUp(Moment now) throws InterruptedException {
+    ReadableResults readable = ReadableResults.open(store.context().log(), results);
+    if (readable.latest().map(RunSubjects::number).orElse(0L) < now.latest()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "No voter has run " + now.latest() + ".");
+    }
+    VerdictView view = store.view();
+    backlog.add(ComputePool.apart(() -> due(now, readable, view)));
+    seen = now;
+    return readable;
+  }
+
+  private LongStream due(Moment now, ReadableResults readable, VerdictView view) {
+    boolean afresh =
+        seen.serial() == 0 || now.serial() < seen.serial() || now.replacesAResultOf(seen);
+    LongStream.Builder due = LongStream.builder();
+    if (!afresh) {
+      view.anchorsAfter(seen.serial()).forEach(due);
+    }
+    if (!now.kept().equals(seen.kept())) {
+      watched.forEach(due::add);
+      watched.clear();
+    }
+    RunSubjects before = null;
+    for (RunSubjects run : readable.all()) {
+      boolean known =
+          run.isComplete()
+              ? seen.kept().containsKey(run.number())
+              : now.interim().equals(seen.interim());
+      if (afresh || !known) {
+        Arrays.stream(UncarriedVerdicts.anchors(view, run, before)).forEach(due);
+      }
+      before = run;
+    }
+    return due.build();
+  }
+
+  private List<VerdictEvent> next(Dossier dossier, JudgedTokens tokens, ReadableResults readable) {
+    if (!settle(dossier, tokens, readable).isEmpty()) {
+      return tokens.learnt();
+    }
+    List<VerdictEvent> events = new ArrayList<>();
+    for (Word word : dossier.standing()) {
+      if (word.verdict() != null) {
+        Course course = new Course(dossier, word, readable);
+        // Who is excused is told by places among all members, so those come first.
+        course.next().filter(_ -> !tokens.locate(word)).ifPresent(events::add);
+        course.findCorrected(tokens);
+        if (course.awaitsALaterRun() || Course.mayMatchAgainUnseen(word)) {
+          watched.add(dossier.anchor());
+        }
+      }
+    }
+    events.addAll(tokens.learnt());
+    return events;
+  }
+
+  private static List<VerdictEvent> settle(
+      Dossier dossier, JudgedTokens tokens, ReadableResults readable) {
+    for (RunSubjects run : readable.all()) {
+      for (String rule : run.result().rules()) {
+        run.find(rule, dossier).ifPresent(it -> settle(dossier, it, tokens));
+      }
+    }
+    return tokens.learnt();
+  }
+
+  private static void settle(Dossier dossier, Sighting sighting, JudgedTokens tokens) {
+    dossier.on(sighting).lastThatMayHold(sighting).stream()
+        .filter(word -> word.fit(sighting) == Word.Fit.UNKNOWN && !tokens.locate(word))
+        .forEach(word -> tokens.compare(word, sighting));
+  }
+}

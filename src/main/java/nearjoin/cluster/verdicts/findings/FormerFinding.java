@@ -1,0 +1,35 @@
+package nearjoin.cluster.verdicts.findings;
+
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.Verdict;
+
+/**
+ * A record whose confirmation as a duplicate has lapsed.
+ *
+ * @param other one that it was confirmed with. It is the record itself unless it may be listed
+ * @param records how many the verdict was about
+ * @param since for one that is fixed or parted, the first run in which it can have been
+ */
+public record FormerFinding(
+    Subject.Name record,
+    Subject.Name other,
+    int records,
+    Verdict verdict,
+    String rule,
+    Outcome outcome,
+    long since) {
+
+  /** What has become of it, as far as this confirmation goes. */
+  public enum Outcome {
+    /** It was corrected or deleted, or its partners were. */
+    FIXED,
+    /** It still matches the other. */
+    REOPENED,
+    /** It still matches, but only where an auditor has since said otherwise. */
+    OVERRULED,
+    /** It matches none of the others although nobody fixed it. */
+    PARTED,
+    /** All its pairs had other verdicts, so there was nothing to fix. */
+    VOID
+  }
+}

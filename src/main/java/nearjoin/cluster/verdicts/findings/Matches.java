@@ -1,0 +1,270 @@
+package nearjoin.cluster.verdicts.findings;
+
+import static nearjoin.results.RecordTable.ABSENT;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Aftermath;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.cluster.verdicts.model.Word;
+import nearjoin.cluster.verdicts.model.Words;
+import nearjoin.results.Blocks;
+import nearjoin.results.StoredIds;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RecordFinder;
+
+/** Which records of a confirmed pair or cluster still match one that they were confirmed with. */
+public final class Matches {
+  /** With these, the partners of a cluster's records take 300 KB at most. */
+  private static final int FEW_PARTNERS = 16;
+
+  private static final int MOST_RECORDS_WITH_PARTNERS = 5000;
+
+  private final Dossier dossier;
+  private final Word word;
+  private final long ended;
+  private final List<Subject.Name> names;
+
+  /** A record's partner, and the rule that pairs them. */
+  record Match(Subject.Name other, String rule) {}
+
+  public Matches(Dossier dossier, Word word) {
+    this(dossier, word, word.heldBefore());
+  }
+
+  /** Takes the first run without the word. */
+  public Matches(Dossier dossier, Word word, long ended) {
+    this.ended = ended;
+    this.dossier = dossier;
+    this.word = word;
+    names = dossier.names();
+  }
+
+  List<Subject.Name> names() {
+    return names;
+  }
+
+  public Stream<String> offices() {
+    return names.stream().map(Subject.Name::office).distinct();
+  }
+
+  /** By their places among the names. */
+  Map<Integer, Match> in(RunSubjects run, String rule) {
+    return in(run, rule, it -> it.deniedJustBefore(ended));
+  }
+
+  /** The same, less the pairs that were given another verdict after the lapse. */
+  Map<Integer, Match> notOverruledIn(RunSubjects run, String rule) {
+    return in(run, rule, _ -> true);
+  }
+
+  private Map<Integer, Match> in(RunSubjects run, String rule, Predicate<Words> excepts) {
+    RecordFinder finder = run.finder(rule);
+    int[] now =
+        names.stream().mapToInt(it -> finder.withId(it.office(), StoredIds.of(it.id()))).toArray();
+    IntUnaryOperator partner =
+        partners(
+            run.result(),
+            Arrays.stream(now).filter(it -> it != ABSENT).sorted().toArray(),
+            (a, b) ->
+                exception(run.name(a), run.name(b), rule, run.number()).filter(excepts).isEmpty());
+    Map<Integer, Match> matches = new HashMap<>();
+    for (int at = 0; at < now.length; at++) {
+      int other = now[at] == ABSENT ? ABSENT : partner.applyAsInt(now[at]);
+      if (other != ABSENT) {
+        matches.put(at, new Match(run.name(other), rule));
+      }
+    }
+    return matches;
+  }
+
+  public BitSet all() {
+    BitSet all = new BitSet();
+    all.set(0, names.size());
+    return all;
+  }
+
+  public BitSet matchedIn(RunSubjects run) {
+    BitSet matched = new BitSet();
+    dossier.heirs(word, run).forEach(rule -> in(run, rule).keySet().forEach(matched::set));
+    return matched;
+  }
+
+  /** The records that new terms have parted from the others, and that have had no match since. */
+  public BitSet partedAsOf(RunSubjects run) {
+    IntToLongFunction since = partedSince(run);
+    BitSet parted = new BitSet();
+    IntStream.range(0, names.size()).filter(at -> since.applyAsLong(at) > 0).forEach(parted::set);
+    return parted;
+  }
+
+  /**
+   * For each of those places the run that parted it, and 0 for the others. Until the leader has
+   * examined a lapse of 0.4.0, it is all or none, and any loss at their offices counts.
+   */
+  IntToLongFunction partedSince(RunSubjects run) {
+    long all =
+        word.unexaminedLapse()
+            .filter(_ -> mayBeParted(word.heldSince(), run, it -> run.incarnation(it) != 0))
+            .map(VerdictEvent::run)
+            .orElse(0L);
+    Aftermath aftermath = word.aftermath();
+    return at -> {
+      long parted = Math.max(all, aftermath.lastParted(at, run.number()));
+      return parted > aftermath.lastMatched(at, run.number()) ? parted : 0;
+    };
+  }
+
+  /** What to log of the records' partners. Takes the cluster under each rule that has it. */
+  public List<Fact> partnersIn(List<Sighting> sightings) {
+    Map<Subject.Name, Integer> places = new HashMap<>();
+    names.forEach(name -> places.put(name, places.size()));
+    Fact.FewPartners few = fewPartnersIn(sightings, places);
+    NavigableMap<Integer, Integer> one = new TreeMap<>();
+    if (names.size() == dossier.size() && few.byPlace().size() < names.size()) {
+      for (Sighting sighting : sightings) {
+        in(sighting.run(), sighting.rule())
+            .forEach((at, match) -> one.putIfAbsent(at, places.get(match.other())));
+      }
+      few.byPlace().keySet().forEach(one::remove);
+    }
+    return List.of(few, new Fact.OnePartner(limited(one)));
+  }
+
+  /** A block's pairs are too many to go through. */
+  private Fact.FewPartners fewPartnersIn(
+      List<Sighting> sightings, Map<Subject.Name, Integer> places) {
+    NavigableMap<Integer, List<Integer>> byPlace = new TreeMap<>();
+    if (sightings.size() == 1 && names.size() == dossier.size()) {
+      RunSubjects run = sightings.getFirst().run();
+      int first = sightings.getFirst().subject().records()[0];
+      LiveSegment home = run.result().segments().ofRecord(first);
+      BiConsumer<Integer, Integer> note =
+          (own, other) -> {
+            if (run.result().blockOf(own) == Blocks.NONE
+                && home.segment().partnerCount(own - home.firstRecord()) <= FEW_PARTNERS) {
+              byPlace
+                  .computeIfAbsent(places.get(run.name(own)), _ -> new ArrayList<>())
+                  .add(places.get(run.name(other)));
+            }
+          };
+      int cluster = home.clusters().of(first - home.firstRecord());
+      home.segment()
+          .pairs()
+          .forEach(
+              cluster,
+              cluster + 1,
+              home.firstRecord(),
+              (a, b, _, _) -> {
+                note.accept(a, b);
+                note.accept(b, a);
+              });
+    }
+    return new Fact.FewPartners(limited(byPlace));
+  }
+
+  private static <T> NavigableMap<Integer, T> limited(NavigableMap<Integer, T> byPlace) {
+    while (byPlace.size() > MOST_RECORDS_WITH_PARTNERS) {
+      byPlace.pollLastEntry();
+    }
+    return byPlace;
+  }
+
+  /**
+   * Those with which a record may have been paired: first those that are known, and if they are not
+   * all, then the rest, from the end that has other offices.
+   */
+  Stream<Subject.Name> formerPartners(int place, List<Subject.Name> among) {
+    String office = names.get(place).office();
+    return word.aftermath()
+        .partnersOf(place)
+        .map(it -> it.stream().map(names::get))
+        .orElseGet(
+            () ->
+                Stream.concat(
+                    word.aftermath().onePartnerOf(place).map(names::get).stream(),
+                    (office.equals(names.getFirst().office()) ? among.reversed() : among).stream()))
+        .filter(it -> !it.office().equals(office));
+  }
+
+  /**
+   * Whether records that matched in one run may not match in a later one, though nobody fixed them.
+   *
+   * @param hasLost whether an office has accepted a loss between the two
+   */
+  public boolean mayBeParted(long from, RunSubjects run, Predicate<String> hasLost) {
+    return dossier.view().succession().mayEndPairs(word.event(), from, run.number())
+        || offices().anyMatch(it -> !run.report().cutoffs().containsKey(it) || hasLost.test(it));
+  }
+
+  private IntUnaryOperator partners(Result result, int[] present, Partners.PairTest counts) {
+    if (names.size() < dossier.size()) {
+      // Any partner may be one of the members that are not known.
+      return it ->
+          result.partners(it).stream().mapToInt(Result.Partner::record).findFirst().orElse(ABSENT);
+    } else if (names.size() <= VerdictEvent.NAMED_RECORDS) {
+      // A few records may now be in a large cluster, whose pairs are not worth going through.
+      return it ->
+          Arrays.stream(present)
+              .filter(
+                  other ->
+                      other != it
+                          && result.score(it, other).isPresent()
+                          && counts.counts(it, other))
+              .findFirst()
+              .orElse(ABSENT);
+    }
+    return new Partners(result, present, counts)::of;
+  }
+
+  /** Whether a pair had a verdict of its own against that of its cluster, when that last held. */
+  boolean wasExcepted(Subject.Name a, Subject.Name b) {
+    return exceptions(a, b)
+        .allMatch(it -> it.filter(one -> one.deniedJustBefore(ended)).isPresent());
+  }
+
+  /** The same, or whether it has had one since. */
+  boolean isExcepted(Subject.Name a, Subject.Name b) {
+    return exceptions(a, b).allMatch(Optional::isPresent);
+  }
+
+  /** A pair's words under a rule of a run, if its last verdict is against the cluster's. */
+  Optional<Words> exception(Subject.Name a, Subject.Name b, String rule, long run) {
+    if (dossier.size() == 2) {
+      return Optional.empty();
+    }
+    Words words = dossier.view().dossier(Subject.keyOf(rule, a, b), rule).under(rule, run);
+    return words
+        .lastFinding(Long.MAX_VALUE)
+        .filter(it -> !it.confirms() && it.heldBefore() >= ended)
+        .map(_ -> words);
+  }
+
+  /** Under each rule under which the cluster's verdict last held. */
+  private Stream<Optional<Words>> exceptions(Subject.Name a, Subject.Name b) {
+    List<String> rules = word.aftermath().heldUnder();
+    return rules.isEmpty()
+        ? Stream.of(exception(a, b, word.event().rule(), word.run()))
+        : rules.stream()
+            .map(it -> exception(a, b, it, dossier.view().succession().completeBefore(ended)));
+  }
+}

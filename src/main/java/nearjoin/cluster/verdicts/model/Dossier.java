@@ -1,0 +1,121 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The histories of one pair or cluster under all rules.
+ *
+ * @param histories each has a word
+ */
+public record Dossier(VerdictView view, List<VerdictHistory> histories) {
+
+  /** Those that count for a rule in a run. */
+  public Words under(String rule, long run) {
+    return new Words(histories, view.succession(), view.succession().scopeOf(rule, run));
+  }
+
+  public Words on(Sighting sighting) {
+    return under(sighting.rule(), sighting.run().number());
+  }
+
+  /** The words that nobody has replaced under every rule for which they count. */
+  public List<Word> standing() {
+    return onceEach(
+        Stream.concat(
+                histories.stream().map(this::underItsRule),
+                underRulesOf(view.succession().latestComplete()))
+            .flatMap(words -> words.standing().stream()));
+  }
+
+  /** Those of {@link #standing} that are the last finding. Rules side by side each have one. */
+  public List<Word> lastFindings(long run) {
+    return onceEach(
+        Stream.concat(
+            histories.stream()
+                .flatMap(
+                    history ->
+                        underItsRule(history).lastFinding(run).stream()
+                            .filter(it -> it.event().key().equals(history.key())))
+                // A rule that has the word may rank another above it.
+                .filter(
+                    word ->
+                        histories.size() == 1
+                            || view.succession()
+                                .scopesOf(run)
+                                .noneMatch(it -> it.includes(word.event()))),
+            underRulesOf(run).flatMap(words -> words.lastFinding(run).stream())));
+  }
+
+  /** The subject under each of a result's rules for which a word counts. */
+  public List<Sighting> sightings(Word word, RunSubjects run) {
+    return heirs(word, run).stream().flatMap(rule -> run.find(rule, this).stream()).toList();
+  }
+
+  /** The rules of a result for which a word counts. */
+  public List<String> heirs(Word word, RunSubjects run) {
+    return run.result().rules().stream()
+        .filter(rule -> view.succession().scopeOf(rule, run.number()).includes(word.event()))
+        .toList();
+  }
+
+  /** The first records, which ascend by office. */
+  public List<Subject.Name> firstNames() {
+    return histories.getFirst().names();
+  }
+
+  /**
+   * All records, by office. Of a large cluster that 0.4.0 judged, and that no kept run has had
+   * since, only the first are known.
+   */
+  public List<Subject.Name> names() {
+    return size() <= VerdictEvent.NAMED_RECORDS
+        ? firstNames()
+        : MemberList.of(view, records(), size()).orElse(firstNames());
+  }
+
+  public int size() {
+    return histories.getFirst().size();
+  }
+
+  public long anchor() {
+    return histories.getFirst().key().anchor();
+  }
+
+  /** See {@link Subject.Key#records}. */
+  long records() {
+    return histories.getFirst().records();
+  }
+
+  public boolean mayHoldOtherwiseAfter(long serial) {
+    return events().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  public boolean hasEverLapsed() {
+    return events().anyMatch(it -> it.event().kind() == VerdictEvent.Kind.LAPSED);
+  }
+
+  public Stream<VerdictHistory.Numbered> events() {
+    return histories.stream().flatMap(it -> it.events().stream());
+  }
+
+  private Words underItsRule(VerdictHistory history) {
+    return under(history.rule(), history.lastRunOnShow());
+  }
+
+  /** A word that passed to several rules may be replaced under one, and stand under another. */
+  private Stream<Words> underRulesOf(long run) {
+    return histories.size() == 1
+        ? Stream.empty()
+        : view.succession()
+            .scopesOf(run)
+            .map(scope -> new Words(histories, view.succession(), scope));
+  }
+
+  private static List<Word> onceEach(Stream<Word> words) {
+    Set<Long> serials = new HashSet<>();
+    return words.filter(it -> serials.add(it.serial())).toList();
+  }
+}

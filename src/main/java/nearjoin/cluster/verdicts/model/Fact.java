@@ -1,0 +1,342 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.records.store.Position;
+import nearjoin.records.tokens.Tokeniser;
+
+/**
+ * Something that a {@link VerdictEvent} records about a {@link Word}. Its bytes are the number of
+ * its kind, and then its fields in order. None names a serial number, since a repair of the run log
+ * may give events others.
+ */
+public sealed interface Fact {
+  void write(ByteWriter out);
+
+  /** A digest would confirm a guess at a record's words, so an erasure removes it. */
+  default boolean isADigest() {
+    return this instanceof Digest || this instanceof ByField;
+  }
+
+  static Fact read(ByteReader in) {
+    return switch (in.smallNumber()) {
+      case Basis.KIND -> new Basis(in.number(), Reading.read(in), in.list(() -> Share.read(in)));
+      case Assigned.KIND -> new Assigned(in.text(), VerdictEvent.readTime(in));
+      case Digest.KIND -> new Digest(Reading.read(in), in.fixed(Long.BYTES));
+      case Compared.KIND -> new Compared(Reading.read(in), in.fixed(Long.BYTES), in.flag());
+      case Excused.KIND -> new Excused(BitSet.valueOf(in.bytes()));
+      case Members.KIND -> new Members(in.list(() -> Subject.Name.read(in)));
+      case ByField.KIND -> ByField.read(in);
+      case Parted.KIND -> new Parted(BitSet.valueOf(in.bytes()), BitSet.valueOf(in.bytes()));
+      case Corrected.KIND -> new Corrected(BitSet.valueOf(in.bytes()));
+      case FewPartners.KIND -> FewPartners.read(in);
+      case OnePartner.KIND -> OnePartner.read(in);
+      case About.KIND -> new About(in.number());
+      case HeldUnder.KIND -> new HeldUnder(in.list(in::text));
+      case LastHeld.KIND -> new LastHeld(in.number());
+      case Contested.KIND -> new Contested();
+      case BesideOutdated.KIND -> new BesideOutdated();
+      default -> throw ByteReader.malformed("an unknown fact of a verdict");
+    };
+  }
+
+  /**
+   * One office's part in a subject.
+   *
+   * @param cutoff as of which a result has the subject's records of that office
+   * @param newest the highest of their sequence numbers there
+   */
+  record Share(String office, Position cutoff, long newest) {
+    private static Share read(ByteReader in) {
+      return new Share(in.text(), Position.read(in), in.number());
+    }
+  }
+
+  /**
+   * What was judged: enough to ask the offices for those very tokens, whatever runs are kept.
+   *
+   * @param run the one that was on show
+   * @param shares ascending by office. There are none if the result may have two records of one
+   *     office as of different cutoffs, so that no one question gives their tokens
+   */
+  record Basis(long run, Reading reading, List<Share> shares) implements Fact {
+    private static final int KIND = 1;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading.write(out.number(KIND).number(run));
+      out.list(shares, it -> it.cutoff().write(out.text(it.office())).number(it.newest()));
+    }
+
+    public boolean isKnown() {
+      return !shares.isEmpty();
+    }
+
+    /**
+     * Whether another result names the same records by writes that came before these cutoffs, and
+     * no earlier than the judged ones. A name lasts only while its tokens do, so those are the
+     * judged tokens: under any settings if that result is no older, and else under those that these
+     * vouch for.
+     */
+    boolean spans(Basis result) {
+      return (reading.vouchesFor(result.reading) || isNoLaterThan(result.shares))
+          && allOf(
+              result.shares,
+              (own, other) ->
+                  haveOneIncarnation(own, other)
+                      && own.newest() <= other.newest()
+                      && other.newest() <= own.cutoff().sequence());
+    }
+
+    /**
+     * Whether an earlier result read the same records in the same way, as of cutoffs by which they
+     * had the judged names' writes. It may itself name them by earlier ones.
+     */
+    boolean reachesBackTo(Basis earlier) {
+      return reading.equals(earlier.reading)
+          && allOf(
+              earlier.shares,
+              (own, other) ->
+                  haveOneIncarnation(own, other)
+                      && own.newest() <= other.cutoff().sequence()
+                      && other.cutoff().sequence() <= own.cutoff().sequence());
+    }
+
+    /** Whether a field that counts in an older result, and did not here, may differ by one name. */
+    boolean mayHaveChangedUnseenSince(Sighting older) {
+      return !reading.vouchesFor(older.reading()) && !isNoLaterThan(older.basis().shares());
+    }
+
+    private boolean isNoLaterThan(List<Share> others) {
+      return allOf(others, (own, other) -> own.cutoff().sequence() <= other.cutoff().sequence());
+    }
+
+    boolean isAcrossALossFrom(List<Share> others) {
+      return !allOf(others, Basis::haveOneIncarnation);
+    }
+
+    private boolean allOf(List<Share> others, BiPredicate<Share, Share> test) {
+      return shares.size() == others.size()
+          && IntStream.range(0, shares.size())
+              .allMatch(at -> test.test(shares.get(at), others.get(at)));
+    }
+
+    private static boolean haveOneIncarnation(Share one, Share other) {
+      return one.cutoff().incarnation() == other.cutoff().incarnation();
+    }
+  }
+
+  /** The word repeats the one before it, with another assignee or none. */
+  record Assigned(String by, Instant at) implements Fact {
+    private static final int KIND = 2;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).text(by).number(at.getEpochSecond());
+    }
+  }
+
+  /**
+   * Voters whose states differed took this word and one with another finding in the same second, so
+   * nobody can tell which is the newer.
+   */
+  record Contested() implements Fact {
+    private static final int KIND = 13;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND);
+    }
+  }
+
+  /** The cluster on show also had an older version of a judged record, which a note may quote. */
+  record BesideOutdated() implements Fact {
+    private static final int KIND = 14;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND);
+    }
+  }
+
+  /** A digest of the judged records' tokens under one reading. */
+  record Digest(Reading reading, long value) implements Fact {
+    private static final int KIND = 3;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading.write(out.number(KIND)).fixed(value, Long.BYTES);
+    }
+  }
+
+  /**
+   * The same for each field apart, which tells whether the records are as they were judged under
+   * settings that are yet to come.
+   */
+  record ByField(Reading reading, SortedMap<String, Long> values) implements Fact {
+    private static final int KIND = 7;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading
+          .write(out.number(KIND))
+          .list(values.entrySet(), it -> out.text(it.getKey()).fixed(it.getValue(), Long.BYTES));
+    }
+
+    /** Whether other records have the same tokens in each field that counts under some settings. */
+    public boolean agreesWith(ByField other, Reading counted) {
+      Tokeniser tokeniser = new Tokeniser(counted.settings());
+      return Stream.concat(values.keySet().stream(), other.values.keySet().stream())
+          .filter(tokeniser::counts)
+          .allMatch(it -> Objects.equals(values.get(it), other.values.get(it)));
+    }
+
+    private static ByField read(ByteReader in) {
+      Reading reading = Reading.read(in);
+      SortedMap<String, Long> values = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        values.put(in.text(), in.fixed(Long.BYTES));
+      }
+      return new ByField(reading, values);
+    }
+  }
+
+  /** Whether some {@link Subject#versions} have the judged tokens under one reading. */
+  record Compared(Reading reading, long versions, boolean same) implements Fact {
+    private static final int KIND = 4;
+
+    @Override
+    public void write(ByteWriter out) {
+      reading.write(out.number(KIND)).fixed(versions, Long.BYTES).flag(same);
+    }
+  }
+
+  /**
+   * What became of a lapsed confirmation's records, by their places among {@link Dossier#names}.
+   */
+  sealed interface OfAftermath extends Fact {}
+
+  /** The records that had no finding, and so none to fix. */
+  record Excused(BitSet places) implements OfAftermath {
+    private static final int KIND = 5;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).bytes(places.toByteArray());
+    }
+  }
+
+  /**
+   * What the event's run did, where its terms were new or had parted some records before.
+   *
+   * @param places the records that lost their last match there, perhaps through the new terms alone
+   * @param matching those that have one there
+   */
+  record Parted(BitSet places, BitSet matching) implements OfAftermath {
+    private static final int KIND = 8;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).bytes(places.toByteArray()).bytes(matching.toByteArray());
+    }
+  }
+
+  /** Those that the event's run has {@link Parted}, and that earlier terms would have too. */
+  record Corrected(BitSet places) implements OfAftermath {
+    private static final int KIND = 9;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).bytes(places.toByteArray());
+    }
+  }
+
+  /** The partners that some of a cluster's records had. For the others, any member may be one. */
+  record FewPartners(SortedMap<Integer, List<Integer>> byPlace) implements OfAftermath {
+    private static final int KIND = 10;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND)
+          .list(
+              byPlace.entrySet(),
+              it -> out.number(it.getKey()).list(it.getValue(), at -> out.number(at)));
+    }
+
+    private static FewPartners read(ByteReader in) {
+      SortedMap<Integer, List<Integer>> byPlace = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        byPlace.put(in.smallNumber(), in.list(in::smallNumber));
+      }
+      return new FewPartners(byPlace);
+    }
+  }
+
+  /** One partner each of records that {@link FewPartners} leaves out, for a finding to name. */
+  record OnePartner(SortedMap<Integer, Integer> byPlace) implements OfAftermath {
+    private static final int KIND = 16;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND)
+          .list(byPlace.entrySet(), it -> out.number(it.getKey()).number(it.getValue()));
+    }
+
+    private static OnePartner read(ByteReader in) {
+      SortedMap<Integer, Integer> byPlace = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        byPlace.put(in.smallNumber(), in.smallNumber());
+      }
+      return new OnePartner(byPlace);
+    }
+  }
+
+  /** The last run in which a verdict was seen to hold. */
+  record LastHeld(long run) implements OfAftermath {
+    private static final int KIND = 15;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).number(run);
+    }
+  }
+
+  /** The rules under which a cluster's verdict last held, if it had passed to several. */
+  record HeldUnder(List<String> rules) implements OfAftermath {
+    private static final int KIND = 11;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).list(rules, out::text);
+    }
+  }
+
+  /** The run of the word that is meant. Words under other settings may have the same versions. */
+  record About(long run) implements Fact {
+    private static final int KIND = 12;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).number(run);
+    }
+  }
+
+  /** A part of a {@link MemberList}. */
+  record Members(List<Subject.Name> names) implements Fact {
+    private static final int KIND = 6;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.number(KIND).list(names, name -> name.write(out));
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package nearjoin.cluster.verdicts.model;
+
+import com.carrotsearch.hppc.IntHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.InterimReport;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.common.codec.Hashes;
+import nearjoin.records.store.Position;
+import nearjoin.results.Blocks;
+import nearjoin.results.StoredIds;
+import nearjoin.results.query.Result;
+import nearjoin.results.query.ResultRecords;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.RecordFinder;
+import org.jspecify.annotations.Nullable;
+
+/** Goes between one result's records and the subjects of verdicts. */
+public final class RunSubjects {
+  private final RunReport report;
+  private final Result result;
+
+  /** The offices that an interim result has as of an earlier run, with that run. */
+  private final Map<String, Long> behind;
+
+  /** The runs from its base on, oldest first. */
+  private final List<RunReport> earlier;
+
+  private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+
+  public RunSubjects(RunReport report, Result result) {
+    this(report, result, Map.of(), List.of());
+  }
+
+  private RunSubjects(
+      RunReport report, Result result, Map<String, Long> behind, List<RunReport> earlier) {
+    this.report = report;
+    this.result = result;
+    this.behind = behind;
+    this.earlier = earlier;
+  }
+
+  public static RunSubjects ofInterim(InterimReport interim, Result result, RunLog log) {
+    List<RunReport> earlier =
+        log.read(
+            state ->
+                Stream.concat(
+                        state.runs().latestComplete().stream(), state.runs().running().stream())
+                    .filter(it -> it.run() < interim.facts().run())
+                    .toList());
+    return new RunSubjects(interim.report(), result, interim.facts().behind(), earlier);
+  }
+
+  /** Oldest first, less those that no voter has any more. */
+  public static List<RunSubjects> ofKept(RunLog log, ResultStore results)
+      throws InterruptedException {
+    return of(log.read(state -> state.runs().kept()), results);
+  }
+
+  /** Less those that no voter has any more. */
+  public static List<RunSubjects> of(List<RunReport> reports, ResultStore results)
+      throws InterruptedException {
+    List<RunSubjects> runs = new ArrayList<>();
+    for (RunReport run : reports) {
+      results
+          .result(run.facts().digest())
+          .ifPresent(result -> runs.add(new RunSubjects(run, result)));
+    }
+    return runs;
+  }
+
+  public RunReport report() {
+    return report;
+  }
+
+  public Result result() {
+    return result;
+  }
+
+  /** The incarnation counts because sequence numbers can repeat after an accepted loss. */
+  public Subject of(int... all) {
+    int[] records = newestOf(all);
+    ResultRecords table = result.records();
+    long[] hashes = Arrays.stream(records).mapToLong(this::hash).toArray();
+    long versions = 0;
+    for (int at = 0; at < records.length; at++) {
+      long version =
+          Hashes.mix(table.sequence(records[at])) + incarnation(table.office(records[at]));
+      versions += Hashes.mix(hashes[at] ^ Hashes.mix(version));
+    }
+    return new Subject(Subject.keyOf(table.rule(records[0]), hashes), all, records, versions);
+  }
+
+  /**
+   * For each office of a pair or cluster, the cutoff as of which the result has its records there.
+   * An interim result pairs an office that is behind with others' records as they were then, which
+   * may have changed since, also in an office that is itself less far behind. A version has its
+   * tokens at the first cutoff that includes it.
+   */
+  public Map<String, Position> cutoffs(int... records) {
+    return shares(records).stream()
+        .collect(Collectors.toMap(Fact.Share::office, Fact.Share::cutoff));
+  }
+
+  List<Fact.Share> shares(int[] records) {
+    SortedMap<String, Long> newest = new TreeMap<>();
+    for (int record : records) {
+      newest.merge(result.records().office(record), result.records().sequence(record), Math::max);
+    }
+    boolean lags = !Collections.disjoint(behind.keySet(), newest.keySet());
+    List<Fact.Share> shares = new ArrayList<>();
+    newest.forEach(
+        (office, sequence) ->
+            shares.add(
+                new Fact.Share(
+                    office, lags ? firstCutoffWith(office, sequence) : cutoff(office), sequence)));
+    return shares;
+  }
+
+  /**
+   * Whether a cluster may have an outdated record beside a newer one of the same office. Only its
+   * pairs with offices that are further behind keep an outdated record in an interim result.
+   */
+  boolean mayMixCutoffs(int[] records) {
+    ResultRecords table = result.records();
+    if (records.length == 2
+        || behind.isEmpty()
+        || Arrays.stream(records).noneMatch(it -> behind.containsKey(table.office(it)))) {
+      return false;
+    }
+    Map<String, Position> cutoffs = cutoffs(records);
+    IntHashSet doubtful = new IntHashSet();
+    for (int record : records) {
+      String office = table.office(record);
+      if (result.blockOf(record) == Blocks.NONE
+          && !firstCutoffWith(office, table.sequence(record)).equals(cutoffs.get(office))) {
+        doubtful.add(record);
+      }
+    }
+    if (!doubtful.isEmpty()) {
+      LiveSegment home = result.segments().ofRecord(records[0]);
+      int cluster = home.clusters().of(records[0] - home.firstRecord());
+      home.segment()
+          .pairs()
+          .forEach(
+              cluster,
+              cluster + 1,
+              home.firstRecord(),
+              (a, b, _, _) -> {
+                long reached = Math.min(reachedBy(a), reachedBy(b));
+                IntStream.of(a, b).filter(it -> reachedBy(it) == reached).forEach(doubtful::remove);
+              });
+    }
+    return !doubtful.isEmpty();
+  }
+
+  public Sighting sighting(int... records) {
+    return new Sighting(this, of(records));
+  }
+
+  /** The pair or cluster that has just the dossier's offices and ids, under a rule. */
+  public Optional<Sighting> find(String rule, Dossier dossier) {
+    return findIn(finder(rule), dossier);
+  }
+
+  public Optional<Sighting> find(LiveSegment segment, Dossier dossier) {
+    return findIn(new RecordFinder(List.of(segment)), dossier);
+  }
+
+  public RecordFinder finder(String rule) {
+    return new RecordFinder(result.segments().all()).ofRule(rule);
+  }
+
+  public long number() {
+    return report.run();
+  }
+
+  public boolean isComplete() {
+    return report.published() != null;
+  }
+
+  /**
+   * Whether it has another's settings and offices, and none of those has accepted a loss between.
+   */
+  public boolean hasTheTermsOf(RunSubjects other) {
+    return report.settings().equals(other.report.settings())
+        && report.cutoffs().keySet().equals(other.report.cutoffs().keySet())
+        && report.cutoffs().keySet().stream()
+            .allMatch(it -> incarnation(it) == other.incarnation(it));
+  }
+
+  /** Whether an office has retired, or accepted a loss, since one of its cutoffs. */
+  public boolean hasLeftOrLost(String office, @Nullable Position before) {
+    Position now = report.cutoffs().get(office);
+    return before != null && (now == null || now.incarnation() != before.incarnation());
+  }
+
+  public Reading reading(String rule) {
+    return readings.computeIfAbsent(
+        rule, _ -> Reading.of(report.settings().ofRule(rule).orElseThrow()));
+  }
+
+  String rule(Subject subject) {
+    return result.records().rule(subject.records()[0]);
+  }
+
+  public Subject.Name name(int record) {
+    return new Subject.Name(result.records().office(record), result.records().id(record));
+  }
+
+  public int incarnation(String office) {
+    return cutoff(office).incarnation();
+  }
+
+  /** An interim result may have two versions of a record. */
+  private Optional<Sighting> findIn(RecordFinder finder, Dossier dossier) {
+    return versions(finder, dossier.firstNames().getFirst())
+        .boxed()
+        .flatMap(first -> candidates(first, dossier))
+        .map(this::sighting)
+        .filter(it -> it.subject().key().records(it.rule()) == dossier.records())
+        .findFirst();
+  }
+
+  private Stream<int[]> candidates(int first, Dossier dossier) {
+    LiveSegment home = result.segments().ofRecord(first);
+    int cluster = home.clusters().of(first - home.firstRecord());
+    int size = home.clusters().size(cluster);
+    if (size == dossier.size() || (mayHaveARecordTwice(dossier.size()) && size > dossier.size())) {
+      return Stream.of(
+          Arrays.stream(home.clusters().members(cluster))
+              .map(it -> home.firstRecord() + it)
+              .toArray());
+    }
+    return dossier.size() > 2
+        ? Stream.empty()
+        : versions(new RecordFinder(List.of(home)), dossier.firstNames().getLast())
+            .filter(second -> result.score(first, second).isPresent())
+            .mapToObj(second -> new int[] {Math.min(first, second), Math.max(first, second)});
+  }
+
+  private boolean mayHaveARecordTwice(int records) {
+    return records > 2 && !behind.isEmpty();
+  }
+
+  /** A complete run will have each record once, as its office last told of it. */
+  private int[] newestOf(int[] records) {
+    if (!mayHaveARecordTwice(records.length)) {
+      return records;
+    }
+    Map<Long, Integer> newest = new HashMap<>();
+    for (int record : records) {
+      newest.merge(
+          hash(record),
+          record,
+          BinaryOperator.maxBy(Comparator.comparingLong(result.records()::sequence)));
+    }
+    return newest.values().stream().mapToInt(it -> it).sorted().toArray();
+  }
+
+  private static IntStream versions(RecordFinder finder, Subject.Name name) {
+    return Arrays.stream(finder.versionsOf(name.office(), StoredIds.of(name.id())));
+  }
+
+  private long hash(int record) {
+    return Subject.hash(result.records().office(record), result.records().storedId(record));
+  }
+
+  private long reachedBy(int record) {
+    return behind.getOrDefault(result.records().office(record), number());
+  }
+
+  private Position firstCutoffWith(String office, long sequence) {
+    return earlier.stream()
+        .flatMap(run -> Stream.ofNullable(run.cutoffs().get(office)))
+        .filter(it -> it.incarnation() == incarnation(office) && it.sequence() >= sequence)
+        .filter(it -> it.sequence() <= cutoff(office).sequence())
+        .findFirst()
+        .orElse(cutoff(office));
+  }
+
+  private Position cutoff(String office) {
+    return Objects.requireNonNull(report.cutoffs().get(office), office);
+  }
+}

@@ -1,0 +1,186 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.RuleTimeline;
+import nearjoin.cluster.log.VerdictLog;
+import nearjoin.common.codec.Hashes;
+import nearjoin.results.segment.LiveSegment;
+import org.jspecify.annotations.Nullable;
+
+/** All events up to one moment. It never changes, and any number of threads may read it. */
+public final class VerdictView {
+  private final VerdictLog.Head head;
+  private final List<VerdictFile> files;
+  private final Map<Long, List<VerdictFile.Row>> recent;
+  private final AnchorFilter filter;
+  private final RuleSuccession succession;
+
+  /** Goes on with an earlier view's filter, while that has room. */
+  public VerdictView(
+      VerdictLog.Head head,
+      List<VerdictFile> files,
+      List<RuleTimeline.Period> rules,
+      @Nullable VerdictView earlier) {
+    succession =
+        earlier != null && earlier.succession.periods().equals(rules)
+            ? earlier.succession
+            : new RuleSuccession(rules);
+    this.head = head;
+    this.files = files;
+    recent = recentRows().collect(Collectors.groupingBy(VerdictFile.Row::anchor));
+    boolean reuses =
+        earlier != null && earlier.serial() <= serial() && earlier.filter.hasRoomFor(serial());
+    filter = earlier != null && reuses ? earlier.filter : new AnchorFilter(2 * serial());
+    anchorsAfter(earlier != null && reuses ? earlier.serial() : 0).forEach(filter::add);
+  }
+
+  /** That of the last event. */
+  public long serial() {
+    return head.serial();
+  }
+
+  public VerdictHistory history(Subject.Key key) {
+    return anchoredAt(key.anchor()).stream()
+        .filter(history -> history.key().equals(key))
+        .findAny()
+        .orElseGet(() -> new VerdictHistory(key, List.of()));
+  }
+
+  /** That of some records, given their key under any rule. It may have no history. */
+  public Dossier dossier(Subject.Key key, String rule) {
+    long records = key.records(rule);
+    return new Dossier(
+        this,
+        anchoredAt(key.anchor()).stream()
+            .filter(it -> it.hasAWord() && it.records() == records)
+            .toList());
+  }
+
+  public Words on(Sighting sighting) {
+    return dossier(sighting.subject().key(), sighting.rule()).on(sighting);
+  }
+
+  public List<Dossier> dossiersAt(long anchor) {
+    return anchoredAt(anchor).stream()
+        .filter(VerdictHistory::hasAWord)
+        .collect(
+            Collectors.groupingBy(VerdictHistory::records, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(it -> new Dossier(this, it))
+        .toList();
+  }
+
+  public RuleSuccession succession() {
+    return succession;
+  }
+
+  /** The dossiers in which a verdict has lapsed at some time. */
+  public Stream<Dossier> withLapses() {
+    LongStream recentLapses =
+        recentRows()
+            .filter(row -> row.decode().event().kind() == VerdictEvent.Kind.LAPSED)
+            .mapToLong(VerdictFile.Row::anchor);
+    return dossiers(
+        LongStream.concat(
+            recentLapses,
+            files.stream().flatMapToLong(it -> it.anchorsOf(VerdictEvent.Kind.LAPSED))));
+  }
+
+  /** The dossiers that have an event after this one, and others with their anchors. */
+  public Stream<Dossier> changedAfter(long serial) {
+    return dossiers(anchorsAfter(serial));
+  }
+
+  /** The dossiers that are filed under a record of some clusters. */
+  public Stream<Dossier> within(LiveSegment segment, BitSet clusters) {
+    if (serial() == 0) {
+      return Stream.empty();
+    }
+    return dossiers(Arrays.stream(AnchorScan.of(segment, clusters, filter)));
+  }
+
+  /** The dossiers that have one of these events, and others with their anchors. */
+  public Stream<Dossier> withEvents(LongPredicate serials) {
+    return dossiers(anchorsOf(serials));
+  }
+
+  /** Empty if there is no such event. It leaves out what may be erased. */
+  public OptionalLong hashOfEvent(long serial) {
+    return anchorsOf(other -> other == serial)
+        .boxed()
+        .flatMap(anchor -> anchoredAt(anchor).stream())
+        .flatMap(history -> history.events().stream())
+        .filter(it -> it.serial() == serial)
+        .mapToLong(it -> Hashes.digest(it.event().withoutNote().withoutDigest().encode()))
+        .findAny();
+  }
+
+  public VerdictLog.Head head() {
+    return head;
+  }
+
+  public List<VerdictFile> files() {
+    return files;
+  }
+
+  public Stream<VerdictFile.Row> recentRows() {
+    return IntStream.range(0, head.recent().size())
+        .mapToObj(at -> VerdictFile.Row.of(head.flushedUpTo() + 1 + at, head.recent().get(at)));
+  }
+
+  private LongStream anchorsOf(LongPredicate serials) {
+    return LongStream.concat(
+        files.stream().flatMapToLong(file -> file.anchorsOf(serials)),
+        recentRows().filter(row -> serials.test(row.serial())).mapToLong(VerdictFile.Row::anchor));
+  }
+
+  public LongStream anchorsAfter(long serial) {
+    return LongStream.concat(
+        files.stream().flatMapToLong(file -> file.anchorsAfter(serial)),
+        recentRows().filter(row -> row.serial() > serial).mapToLong(VerdictFile.Row::anchor));
+  }
+
+  /** Ascending. A stream's own {@code distinct} would box them all. */
+  public static long[] distinct(LongStream anchors) {
+    long[] sorted = anchors.toArray();
+    Arrays.parallelSort(sorted);
+    return IntStream.range(0, sorted.length)
+        .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
+        .mapToLong(at -> sorted[at])
+        .toArray();
+  }
+
+  private Stream<Dossier> dossiers(LongStream anchors) {
+    return Arrays.stream(distinct(anchors)).boxed().flatMap(anchor -> dossiersAt(anchor).stream());
+  }
+
+  public List<VerdictHistory> anchoredAt(long anchor) {
+    if (!filter.mayHave(anchor)) {
+      return List.of();
+    }
+    List<VerdictFile.Row> rows = new ArrayList<>(recent.getOrDefault(anchor, List.of()));
+    files.forEach(file -> file.addAnchoredAt(anchor, rows));
+    rows.sort(Comparator.comparingLong(VerdictFile.Row::serial));
+    Map<Subject.Key, List<VerdictHistory.Numbered>> bySubject = new LinkedHashMap<>();
+    for (VerdictFile.Row row : rows) {
+      VerdictHistory.Numbered event = row.decode();
+      bySubject.computeIfAbsent(event.event().key(), _ -> new ArrayList<>()).add(event);
+    }
+    return bySubject.entrySet().stream()
+        .map(it -> new VerdictHistory(it.getKey(), it.getValue()))
+        .toList();
+  }
+}

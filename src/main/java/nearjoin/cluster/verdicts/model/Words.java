@@ -1,0 +1,214 @@
+package nearjoin.cluster.verdicts.model;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * What has been said of some records, as far as it counts under one rule. A subject shows the
+ * newest word that is about its tokens.
+ *
+ * <p>An assignment judges nothing. One that repeats a verdict only gives that word its assignee,
+ * and any other shows only where no finding does.
+ *
+ * <p>A word replaces only those that counted under its own rule. So where rules that ran side by
+ * side have become one, each may have a last word. Those of the rule's own line then come first,
+ * and findings that still differ leave the subject pending.
+ */
+public final class Words {
+  private final List<VerdictHistory.Numbered> events = new ArrayList<>();
+
+  /** Oldest first, less those that a later one on the same tokens has replaced. */
+  private final List<Word> standing = new ArrayList<>();
+
+  private final Map<Subject.Key, String> rules = new HashMap<>();
+  private final RuleSuccession succession;
+  private final RuleSuccession.Scope scope;
+  private final boolean whole;
+  private long revision;
+
+  Words(List<VerdictHistory> histories, RuleSuccession succession, RuleSuccession.Scope scope) {
+    this.succession = succession;
+    this.scope = scope;
+    for (VerdictHistory history : histories) {
+      rules.put(history.key(), history.rule());
+      boolean begun = false;
+      for (VerdictHistory.Numbered one : history.events()) {
+        VerdictEvent event = one.event();
+        if (event.isAWord() ? scope.includes(event) : begun) {
+          begun = true;
+          events.add(one);
+        }
+      }
+    }
+    whole = events.size() == histories.stream().mapToInt(it -> it.events().size()).sum();
+    events.sort(Comparator.comparingLong(VerdictHistory.Numbered::serial));
+    events.forEach(this::apply);
+    // A withdrawal matters only for as long as it may hide something.
+    while (!standing.isEmpty()
+        && standing.getFirst().verdict() == null
+        && !standing.getFirst().isContested()) {
+      standing.removeFirst();
+    }
+  }
+
+  /** Oldest first: those that an auditor may want to see. */
+  public List<VerdictHistory.Numbered> events() {
+    return events.stream().filter(it -> !it.event().isHidden()).toList();
+  }
+
+  /** That under which one of the {@link #events} was logged. */
+  public String ruleOf(VerdictEvent event) {
+    return Objects.requireNonNull(rules.get(event.key()));
+  }
+
+  /** The serial number of the last verdict or withdrawal, or 0. */
+  public long revision() {
+    return revision;
+  }
+
+  public Standing on(Sighting sighting) {
+    List<Word> last = lastThatMayHold(sighting);
+    if (last.stream().anyMatch(it -> it.fit(sighting) == Word.Fit.UNKNOWN || it.isContested())) {
+      return Standing.PENDING;
+    }
+    last = preferring(last, it -> it.verdict() != null);
+    last = preferring(last, it -> it.finding() != null);
+    int closest = last.stream().mapToInt(this::closeness).max().orElse(0);
+    last = preferring(last, it -> closeness(it) == closest);
+    if (last.isEmpty()) {
+      return Standing.NONE;
+    }
+    Word newest = last.getFirst();
+    return last.stream().allMatch(it -> it.finding() == newest.finding())
+        ? new Standing(newest.verdict(), false)
+        : Standing.PENDING;
+  }
+
+  /** Newest first: one for each line of rules, and so nearly always one or none. */
+  public List<Word> lastThatMayHold(Sighting sighting) {
+    Predicate<Word> mayHold = it -> it.fit(sighting) != Word.Fit.DIFFERS;
+    List<Word> last = lastOfEachLine(mayHold);
+    if (last.stream().noneMatch(Words::isABareAssignment)) {
+      return last;
+    }
+    List<Word> below = lastOfEachLine(it -> !isABareAssignment(it) && mayHold.test(it));
+    return below.stream()
+            .anyMatch(it -> it.finding() != null || it.fit(sighting) == Word.Fit.UNKNOWN)
+        ? below
+        : last;
+  }
+
+  public boolean areAllOfTheirDossier() {
+    return whole;
+  }
+
+  public List<Word> standing() {
+    return standing;
+  }
+
+  /**
+   * Of the words with a finding, the one that held last as of a run, or else the newest. A later
+   * run's confirmation does not count. It overrules no earlier one, and may be about another text.
+   */
+  public Optional<Word> lastFinding(long run) {
+    Predicate<Word> counts =
+        it -> it.finding() != null && (!it.confirms() || it.run() <= run || it.hasLapsedBy(run));
+    ToLongFunction<Word> end = it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE;
+    long last = standing.stream().filter(counts).mapToLong(end).max().orElse(0);
+    return lastOfEachLine(it -> counts.test(it) && end.applyAsLong(it) == last).stream()
+        .max(Comparator.comparingInt(this::closeness));
+  }
+
+  /** Whether a finding other than a confirmation held in the last run before one. */
+  public boolean deniedJustBefore(long run) {
+    return standing.stream()
+        .anyMatch(it -> it.finding() != null && !it.confirms() && it.heldJustBefore(run));
+  }
+
+  public boolean mayHoldOtherwiseAfter(long serial) {
+    return events.stream().anyMatch(it -> it.serial() > serial && it.event().bearsOnWhatHolds());
+  }
+
+  /** Newest first: the chosen words that no other of them follows. */
+  private List<Word> lastOfEachLine(Predicate<Word> chosen) {
+    List<Word> last = new ArrayList<>();
+    for (Word word : standing.reversed()) {
+      if (last.stream().noneMatch(it -> follows(it, word)) && chosen.test(word)) {
+        last.add(word);
+      }
+    }
+    return last;
+  }
+
+  /** A merged rule does not undo what this one's own line had inherited too. */
+  private boolean follows(Word word, Word earlier) {
+    return succession.follows(word.event(), earlier.event()) && (isOwn(word) || !isOwn(earlier));
+  }
+
+  /** The rule's own line comes first. Within it, its name does, and then its settings. */
+  private int closeness(Word word) {
+    String rule = word.event().rule();
+    if (!isOwn(word)) {
+      return 0;
+    } else if (rule.equals(scope.rule())) {
+      return 3;
+    }
+    return scope.alike().contains(rule) ? 2 : 1;
+  }
+
+  private boolean isOwn(Word word) {
+    return scope.kinshipOf(word.event()) == RuleSuccession.Kinship.OWN;
+  }
+
+  private static boolean isABareAssignment(Word word) {
+    return word.finding() == null && word.onlyAssigns();
+  }
+
+  private static List<Word> preferring(List<Word> words, Predicate<Word> better) {
+    return words.size() > 1 && words.stream().anyMatch(better)
+        ? words.stream().filter(better).toList()
+        : words;
+  }
+
+  private void apply(VerdictHistory.Numbered numbered) {
+    VerdictEvent event = numbered.event();
+    if (!event.isAWord()) {
+      standing.stream()
+          .filter(it -> it.event().key().equals(event.key()))
+          .forEach(it -> it.apply(numbered));
+      return;
+    }
+    Word word = new Word(numbered);
+    List<Word> repeated =
+        standing.stream()
+            .filter(it -> it.isRepeatedBy(word) && succession.follows(event, it.event()))
+            .toList();
+    if (!repeated.isEmpty()) {
+      repeated.forEach(it -> it.takeAssigneeOf(word));
+      return;
+    }
+    List<Word> replaced =
+        standing.stream()
+            .filter(it -> isABareAssignment(it) || !isABareAssignment(word))
+            .filter(it -> it.isReplacedBy(word) && follows(word, it))
+            .toList();
+    if (event.kind() != VerdictEvent.Kind.IMPORTED) {
+      replaced.forEach(word::takeOverFrom);
+      standing.removeIf(it -> replaced.contains(it) && !it.outlasts(word));
+      standing.add(word);
+    } else if (replaced.isEmpty()) {
+      // It was given before all the others, however late it was imported.
+      standing.addFirst(word);
+    } else {
+      return;
+    }
+    revision = event.fact(Fact.Assigned.class).isPresent() ? revision : numbered.serial();
+  }
+}

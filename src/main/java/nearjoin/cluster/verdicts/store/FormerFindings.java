@@ -1,0 +1,325 @@
+package nearjoin.cluster.verdicts.store;
+
+import static nearjoin.results.RecordTable.ABSENT;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.findings.DistinctClusters;
+import nearjoin.cluster.verdicts.findings.FormerFinding;
+import nearjoin.cluster.verdicts.findings.FormerFinding.Outcome;
+import nearjoin.cluster.verdicts.findings.LapsedConfirmation;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.VerdictEvent;
+import nearjoin.results.NumberColumn;
+import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+
+/**
+ * Where to find each {@link FormerFinding} of one run, as of one event, in about 40 bytes. It never
+ * changes.
+ *
+ * <p>A record is listed as fixed only if no confirmation of it stands, under any rule, and it
+ * matches nothing that it was ever confirmed with, under the rule of that confirmation, and its
+ * last match did not go through new terms alone. It is listed as reopened only while it waits for
+ * an auditor.
+ */
+public final class FormerFindings implements LatestState.State {
+  private static final OfOffice NONE =
+      new OfOffice(new Entries(), new BitSet(), new BitSet(), new int[0], new int[0]);
+
+  private final long serial;
+  private final Map<String, OfOffice> byOffice;
+  private final DistinctClusters distinct;
+
+  /**
+   * One office's entries, and those of them that are listed.
+   *
+   * @param confirmed the entries whose records are confirmed again, or may be
+   * @param decided those whose records no longer wait for an auditor
+   */
+  private record OfOffice(
+      Entries entries, BitSet confirmed, BitSet decided, int[] fixed, int[] reopened) {
+    int[] listed(boolean asFixed) {
+      return asFixed ? fixed : reopened;
+    }
+  }
+
+  private FormerFindings(long serial, Map<String, OfOffice> byOffice, DistinctClusters distinct) {
+    this.serial = serial;
+    this.distinct = distinct;
+    this.byOffice = byOffice;
+  }
+
+  /** Reads every dossier in which a verdict has lapsed. */
+  static FormerFindings of(VerdictReader reader, RunVerdicts verdicts) {
+    DistinctClusters distinct =
+        DistinctClusters.NONE.with(reader.view().withLapses(), _ -> false, reader.run());
+    return new FormerFindings(0, Map.of(), distinct)
+        .with(reader, verdicts, new ConcurrentHashMap<>(), reader.view().withLapses());
+  }
+
+  public int count(String office, boolean fixed) {
+    return byOffice.getOrDefault(office, NONE).listed(fixed).length;
+  }
+
+  /** An office's, in an order that holds from run to run. The list is for one thread. */
+  public IntFunction<FormerFinding> list(VerdictReader reader, String office, boolean fixed) {
+    OfOffice own = byOffice.getOrDefault(office, NONE);
+    Entries entries = own.entries();
+    // Going through a large cluster is not worth doing for each of its records.
+    Map<Long, Map<Long, List<FormerFinding>>> large = new HashMap<>();
+    return index -> {
+      int at = own.listed(fixed)[index];
+      long anchor = entries.anchors.get(at);
+      Map<Long, List<FormerFinding>> byRecord = large.get(anchor);
+      if (byRecord == null) {
+        byRecord = byRecord(reader.view().dossiersAt(anchor), reader.run(), fixed);
+        if (byRecord.size() > VerdictEvent.NAMED_RECORDS) {
+          large.put(anchor, byRecord);
+        }
+      }
+      return Objects.requireNonNull(byRecord.get(entries.records.get(at))).stream()
+          .filter(
+              it ->
+                  it.outcome() == entries.outcome(at)
+                      && it.rule().hashCode() == entries.rules.get(at))
+          .findFirst()
+          .orElseThrow();
+    };
+  }
+
+  @Override
+  public long serial() {
+    return serial;
+  }
+
+  /**
+   * The state for a reader of the same run.
+   *
+   * @param changed the dossiers that differ between this state's view and the reader's
+   */
+  FormerFindings movedTo(VerdictReader reader, RunVerdicts verdicts, List<Dossier> changed) {
+    LongHashSet anchors = new LongHashSet();
+    changed.stream().filter(Dossier::hasEverLapsed).forEach(it -> anchors.add(it.anchor()));
+    DistinctClusters now =
+        distinct.with(
+            changed.stream().filter(it -> anchors.contains(it.anchor())),
+            anchors::contains,
+            reader.run());
+    changed.stream()
+        .filter(it -> it.size() == 2 || it.hasEverLapsed())
+        .flatMapToLong(this::mayOverrule)
+        .forEach(anchors::add);
+    List<Dossier> again =
+        Arrays.stream(anchors.toArray())
+            .boxed()
+            .flatMap(it -> reader.view().dossiersAt(it).stream())
+            .toList();
+    Map<String, Entries> found = new ConcurrentHashMap<>();
+    again.stream()
+        .flatMap(dossier -> dossier.names().stream())
+        .forEach(
+            name ->
+                found.computeIfAbsent(
+                    name.office(),
+                    it -> byOffice.getOrDefault(it, NONE).entries().without(anchors)));
+    return new FormerFindings(serial, byOffice, now).with(reader, verdicts, found, again.stream());
+  }
+
+  /** The anchors of the lapsed confirmations that have two or more of a dossier's records. */
+  private LongStream mayOverrule(Dossier dossier) {
+    LongHashSet once = new LongHashSet();
+    return dossier.names().stream()
+        .flatMapToLong(
+            it -> byOffice.getOrDefault(it.office(), NONE).entries().anchorsOf(it.hash()))
+        .filter(it -> !once.add(it));
+  }
+
+  /**
+   * A lone pair that is fixed has neither record matched, which spares a search of all segments.
+   */
+  private Map<Long, List<FormerFinding>> byRecord(
+      List<Dossier> dossiers, RunSubjects run, boolean fixed) {
+    Dossier first = dossiers.getFirst();
+    return (fixed && dossiers.size() == 1 && first.size() == 2 && first.histories().size() == 1
+            ? LapsedConfirmation.allUnmatchedIn(first, run, distinct).stream()
+            : dossiers.stream().flatMap(it -> LapsedConfirmation.allIn(it, run, distinct).stream()))
+        .collect(Collectors.groupingBy(it -> it.record().hash()));
+  }
+
+  private FormerFindings with(
+      VerdictReader reader,
+      RunVerdicts verdicts,
+      Map<String, Entries> found,
+      Stream<Dossier> dossiers) {
+    Result result = reader.run().result();
+    dossiers
+        .parallel()
+        .forEach(
+            dossier -> {
+              for (FormerFinding it : LapsedConfirmation.allIn(dossier, reader.run(), distinct)) {
+                Subject.Name name = it.record();
+                Entries entries = found.computeIfAbsent(name.office(), _ -> new Entries());
+                // One entry for each rule under which the result has the record, or one for none.
+                int[] numbers = result.records().versionsOf(name.office(), name.id()).toArray();
+                for (int number : numbers.length == 0 ? new int[] {ABSENT} : numbers) {
+                  entries.add(
+                      name.hash(),
+                      it.rule().hashCode(),
+                      dossier.anchor(),
+                      it.outcome(),
+                      it.since(),
+                      number);
+                }
+              }
+            });
+    Map<String, OfOffice> all = new ConcurrentHashMap<>(byOffice);
+    found.entrySet().parallelStream()
+        .forEach(
+            it ->
+                all.put(
+                    it.getKey(),
+                    new OfOffice(
+                        it.getValue().sorted(),
+                        new BitSet(),
+                        new BitSet(),
+                        new int[0],
+                        new int[0])));
+    all.replaceAll((office, own) -> listed(own, found.containsKey(office), result, verdicts));
+    return new FormerFindings(reader.view().serial(), all, distinct);
+  }
+
+  private static OfOffice listed(OfOffice own, boolean isNew, Result result, RunVerdicts verdicts) {
+    Entries entries = own.entries();
+    BitSet confirmed = new BitSet();
+    BitSet decided = new BitSet();
+    entries.present.stream()
+        .forEach(
+            at -> {
+              int record = entries.numbers.get(at);
+              LiveSegment home = result.segments().ofRecord(record);
+              SegmentVerdicts.State state = verdicts.of(home).stateOf(home, record);
+              confirmed.set(
+                  at,
+                  state == SegmentVerdicts.State.CONFIRMED
+                      || state == SegmentVerdicts.State.PENDING);
+              decided.set(
+                  at,
+                  state != SegmentVerdicts.State.OPEN
+                      || home.rule().hashCode() != entries.rules.get(at));
+            });
+    if (!isNew && confirmed.equals(own.confirmed()) && decided.equals(own.decided())) {
+      return own;
+    }
+    IntArrayList fixed = new IntArrayList();
+    IntArrayList reopened = new IntArrayList();
+    for (int from = 0, to = 0; from < entries.records.size(); from = to) {
+      boolean isFixed = true;
+      long parted = 0;
+      for (;
+          to < entries.records.size() && entries.records.get(to) == entries.records.get(from);
+          to++) {
+        Outcome outcome = entries.outcome(to);
+        isFixed &=
+            outcome != Outcome.REOPENED && outcome != Outcome.OVERRULED && !confirmed.get(to);
+        parted = Math.max(parted, outcome == Outcome.PARTED ? entries.since.get(to) : 0);
+      }
+      IntArrayList list = isFixed ? fixed : reopened;
+      for (int at = from, last = -1; at < to; at++) {
+        boolean listed =
+            isFixed
+                ? entries.outcome(at) == Outcome.FIXED && entries.since.get(at) > parted
+                : entries.outcome(at) == Outcome.REOPENED && !decided.get(at);
+        if (listed && (last < 0 || entries.rules.get(last) != entries.rules.get(at))) {
+          list.add(at);
+          last = at;
+        }
+      }
+    }
+    return new OfOffice(entries, confirmed, decided, fixed.toArray(), reopened.toArray());
+  }
+
+  /** Former findings in columns: the hashes of record and rule, and the dossier's anchor. */
+  private static final class Entries {
+    private final LongArrayList records = new LongArrayList();
+    private final IntArrayList rules = new IntArrayList();
+    private final LongArrayList anchors = new LongArrayList();
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private final LongArrayList since = new LongArrayList();
+
+    /** The result's numbers for the records that are present in it. */
+    private final IntArrayList numbers = new IntArrayList();
+
+    private final BitSet present = new BitSet();
+
+    synchronized void add(
+        long record, int rule, long anchor, Outcome outcome, long run, int number) {
+      outcomes.add(outcome);
+      since.add(run);
+      present.set(records.size(), number != ABSENT);
+      records.add(record);
+      rules.add(rule);
+      anchors.add(anchor);
+      numbers.add(number);
+    }
+
+    Outcome outcome(int at) {
+      return outcomes.get(at);
+    }
+
+    /** Each once. The entries are sorted. */
+    LongStream anchorsOf(long record) {
+      return IntStream.range(
+              NumberColumn.firstAtLeast(record, records.size(), records::get), records.size())
+          .takeWhile(at -> records.get(at) == record)
+          .mapToLong(anchors::get)
+          .distinct();
+    }
+
+    Entries without(LongHashSet stale) {
+      return chosen(
+          IntStream.range(0, records.size()).filter(at -> !stale.contains(anchors.get(at))));
+    }
+
+    Entries sorted() {
+      return chosen(Arrays.stream(IndirectSort.mergesort(0, records.size(), this::compare)));
+    }
+
+    private int compare(int a, int b) {
+      int order = Long.compare(records.get(a), records.get(b));
+      order = order != 0 ? order : Integer.compare(rules.get(a), rules.get(b));
+      return order != 0 ? order : Long.compare(anchors.get(a), anchors.get(b));
+    }
+
+    private Entries chosen(IntStream places) {
+      Entries copy = new Entries();
+      places.forEach(
+          at ->
+              copy.add(
+                  records.get(at),
+                  rules.get(at),
+                  anchors.get(at),
+                  outcome(at),
+                  since.get(at),
+                  numbers.get(at)));
+      return copy;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package nearjoin.cluster.verdicts.store;
+
+import java.util.BitSet;
+import java.util.stream.Stream;
+import nearjoin.cluster.verdicts.model.Dossier;
+import nearjoin.cluster.verdicts.model.RuleSuccession;
+import nearjoin.cluster.verdicts.model.RunSubjects;
+import nearjoin.cluster.verdicts.model.Sighting;
+import nearjoin.cluster.verdicts.model.Standing;
+import nearjoin.cluster.verdicts.model.Subject;
+import nearjoin.cluster.verdicts.model.VerdictView;
+import nearjoin.cluster.verdicts.model.Words;
+import nearjoin.common.codec.ByteWriter;
+import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.results.segment.LiveSegment;
+
+/** The verdicts that hold in one run, as of one moment. */
+public record VerdictReader(VerdictStore store, VerdictView view, RunSubjects run) {
+
+  /** How some records stand, ascending. They have a verdict, or one is pending. */
+  public record Applied(int[] records, Standing standing) {}
+
+  public Standing on(int... records) {
+    if (view.serial() == 0) {
+      return Standing.NONE;
+    }
+    Sighting sighting = run.sighting(records);
+    return view.on(sighting).on(sighting);
+  }
+
+  public Words words(int... records) {
+    return view.on(run.sighting(records));
+  }
+
+  /** Also of two records that are no longer a pair. */
+  public Words words(String rule, Subject.Name a, Subject.Name b) {
+    return view.dossier(Subject.keyOf(rule, a, b), rule).under(rule, run.number());
+  }
+
+  /** In no order, and in bounded memory. */
+  public Stream<Applied> all() {
+    return run.result().segments().all().stream().flatMap(it -> within(it, it.live().toBitSet()));
+  }
+
+  /** Those on some of a segment's clusters, or on their pairs. */
+  Stream<Applied> within(LiveSegment segment, BitSet clusters) {
+    return in(segment, view.within(segment, clusters))
+        .filter(it -> !it.standing().equals(Standing.NONE));
+  }
+
+  /** The subjects that a segment has of some dossiers, however they stand. */
+  Stream<Applied> in(LiveSegment segment, Stream<Dossier> dossiers) {
+    return dossiers.flatMap(
+        dossier ->
+            run.find(segment, dossier).stream()
+                .map(it -> new Applied(it.subject().records(), dossier.on(it).on(it))));
+  }
+
+  /**
+   * Throws {@code NOT_READY} if the leader has yet to tell which verdicts have lapsed in this run.
+   */
+  public void requireLapsesKnown() {
+    if (view.serial() > 0 && view.head().triedRun() < run.number()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, "The verdicts are still being carried to run " + run.number() + ".");
+    }
+  }
+
+  /** For lists and counts by verdict. */
+  public Indexed<RunVerdicts> index() throws InterruptedException {
+    return store.index().verdicts(this);
+  }
+
+  public Indexed<FormerFindings> formerFindings() throws InterruptedException {
+    return store.index().formerFindings(this);
+  }
+
+  VerdictReader with(VerdictView other) {
+    return new VerdictReader(store, other, run);
+  }
+
+  /** A hash of all that decides what holds on a segment's records, apart from the events. */
+  long context() {
+    ByteWriter out = new ByteWriter();
+    run.report()
+        .cutoffs()
+        .forEach(
+            (office, cutoff) -> {
+              if (cutoff.incarnation() != 0) {
+                out.text(office).number(cutoff.incarnation());
+              }
+            });
+    for (String rule : run.result().rules()) {
+      run.reading(rule).write(out.text(rule));
+      RuleSuccession.Scope scope = view.succession().scopeOf(rule, run.number());
+      scope.others().forEach((other, before) -> out.text(other).number(before));
+      scope.alike().forEach(out::text);
+      scope.kin().forEach((from, kin) -> out.number(from).text(kin.toString()));
+    }
+    return Hashes.digest(out.toBytes());
+  }
+}

@@ -1,0 +1,135 @@
+package nearjoin.server.api.admin;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.json.Json;
+import nearjoin.config.OfficeName;
+import nearjoin.net.pki.Revocations;
+import nearjoin.net.transport.Address;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.Request;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.api.results.RunJson;
+import nearjoin.server.node.Control;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to who belongs to the cluster. Each is logged, and none ever happens by itself. */
+public final class MemberEndpoints {
+  private record Joining(String address, URI api, @Nullable Boolean ownerFit) {}
+
+  private record Loss(String reason) {}
+
+  private record Replacement(String leaving, String joining) {}
+
+  private record Revocation(
+      @Nullable String serial,
+      @Nullable String office,
+      @Nullable String keySha256,
+      @Nullable Integer generation) {}
+
+  private final String self;
+  private final Control control;
+
+  public MemberEndpoints(String self, Control control) {
+    this.self = self;
+    this.control = control;
+  }
+
+  public void addTo(Router router) {
+    router.get("/v1/members", Access.MONITOR, _ -> members());
+    router.put("/v1/members/{office}", Access.ADMIN, this::join);
+    router.delete("/v1/members/{office}", Access.ADMIN, this::retire);
+    router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);
+    router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter);
+    router
+        .post("/v1/offices/{office}/trust-voter", Access.ADMIN, this::trustThisVoter)
+        .withoutQuorum();
+    router.post("/v1/revocations", Access.ADMIN, this::revoke);
+  }
+
+  private Response members() throws InterruptedException {
+    List<Member> members = control.members();
+    Map<String, Instant> retired = new TreeMap<>();
+    control
+        .retiredAtMillis()
+        .forEach((office, at) -> retired.put(office, Instant.ofEpochMilli(at)));
+    members.forEach(member -> retired.remove(member.office()));
+    return Response.json(Map.of("members", members, "retired_at", retired));
+  }
+
+  private Response join(Request request) throws IOException, InterruptedException {
+    Joining joining = request.json(Joining.class);
+    String office = OfficeName.check(request.path("office"));
+    Address.requireSafeApi(joining.api);
+    control.putMember(
+        new Member(
+            office,
+            Address.parse(joining.address).toString(),
+            joining.api.toString(),
+            false,
+            joining.ownerFit == null ? isFitToOwn(office) : joining.ownerFit));
+    return members();
+  }
+
+  private boolean isFitToOwn(String office) throws InterruptedException {
+    return control.members().stream()
+        .anyMatch(one -> one.office().equals(office) && one.ownerFit());
+  }
+
+  private Response retire(Request request) throws InterruptedException {
+    boolean told = control.retire(request.path("office"));
+    return Response.json(Map.of("members", control.members(), "told", told));
+  }
+
+  private Response acceptLoss(Request request) throws IOException, InterruptedException {
+    String reason = request.json(Loss.class).reason + " (" + request.caller().name() + ")";
+    return Response.json(RunJson.of(control.acceptLoss(request.path("office"), reason)));
+  }
+
+  private Response replaceVoter(Request request) throws IOException, InterruptedException {
+    Replacement change = request.json(Replacement.class);
+    control.replaceVoter(change.leaving, change.joining);
+    return members();
+  }
+
+  private Response trustThisVoter(Request request) throws InterruptedException {
+    request.requireOffice(self);
+    control.trustThisVoter();
+    return Response.json(Map.of("trusted", true));
+  }
+
+  private Response revoke(Request request) throws IOException, InterruptedException {
+    Revocation asked = request.json(Revocation.class);
+    ObjectNode answer = Json.object();
+    List<String> entries;
+    if (asked.serial != null
+        && asked.office == null
+        && asked.keySha256 == null
+        && asked.generation == null) {
+      entries = List.of(Revocations.ofSerial(asked.serial));
+      answer.put("serial", asked.serial);
+    } else if (asked.serial != null
+        || asked.office == null
+        || (asked.keySha256 != null && asked.generation != null)) {
+      throw Request.badInput(
+          "Give 'serial'; or 'office', with 'key_sha256' or 'generation' at most.");
+    } else if (asked.keySha256 != null) {
+      entries = List.of(Revocations.ofKey(OfficeName.check(asked.office), asked.keySha256));
+    } else {
+      int current = control.revocations().generation(OfficeName.check(asked.office));
+      int last = Math.max(current, Objects.requireNonNullElse(asked.generation, 0));
+      entries = Revocations.ofGenerations(asked.office, last).subList(current, last + 1);
+      answer.put("generation", last + 1);
+    }
+    return Response.json(
+        answer.putPOJO("not_told", control.revoke(entries.toArray(String[]::new))));
+  }
+}

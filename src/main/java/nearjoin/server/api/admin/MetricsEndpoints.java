@@ -1,0 +1,156 @@
+package nearjoin.server.api.admin;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.coordinator.Progress.Awaited;
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.net.transport.Traffic;
+import nearjoin.records.store.Position;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.node.Node;
+import nearjoin.server.node.context.MachineHealth;
+import nearjoin.server.node.context.MachineHealth.DiskSpace;
+
+/** Prometheus metrics. Those of runs are apart, since they cost a call to the leader. */
+public final class MetricsEndpoints {
+  private static final int MOST_FAILURES = 10;
+
+  private final Node node;
+
+  public MetricsEndpoints(Node node) {
+    this.node = node;
+  }
+
+  public void addTo(Router router) {
+    router.get("/metrics", Access.ANY_ROLE, _ -> ofNode());
+    router.get("/metrics/runs", Access.MONITOR, _ -> ofRuns());
+  }
+
+  private Response ofNode() {
+    Position position = node.store().position();
+    Map<String, Traffic.Bytes> traffic = node.traffic().byPhase();
+    Runtime runtime = Runtime.getRuntime();
+    return ofMachine(node.vitals().read())
+        .gauge(
+            "ready",
+            "1 if this node can do its part.",
+            NodeEndpoints.obstacleOf(node).isEmpty() ? 1 : 0)
+        .gauge("records", "Live records of this office.", position.records())
+        .gauge("data_bytes", "Size of their values.", position.dataBytes())
+        .gauge("sequence", "Sequence number of the last write.", position.sequence())
+        .gauge("heap_used_bytes", "Java heap in use.", runtime.totalMemory() - runtime.freeMemory())
+        .gauge("heap_max_bytes", "Limit of the Java heap.", runtime.maxMemory())
+        .gaugeBySource(
+            "source_age_seconds",
+            "Since the last good pass of sync began.",
+            node.sources().sources(),
+            source -> (node.sources().nowMillis() - source.readAtMillis()) / 1000)
+        .gaugeBySource(
+            "source_failing",
+            "1 if a pass has failed since.",
+            node.sources().sources(),
+            source -> source.failing() ? 1 : 0)
+        .counterByPhase("sent_bytes_total", "Sent to other nodes.", traffic, Traffic.Bytes::sent)
+        .counterByPhase(
+            "received_bytes_total", "Received from other nodes.", traffic, Traffic.Bytes::received)
+        .toResponse();
+  }
+
+  private static MetricsText ofMachine(MachineHealth vitals) {
+    MetricsText metrics =
+        new MetricsText()
+            .gaugeBy(
+                "release_version",
+                "The highest cluster version that this release can take part in.",
+                "release",
+                List.of(vitals.release()),
+                Release::name,
+                Release::version)
+            .gaugeBy(
+                "disk_free_bytes",
+                "Room left.",
+                "disk",
+                vitals.disks(),
+                DiskSpace::use,
+                DiskSpace::freeBytes)
+            .gaugeBy(
+                "disk_size_bytes",
+                "Size of the file system.",
+                "disk",
+                vitals.disks(),
+                DiskSpace::use,
+                DiskSpace::totalBytes);
+    Long end = vitals.certificatesEndMillis();
+    return end == null
+        ? metrics
+        : metrics.gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When its first certificate expires.",
+            end / 1000);
+  }
+
+  private Response ofRuns() throws InterruptedException {
+    Optional<RunReport> latest = node.control().latestComplete();
+    // Any run since the latest complete one may be unfinished, however many have failed after it.
+    long newest = node.control().runs(1).stream().mapToLong(RunReport::run).sum();
+    List<RunReport> recent =
+        node.control()
+            .runs(Math.clamp(newest - latest.map(RunReport::run).orElse(0L), 1, Integer.MAX_VALUE));
+    long failures =
+        recent.stream()
+            .filter(RunReport::finished)
+            .takeWhile(run -> run.published() == null)
+            .limit(MOST_FAILURES)
+            .count();
+    MetricsText metrics =
+        new MetricsText()
+            .gauge("failed_runs", "Failures since the last complete run, up to 10.", failures);
+    latest.ifPresent(run -> addLatest(metrics, run));
+    addUnderWay(metrics, recent.stream().filter(run -> !run.finished()).toList());
+    return metrics.toResponse();
+  }
+
+  private void addUnderWay(MetricsText metrics, List<RunReport> newestFirst)
+      throws InterruptedException {
+    long now = node.vitals().read().clockMillis();
+    Progress progress =
+        newestFirst.isEmpty()
+            ? null
+            : node.control().watchRun(newestFirst.getLast().run(), Duration.ZERO).progress();
+    metrics
+        .gauge(
+            "unfinished_run_seconds",
+            "Since the oldest unfinished run was asked for, or 0.",
+            newestFirst.isEmpty() ? 0 : (now - newestFirst.getLast().requestedAtMillis()) / 1000)
+        .gaugeBy(
+            "awaited_seconds",
+            "How long the run has waited for the office.",
+            "office",
+            progress == null ? List.<Awaited>of() : progress.awaited(),
+            Awaited::office,
+            awaited -> (now - awaited.sinceMillis()) / 1000);
+  }
+
+  private static void addLatest(MetricsText metrics, RunReport run) {
+    RunReport.Published found = Objects.requireNonNull(run.published());
+    metrics
+        .gauge("latest_run", "Number of the latest complete run.", run.run())
+        .gauge(
+            "latest_run_timestamp_seconds", "When it was published.", run.finishedAtMillis() / 1000)
+        .gauge(
+            "latest_run_duration_seconds",
+            "From its request to its publication.",
+            (run.finishedAtMillis() - run.requestedAtMillis()) / 1000)
+        .gauge("latest_run_pairs", "Its pairs.", found.pairs())
+        .gauge("latest_run_data_bytes", "Size of the data that it covers.", found.dataBytes())
+        .gauge(
+            "latest_run_moved_bytes", "What it moved between nodes.", found.traffic().bytesMoved());
+  }
+}

@@ -1,0 +1,104 @@
+package nearjoin.server.api.http;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+
+/** Sends each request's answer, or its failure as JSON. An answer that breaks off is cut. */
+final class RequestHandler extends Handler.Abstract {
+  private static final System.Logger LOG = System.getLogger(RequestHandler.class.getName());
+
+  private final Dispatch dispatch;
+  private final RequestSlots slots;
+  private final OpenCalls calls = new OpenCalls();
+
+  RequestHandler(Dispatch dispatch, RequestSlots slots) {
+    this.slots = slots;
+    this.dispatch = dispatch;
+  }
+
+  @Override
+  public boolean handle(
+      org.eclipse.jetty.server.Request request,
+      org.eclipse.jetty.server.Response response,
+      Callback done) {
+    try (Exchange exchange = new Exchange(request, slots)) {
+      calls
+          .progressAskedBy(exchange)
+          .ifPresent(
+              bytes -> response.getHeaders().put(OpenCalls.ANSWER_HEADER, bytes.longValue()));
+      calls.begin(exchange);
+      try {
+        answer(exchange, response);
+        exchange.discardBody();
+      } finally {
+        calls.end(exchange);
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      boolean clientLeft = e instanceof IOException || e instanceof UncheckedIOException;
+      LOG.log(clientLeft ? Level.DEBUG : Level.WARNING, "An answer broke off", e);
+      done.failed(new org.eclipse.jetty.server.Request.Handler.AbortException(e));
+      return true;
+    }
+    done.succeeded();
+    return true;
+  }
+
+  /** Answers what Jetty could not parse as HTTP. */
+  static boolean refuseMalformed(
+      org.eclipse.jetty.server.Request request,
+      org.eclipse.jetty.server.Response response,
+      Callback done)
+      throws IOException, InterruptedException {
+    int status = response.getStatus();
+    boolean tooLong =
+        status == HttpStatus.URI_TOO_LONG_414
+            || status == HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431;
+    String message =
+        "The request cannot be read: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE) + ".";
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    Response.error(tooLong ? ErrorCode.OVER_LIMIT : ErrorCode.BAD_INPUT, message)
+        .body()
+        .writeTo(body);
+    response.getHeaders().put("Content-Type", Response.JSON);
+    response.write(true, ByteBuffer.wrap(body.toByteArray()), done);
+    return true;
+  }
+
+  private void answer(Exchange exchange, org.eclipse.jetty.server.Response response)
+      throws IOException, InterruptedException {
+    try {
+      ResponseStream.send(dispatch.answer(exchange), exchange, response);
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      if (response.isCommitted() || exchange.hasFallenSilent()) {
+        throw e;
+      }
+      response.reset();
+      ResponseStream.send(failure(e), exchange, response);
+    }
+  }
+
+  private static Response failure(Throwable cause) {
+    return switch (cause) {
+      case NearjoinException known ->
+          Response.error(known.code(), String.valueOf(known.getMessage()));
+      case InterruptedException _ -> Response.error(ErrorCode.NOT_READY, "This node is stopping.");
+      case IOException broken -> {
+        LOG.log(Level.WARNING, "A request broke off: " + broken);
+        yield Response.error(ErrorCode.INTERNAL, "The request broke off. The node's log says why.");
+      }
+      default -> {
+        LOG.log(Level.ERROR, "A request failed", cause);
+        yield Response.error(ErrorCode.INTERNAL, "The request failed. The node's log says why.");
+      }
+    };
+  }
+}

@@ -1,0 +1,133 @@
+package nearjoin.server.api.http;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** A method and path, with who may call it and the query parameters that it takes. */
+public final class Route {
+  private final String method;
+  private final String path;
+  private final String[] pattern;
+  private final Access access;
+  private final Router.Handler handler;
+  private final SortedSet<String> parameters = new TreeSet<>();
+  private boolean needsQuorum = true;
+  private boolean carriesFile;
+  private boolean touchesRecords;
+  private boolean reports;
+
+  Route(String method, String path, Access access, Router.Handler handler) {
+    this.method = method;
+    this.path = path;
+    this.pattern = path.split("/", -1);
+    this.access = access;
+    this.handler = handler;
+  }
+
+  /**
+   * Declares query parameters. Any other is refused, so that a mistyped filter is no clean answer.
+   */
+  public Route takes(String... names) {
+    parameters.addAll(List.of(names));
+    return this;
+  }
+
+  /** For a change that brings a quorum back, and so cannot have its caller confirmed by one. */
+  public Route withoutQuorum() {
+    needsQuorum = false;
+    return this;
+  }
+
+  boolean needsQuorum() {
+    return needsQuorum;
+  }
+
+  /** For an admin's call that sends or fetches a file. The trail has the call, but not the file. */
+  public Route withFile() {
+    carriesFile = true;
+    return this;
+  }
+
+  boolean carriesFile() {
+    return carriesFile;
+  }
+
+  /**
+   * For a call that saves or shows records at their office, whose copy of the credentials may be
+   * old. Other calls come too often from idle offices to be worth a question to the voters.
+   */
+  public Route withRecords() {
+    touchesRecords = true;
+    return this;
+  }
+
+  boolean touchesRecords() {
+    return touchesRecords;
+  }
+
+  /** For a call that is no {@code GET}, and yet is made for what its answer shows. */
+  public Route withReport() {
+    reports = true;
+    return this;
+  }
+
+  boolean onlyShows() {
+    return reports || method.equals("GET");
+  }
+
+  public Route takes(List<String> names) {
+    parameters.addAll(names);
+    return this;
+  }
+
+  public String method() {
+    return method;
+  }
+
+  public String path() {
+    return path;
+  }
+
+  public Access access() {
+    return access;
+  }
+
+  public Router.Handler handler() {
+    return handler;
+  }
+
+  public SortedSet<String> parameters() {
+    return parameters;
+  }
+
+  void requireKnown(Set<String> given) {
+    for (String name : given) {
+      if (!parameters.contains(name)) {
+        throw Request.badInput(
+            "Unknown parameter '%s'; this call takes %s."
+                .formatted(name, parameters.isEmpty() ? "none" : String.join(", ", parameters)));
+      }
+    }
+  }
+
+  /** The values of the path's variables, if the segments fit it. */
+  Optional<Map<String, String>> match(List<String> segments) {
+    if (pattern.length != segments.size()) {
+      return Optional.empty();
+    }
+    Map<String, String> variables = new HashMap<>();
+    for (int i = 0; i < pattern.length; i++) {
+      if (pattern[i].startsWith("{") && !segments.get(i).isEmpty()) {
+        variables.put(pattern[i].substring(1, pattern[i].length() - 1), segments.get(i));
+      } else if (!pattern[i].equals(segments.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(variables);
+  }
+}

@@ -1,0 +1,2 @@
+/** HTTP on Jetty: connections, routes, access, limits and the trail. It knows no endpoint. */
+package nearjoin.server.api.http;

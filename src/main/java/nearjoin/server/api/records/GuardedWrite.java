@@ -1,0 +1,142 @@
+package nearjoin.server.api.records;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.Source;
+import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.sources.SourceTag;
+import nearjoin.records.store.Arrival;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.Receipt;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.WriteGuard;
+import nearjoin.server.api.http.Request;
+
+/** One request's way into the store, under the conditions that the request states. */
+final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
+  static final List<String> PARAMETERS = List.of("fencing_token", "after", "mark", "source");
+
+  /** More than Linux keeps by default in the two sockets of a connection that nobody reads. */
+  static final int HELD_BACK_BYTES = 5 << 20;
+
+  private final Request request;
+  private final RecordEndpoints.CheckedStore gate;
+  private final RecordStore store;
+  private final SourceRegister sources;
+  private final OptionalLong token;
+  private final long after;
+  private final long source;
+  private final RetryFence.Attempt attempt;
+  private volatile boolean bodyIsRead;
+  private volatile boolean begun;
+  private volatile Supplier<OptionalLong> stalled = OptionalLong::empty;
+
+  GuardedWrite(
+      Request request,
+      RecordEndpoints.CheckedStore gate,
+      SourceRegister sources,
+      RetryFence retries)
+      throws InterruptedException {
+    this.request = request;
+    this.gate = gate;
+    store = gate.get();
+    this.sources = sources;
+    token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
+    after = request.number("after").orElse(Long.MAX_VALUE);
+    source = request.query("source").map(SourceTag::of).orElse(WriteGuard.NO_SOURCE);
+    request.query("mark").ifPresent(mark -> Mark.requireIn(store, mark));
+    attempt = retries.begin(request.idempotencyKey().orElse(""), request.attempt());
+  }
+
+  /**
+   * A bulk write's body. The end of an abandoned connection is behind all that its client sent, so
+   * without a token, that much is read before any of it is saved.
+   */
+  InputStream body() throws IOException {
+    if (token.isPresent()) {
+      return request.body();
+    }
+    StallWatch body = new StallWatch(request.body());
+    stalled = body::progress;
+    byte[] start = body.readNBytes(HELD_BACK_BYTES);
+    bodyIsRead = start.length < HELD_BACK_BYTES;
+    InputStream held = new ByteArrayInputStream(start);
+    return bodyIsRead ? held : new SequenceInputStream(held, body);
+  }
+
+  /** Without a token, a closed connection is the only sign that the client has given up. */
+  @Override
+  public List<Receipt> save(List<Change> changes, boolean last) throws InterruptedException {
+    // Since the last batch, the office may have been retired, or its writer revoked.
+    var _ = gate.get();
+    request.permit().require();
+    boolean watched = (last || bodyIsRead) && token.isEmpty();
+    Optional<Arrival> arrival =
+        token.isPresent()
+            ? Optional.empty()
+            : Optional.of(request.arrivalOf(last && !begun).stalledAt(stalled.get()));
+    begun = true;
+    WriteGuard guard =
+        new WriteGuard(
+            token,
+            arrival,
+            () -> watched && request.clientHasLeft(),
+            after,
+            source,
+            others(),
+            this::inRanges);
+    List<Receipt> receipts = attempt.write(() -> store.write(changes, guard));
+    // A series renews its mark but not its 'after', and would blame these lines on other writers.
+    if (request.query("mark").isPresent() && receipts.stream().anyMatch(Receipt::inDoubt)) {
+      throw new NearjoinException(ErrorCode.RECORDS_LOST, Mark.HISTORY_IS_GONE);
+    }
+    return receipts;
+  }
+
+  @Override
+  public Optional<String> mark() {
+    return request.query("mark").map(_ -> Mark.of(store.position()));
+  }
+
+  @Override
+  public void close() {
+    token.ifPresent(store::releaseFencingToken);
+  }
+
+  private boolean inRanges(String id, long version) {
+    return sources.sources().stream().anyMatch(it -> it.hasInRanges(id, version));
+  }
+
+  private LongPredicate others() {
+    if (source == WriteGuard.NO_SOURCE) {
+      return _ -> false;
+    }
+    long own = SourceTag.withoutOrigin(source);
+    List<Source> all = sources.sources();
+    // A source of release 0.4.0 stays in the register while its heir's first pass writes.
+    List<String> replaced =
+        all.stream()
+            .filter(it -> SourceTag.of(it.name()) == own)
+            .flatMap(it -> it.replaces().stream())
+            .toList();
+    Set<Long> names =
+        all.stream()
+            .map(Source::name)
+            .filter(name -> !replaced.contains(name))
+            .map(SourceTag::of)
+            .filter(tag -> tag != own)
+            .collect(Collectors.toSet());
+    return tag -> names.contains(SourceTag.withoutOrigin(tag));
+  }
+}

@@ -1,0 +1,78 @@
+package nearjoin.server.api.records;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Change;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some lines of a bulk write, parsed.
+ *
+ * @param lines how many lines the changes stand for, blank ones included
+ * @param badLine what is wrong with the line after them
+ * @param last whether the request ends here, at its end or at a bad line
+ */
+record LineBatch(
+    List<Change> changes, int lines, @Nullable NearjoinException badLine, boolean last) {
+  private static final int MAX_BYTES = 256 << 10;
+  private static final int MAX_LINES = 2048;
+
+  /** A blank line has neither a change nor a fault. */
+  private record Parsed(@Nullable Change change, @Nullable NearjoinException fault) {}
+
+  /** Parsing costs more than storing, so it runs on all cores. */
+  static LineBatch read(LineReader reader, Function<byte[], Change> parse) throws IOException {
+    List<byte[]> lines = new ArrayList<>();
+    NearjoinException tooLong = null;
+    boolean last = true;
+    try {
+      last = !fill(lines, reader);
+    } catch (NearjoinException e) {
+      tooLong = e;
+    }
+    List<Parsed> results = lines.parallelStream().map(line -> parseLine(line, parse)).toList();
+    List<Change> changes = new ArrayList<>();
+    for (int i = 0; i < results.size(); i++) {
+      Parsed line = results.get(i);
+      if (line.fault != null) {
+        return new LineBatch(changes, i, line.fault, true);
+      } else if (line.change != null) {
+        changes.add(line.change);
+      }
+    }
+    return new LineBatch(changes, lines.size(), tooLong, last);
+  }
+
+  /** Returns whether more lines may follow. */
+  private static boolean fill(List<byte[]> lines, LineReader reader) throws IOException {
+    for (int bytes = 0; bytes < MAX_BYTES && lines.size() < MAX_LINES; ) {
+      byte[] line = reader.next();
+      if (line == null) {
+        return false;
+      }
+      lines.add(line);
+      bytes += line.length;
+    }
+    return true;
+  }
+
+  private static Parsed parseLine(byte[] line, Function<byte[], Change> parse) {
+    try {
+      return new Parsed(isBlank(line) ? null : parse.apply(line), null);
+    } catch (NearjoinException e) {
+      return new Parsed(null, e);
+    }
+  }
+
+  private static boolean isBlank(byte[] line) {
+    for (byte character : line) {
+      if (character != ' ' && character != '\t' && character != '\r') {
+        return false;
+      }
+    }
+    return true;
+  }
+}

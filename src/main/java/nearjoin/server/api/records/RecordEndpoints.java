@@ -1,0 +1,288 @@
+package nearjoin.server.api.records;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
+import nearjoin.records.sources.SourceRegister;
+import nearjoin.records.store.Backup;
+import nearjoin.records.store.Change;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Receipt;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.store.Snapshot;
+import nearjoin.records.store.Version;
+import nearjoin.records.store.WriteGuard;
+import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.Request;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.node.office.RecordsAtCutoff;
+
+/** The records of this node's own office. */
+public final class RecordEndpoints {
+  private static final String OFFICE = "/v1/offices/{office}";
+
+  /** Throws while the office may not answer, as when it is behind its logged position. */
+  public interface CheckedStore {
+    RecordStore get() throws InterruptedException;
+  }
+
+  /** Returns once the writes that are saved may be acknowledged. */
+  public interface Reporter {
+    void awaitReported() throws InterruptedException;
+  }
+
+  /** Asks the voters for a run's report. */
+  public interface Runs {
+    RunReport report(long run) throws InterruptedException;
+  }
+
+  private final String office;
+  private final Runs runs;
+  private final CheckedStore checkedStore;
+  private final Reporter reporter;
+  private final Supplier<Backup.Source> backups;
+  private final SourceRegister sources;
+  private final RetryFence fence = new RetryFence();
+  private final LargeWrites largeWrites = LargeWrites.withinHeap();
+
+  public RecordEndpoints(
+      String office,
+      CheckedStore checkedStore,
+      Reporter reporter,
+      Supplier<Backup.Source> backups,
+      SourceRegister sources,
+      Runs runs) {
+    this.backups = backups;
+    this.reporter = reporter;
+    this.sources = sources;
+    this.runs = runs;
+    this.office = office;
+    this.checkedStore = checkedStore;
+  }
+
+  public void addTo(Router router) {
+    router.get(OFFICE, Access.READ_POSITION, this::position);
+    router.get(OFFICE + "/sequence", Access.READ_POSITION, this::sequence).takes("millis_ago");
+    router.get(OFFICE + "/digests", Access.READ_RECORDS, this::digests).takes("after");
+    router.get(OFFICE + "/deletions", Access.WRITE_RECORDS, this::deleted).takes("after");
+    router
+        .post(OFFICE + "/differences", Access.WRITE_RECORDS, largeWrites.limit(this::differences))
+        .withRecords();
+    router.get(OFFICE + "/backup", Access.WRITE_RECORDS, this::backup).withRecords();
+    router.get(OFFICE + "/records/{id}", Access.READ_RECORDS, this::get).withRecords().takes("run");
+    router.post(OFFICE + "/fencing-tokens", Access.WRITE_RECORDS, this::fencingToken);
+    router
+        .put(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(largeWrites.limit(this::put)))
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
+    router
+        .delete(OFFICE + "/records/{id}", Access.WRITE_RECORDS, reported(this::delete))
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
+    router
+        .post(
+            OFFICE + "/records",
+            Access.WRITE_RECORDS,
+            reported(
+                largeWrites.limit(
+                    request -> bulk(request, line -> Change.put(ValidRecord.parse(line))))))
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
+    router
+        .post(
+            OFFICE + "/deletions",
+            Access.WRITE_RECORDS,
+            reported(largeWrites.limit(request -> bulk(request, RecordEndpoints::deletion))))
+        .withRecords()
+        .takes(GuardedWrite.PARAMETERS);
+  }
+
+  private Response position(Request request) throws InterruptedException {
+    Position position = storeFor(request).position();
+    return Response.json(
+        Json.object()
+            .put("office", office)
+            .put("incarnation", position.incarnation())
+            .put("sequence", position.sequence())
+            .put("running_hash", HexFormat.of().toHexDigits(position.runningHash()))
+            .put("records", position.records())
+            .put("data_bytes", position.dataBytes())
+            .put("mark", Mark.of(position)));
+  }
+
+  private Response sequence(Request request) throws InterruptedException {
+    Duration ago = Duration.ofMillis(request.number("millis_ago", Integer.MAX_VALUE).orElse(0L));
+    return Response.json(Map.of("sequence", storeFor(request).sequenceOf(ago)));
+  }
+
+  /** As text, since a client may read JSON's numbers as doubles. */
+  private Response fencingToken(Request request) throws InterruptedException {
+    return Response.json(Map.of("fencing_token", Long.toString(storeFor(request).fencingToken())));
+  }
+
+  /** The ids of the live records, each with a digest by which a client can tell what differs. */
+  private Response digests(Request request) throws InterruptedException {
+    RecordStore records = storeFor(request);
+    Snapshot now = records.at(records.position());
+    Optional<Long> after = request.number("after");
+    return Response.stream(
+        Response.JSON_LINES,
+        out ->
+            now.scanAfter(
+                after.orElse(0L),
+                _ -> true,
+                version ->
+                    writeLine(
+                        out,
+                        after.isPresent() ? numberedDigest(version, records) : digest(version))));
+  }
+
+  private Response deleted(Request request) throws InterruptedException {
+    RecordStore store = storeFor(request);
+    long after = request.number("after").orElse(0L);
+    return Response.stream(
+        Response.JSON_LINES,
+        out -> {
+          if (!store.deletedAfter(after, id -> writeLine(out, Json.object().put("id", id)))) {
+            writeLine(out, Json.object().put("incomplete", true));
+          }
+        });
+  }
+
+  private Response differences(Request request) throws IOException, InterruptedException {
+    return HeldVersions.differingFrom(request, storeFor(request));
+  }
+
+  private Response backup(Request request) throws InterruptedException {
+    var _ = storeFor(request);
+    request.noteRead(Map.of(office, List.of()));
+    return Response.stream("application/octet-stream", backups.get()::writeTo);
+  }
+
+  private Response get(Request request) throws InterruptedException {
+    RecordStore store = storeFor(request);
+    Optional<Long> run = request.number("run");
+    String id = request.path("id");
+    Version version =
+        (run.isEmpty()
+                ? store.get(id)
+                : RecordsAtCutoff.snapshotOf(office, store, cutoffOf(run.get())).get(id))
+            .orElseThrow(
+                () -> new NearjoinException(ErrorCode.NOT_FOUND, office + " has no such record."));
+    request.noteRead(Map.of(office, List.of(version.id())));
+    return Response.bytes(Response.JSON, new ValidRecord(version.id(), version.fields()).toJson())
+        .withHeader("Nearjoin-Sequence", Long.toString(version.sequence()));
+  }
+
+  private Position cutoffOf(long run) throws InterruptedException {
+    Position cutoff = runs.report(run).cutoffs().get(office);
+    if (cutoff == null) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND,
+          "Run %d has not finished, is no longer kept, or did not cover %s."
+              .formatted(run, office));
+    }
+    return cutoff;
+  }
+
+  private Response put(Request request) throws IOException, InterruptedException {
+    byte[] fields = request.body(ValidRecord.MAX_INPUT_BYTES);
+    return single(request, Change.put(ValidRecord.parse(request.path("id"), fields)));
+  }
+
+  private Response delete(Request request) throws InterruptedException {
+    return single(request, Change.delete(request.path("id")));
+  }
+
+  private Response single(Request request, Change change) throws InterruptedException {
+    Receipt receipt;
+    try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
+      receipt = write.save(List.of(change), true).getFirst();
+    }
+    if (receipt.left()) {
+      throw new NearjoinException(
+          ErrorCode.SUPERSEDED,
+          "The record is left as it is: it may have changed since, by write %d, or is another source's."
+              .formatted(receipt.sequence()));
+    }
+    return Response.json(
+        Json.object()
+            .put("changed", receipt.changed() ? 1 : 0)
+            .put("sequence", receipt.sequence()));
+  }
+
+  private Response bulk(Request request, Function<byte[], Change> parse)
+      throws IOException, InterruptedException {
+    RecordStore store = storeFor(request);
+    try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
+      return new BulkWrite(write.body(), parse, write, store.position().sequence()).run();
+    }
+  }
+
+  private RecordStore storeFor(Request request) throws InterruptedException {
+    request.requireOffice(office);
+    return checkedStore.get();
+  }
+
+  /** Once for a whole request, whose answer acknowledges lines even if it is an error. */
+  private Router.Handler reported(Router.Handler write) {
+    return request -> {
+      Response answer = write.handle(request);
+      reporter.awaitReported();
+      return answer;
+    };
+  }
+
+  private static Change deletion(byte[] line) {
+    try {
+      if (Json.MAPPER.readTree(line) instanceof TextNode id) {
+        return Change.delete(id.textValue());
+      }
+      throw notAnId();
+    } catch (IOException e) {
+      throw notAnId();
+    }
+  }
+
+  private static NearjoinException notAnId() {
+    return Request.badInput("Each line is one id as a JSON string, such as \"007\".");
+  }
+
+  private static ObjectNode digest(Version version) {
+    String digest = HexFormat.of().toHexDigits(Fields.digest(version.fields()));
+    return Json.object().put("id", version.id()).put("digest", digest);
+  }
+
+  private static ObjectNode numberedDigest(Version version, RecordStore store) {
+    ObjectNode line = digest(version).put("sequence", version.sequence());
+    long source = store.sourceOf(version.sequence());
+    return source == WriteGuard.NO_SOURCE
+        ? line
+        : line.put("source_tag", HexFormat.of().toHexDigits(source));
+  }
+
+  private static void writeLine(OutputStream out, ObjectNode line) {
+    try {
+      out.write(Json.bytes(line));
+      out.write('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

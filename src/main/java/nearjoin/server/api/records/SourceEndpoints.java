@@ -1,0 +1,127 @@
+package nearjoin.server.api.records;
+
+import java.io.IOException;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.sources.GoodPass;
+import nearjoin.records.sources.LoadedFiles;
+import nearjoin.records.sources.PassUnderWay;
+import nearjoin.records.sources.SourceRegister;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.Request;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node's office remembers of the tables that it follows, and the files that it loaded.
+ */
+public final class SourceEndpoints {
+  private static final String OFFICE = "/v1/offices/{office}";
+  private static final int MAX_NAME_CHARS = 100;
+
+  private final String office;
+  private final RecordEndpoints.CheckedStore store;
+  private final SourceRegister register;
+
+  public SourceEndpoints(
+      String office, RecordEndpoints.CheckedStore store, SourceRegister register) {
+    this.store = store;
+    this.office = office;
+    this.register = register;
+  }
+
+  public void addTo(Router router) {
+    router.get(OFFICE + "/sources", Access.WRITE_RECORDS, this::list);
+    router.put(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::passed);
+    router.delete(OFFICE + "/sources/{source}", Access.WRITE_RECORDS, this::forget);
+    router.post(OFFICE + "/sources/{source}/passes", Access.WRITE_RECORDS, this::underWay);
+    router.post(OFFICE + "/sources/{source}/failure", Access.WRITE_RECORDS, this::failed);
+    router.get(OFFICE + "/loads/{digest}", Access.WRITE_RECORDS, this::load);
+    router.get(OFFICE + "/loads", Access.WRITE_RECORDS, this::loads);
+    router.post(OFFICE + "/loads", Access.WRITE_RECORDS, this::loaded);
+  }
+
+  private Response list(Request request) {
+    request.requireOffice(office);
+    return Response.json(Map.of("sources", register.sources()));
+  }
+
+  private Response underWay(Request request) throws IOException {
+    request.requireOffice(office);
+    PassUnderWay pass = request.json(PassUnderWay.class);
+    pass.replaced().forEach(SourceEndpoints::name);
+    register.underWay(name(request.path("source")), pass);
+    return done();
+  }
+
+  private Response passed(Request request) throws IOException, InterruptedException {
+    request.requireOffice(office);
+    GoodPass pass = request.json(GoodPass.class);
+    if (pass.mark() != null) {
+      Mark.requireIn(store.get(), pass.mark());
+    }
+    boolean noted = register.passed(name(request.path("source")), pass);
+    return noted ? done() : Response.json(Map.of("overtaken", true));
+  }
+
+  private Response forget(Request request) {
+    request.requireOffice(office);
+    register.forget(request.path("source"));
+    return done();
+  }
+
+  private Response failed(Request request) {
+    request.requireOffice(office);
+    register.markFailing(request.path("source"));
+    return done();
+  }
+
+  private Response loads(Request request) {
+    request.requireOffice(office);
+    LongSummaryStatistics old = register.loadsOfRelease040();
+    return Response.json(
+        old.getCount() == 0
+            ? Map.of()
+            : Map.of("older_release_since", old.getMin(), "older_release_until", old.getMax()));
+  }
+
+  private Response load(Request request) {
+    request.requireOffice(office);
+    return Response.json(
+        register
+            .load(request.path("digest"))
+            .orElseThrow(
+                () -> new NearjoinException(ErrorCode.NOT_FOUND, office + " knows no such load.")));
+  }
+
+  private Response loaded(Request request) throws IOException, InterruptedException {
+    request.requireOffice(office);
+    LoadedFiles load = request.json(LoadedFiles.class);
+    if (load.sequence() > store.get().position().sequence()) {
+      throw new NearjoinException(
+          ErrorCode.RECORDS_LOST,
+          "%s has no write %d, so it may lack part of this load. Load again."
+              .formatted(office, load.sequence()));
+    }
+    register.add(new LoadedFiles(name(load.digest()), load.modifiedMillis(), load.sequence()));
+    return done();
+  }
+
+  /** Names go into messages, metrics and suggested commands, and need no escapes in any. */
+  private static String name(@Nullable String text) {
+    if (text == null
+        || !text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*")
+        || text.length() > MAX_NAME_CHARS) {
+      throw Request.badInput(
+          "A name has up to " + MAX_NAME_CHARS + " letters, digits, dots, dashes and underscores.");
+    }
+    return text;
+  }
+
+  private static Response done() {
+    return Response.json(Map.of());
+  }
+}

@@ -1,0 +1,2 @@
+/** The endpoints that write, read and erase an office's records. */
+package nearjoin.server.api.records;

@@ -1,0 +1,92 @@
+package nearjoin.server.api.results;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import nearjoin.cluster.log.Schedule;
+import nearjoin.cluster.log.Settings;
+import nearjoin.common.json.Json;
+import nearjoin.config.Protocol;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.RulesJson;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Values;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.JsonBinding;
+import nearjoin.server.api.http.Request;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.node.Control;
+import org.jspecify.annotations.Nullable;
+
+/** Reading and changing the cluster's settings and rules. */
+public final class SettingsEndpoints {
+  /** The threshold is text, so that it stays an exact decimal. */
+  private record Flat(
+      String threshold,
+      String tokeniser,
+      List<String> fields,
+      String values,
+      String protocol,
+      @Nullable Schedule nightly,
+      int keepRuns,
+      long deadlineSeconds) {
+
+    static Flat of(Settings settings) {
+      MatchSettings match = settings.match();
+      return new Flat(
+          match.threshold().toString(),
+          match.tokeniser(),
+          match.fields(),
+          match.values().toString(),
+          settings.protocol().toString(),
+          settings.nightly(),
+          settings.keepRuns(),
+          settings.deadlineSeconds());
+    }
+
+    Settings toSettings(List<Rule> rules) {
+      MatchSettings match =
+          new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values));
+      return new Settings(
+          match.withRules(rules), nightly, keepRuns, deadlineSeconds, Protocol.parse(protocol));
+    }
+  }
+
+  private record Rules(JsonNode rules) {}
+
+  private final Control control;
+
+  public SettingsEndpoints(Control control) {
+    this.control = control;
+  }
+
+  public void addTo(Router router) {
+    router.get("/v1/settings", Access.ANY_ROLE, _ -> Response.json(Flat.of(control.settings())));
+    router.patch("/v1/settings", Access.ADMIN, this::change);
+    router.get("/v1/rules", Access.ANY_ROLE, _ -> rulesOf(control.settings()));
+    router.put("/v1/rules", Access.ADMIN, this::replaceRules);
+  }
+
+  private Response replaceRules(Request request) throws IOException, InterruptedException {
+    List<Rule> rules = RulesJson.parse(request.json(Rules.class).rules());
+    return rulesOf(control.changeSettings(before -> before.withRules(rules)));
+  }
+
+  private static Response rulesOf(Settings settings) {
+    return Response.json(new Rules(RulesJson.of(settings.match().rules())));
+  }
+
+  private Response change(Request request) throws IOException, InterruptedException {
+    ObjectNode changes = request.json(ObjectNode.class);
+    return Response.json(Flat.of(control.changeSettings(before -> merge(before, changes))));
+  }
+
+  static Settings merge(Settings before, ObjectNode changes) {
+    ObjectNode merged = Json.MAPPER.valueToTree(Flat.of(before));
+    merged.setAll(changes);
+    return JsonBinding.bind(merged, Flat.class).toSettings(before.match().rules());
+  }
+}

@@ -1,0 +1,86 @@
+package nearjoin.server.api.results;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import nearjoin.cluster.coordinator.Owners;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Rule;
+import nearjoin.records.tokens.RulesJson;
+import nearjoin.server.api.http.Access;
+import nearjoin.server.api.http.JsonBinding;
+import nearjoin.server.api.http.Request;
+import nearjoin.server.api.http.Response;
+import nearjoin.server.api.http.Router;
+import nearjoin.server.node.Node;
+import nearjoin.trial.Size;
+import nearjoin.trial.TrialReport;
+import nearjoin.trial.TrialSpec;
+import org.jspecify.annotations.Nullable;
+
+/** Trying settings or rules on a sample. A client repeats its request until the report is ready. */
+public record TrialEndpoint(Node node) {
+  private static final Duration WAIT = Duration.ofSeconds(20);
+  private static final List<String> SETTINGS =
+      List.of("threshold", "tokeniser", "fields", "values");
+
+  /** The body. The settings in it are read as a change of the cluster's would be. */
+  private record Wanted(
+      @Nullable JsonNode rules,
+      @Nullable JsonNode threshold,
+      @Nullable JsonNode tokeniser,
+      @Nullable JsonNode fields,
+      @Nullable JsonNode values,
+      @Nullable Integer sample,
+      @Nullable Long seed,
+      @Nullable Long records,
+      @Nullable Integer offices) {}
+
+  public void addTo(Router router) {
+    router.post("/v1/trials", Access.ADMIN, this::trial).withReport();
+  }
+
+  private Response trial(Request request) throws IOException, InterruptedException {
+    ObjectNode body = request.json(ObjectNode.class);
+    String key =
+        request
+            .idempotencyKey()
+            .orElseThrow(() -> Request.badInput("A trial needs an Idempotency-Key, to name it."));
+    Optional<TrialReport> report = node.trials().trial(key, () -> spec(body), WAIT);
+    return report.isEmpty()
+        ? Response.json(Map.of("state", "running")).withStatus(202)
+        : Response.json(TrialExamples.addedTo(report.get(), node.control(), request::noteRead));
+  }
+
+  private TrialSpec spec(ObjectNode body) throws InterruptedException {
+    node.requireVoter();
+    Wanted wanted = JsonBinding.bind(body, Wanted.class);
+    Settings now = node.control().settings();
+    MatchSettings tried = SettingsEndpoints.merge(now, body.deepCopy().retain(SETTINGS)).match();
+    List<Rule> rules = body.has("rules") ? RulesJson.parse(body.get("rules")) : now.match().rules();
+    Roster roster = Roster.founding(node.control().members());
+    List<String> offices = List.copyOf(roster.members().keySet());
+    if (wanted.offices() != null && wanted.records() == null) {
+      throw Request.badInput("A planned number of 'offices' needs that of 'records' too.");
+    }
+    return new TrialSpec(
+        tried.withRules(rules),
+        Objects.requireNonNullElse(wanted.sample(), TrialSpec.USUAL_SAMPLE),
+        wanted.seed() == null ? new SecureRandom().nextInt(Integer.MAX_VALUE) : wanted.seed(),
+        wanted.records() == null
+            ? null
+            : new Size(
+                wanted.records(), Objects.requireNonNullElse(wanted.offices(), offices.size())),
+        offices,
+        Owners.among(offices, roster),
+        Duration.ofSeconds(now.deadlineSeconds()));
+  }
+}

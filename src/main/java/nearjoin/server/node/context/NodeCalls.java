@@ -1,0 +1,165 @@
+package nearjoin.server.node.context;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.ForwardedCalls.Ticket;
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Position;
+import org.jspecify.annotations.Nullable;
+
+/** The control messages that no run depends on. */
+public final class NodeCalls {
+  private static final String CLIENTS = "client-requests";
+  private static final String MEMBERS = "members";
+
+  // Answered by every office.
+  public static final Call<Nothing, Health> HEALTH =
+      new Call<>(30, "status", Nothing.class, Health.class);
+  public static final Call<Long, RosterNews> NEWER_ROSTER =
+      new Call<>(31, MEMBERS, Long.class, RosterNews.class);
+  public static final Call<Position, Remainder> GIVE_UP_ON =
+      new Call<>(33, MEMBERS, Position.class, Remainder.class);
+
+  // Answered by any voter.
+  public static final Call<Hello, CheckIn> CHECK_IN =
+      new Call<>(40, MEMBERS, Hello.class, CheckIn.class);
+  public static final Call<Start, RunReport> START =
+      new Call<>(41, CLIENTS, Start.class, RunReport.class);
+  public static final Call<Watch, RunView> WATCH =
+      new Call<>(42, CLIENTS, Watch.class, RunView.class);
+  public static final Call<Long, RunReport> CANCEL =
+      new Call<>(43, CLIENTS, Long.class, RunReport.class);
+  public static final Call<Cancel, RunReport> CANCEL_FOR_CLIENT =
+      new Call<>(157, CLIENTS, Cancel.class, RunReport.class);
+  public static final Call<Integer, Reports> RUNS =
+      new Call<>(44, CLIENTS, Integer.class, Reports.class);
+  public static final Call<Nothing, Reports> LATEST =
+      new Call<>(45, CLIENTS, Nothing.class, Reports.class);
+  public static final Call<Nothing, Settings> SETTINGS =
+      new Call<>(46, CLIENTS, Nothing.class, Settings.class);
+
+  // Answered by the leader, to other voters.
+  public static final Call<Nothing, Overview> OVERVIEW =
+      new Call<>(50, "status", Nothing.class, Overview.class);
+  public static final Call<Replacement, Nothing> REPLACE_VOTER =
+      new Call<>(51, MEMBERS, Replacement.class, Nothing.class);
+
+  private NodeCalls() {}
+
+  /**
+   * What an office holds after a loss. Release 0.4.0 sends and reads only the position.
+   *
+   * @param confirmed see {@code ConfirmedWrites}
+   * @param lacking the position that it gives up, which a run log that went back may not know
+   */
+  public record Remainder(
+      @JsonUnwrapped Position position,
+      @JsonProperty("confirmed") @Nullable Position confirmed,
+      @JsonProperty("lacking") @Nullable Position lacking) {
+    public Position lastConfirmed() {
+      return confirmed == null ? position : confirmed;
+    }
+  }
+
+  /**
+   * How a node is.
+   *
+   * @param sentInRun what it has sent since {@code run} began
+   * @param sources when each one's last good pass began
+   * @param overview from voters only
+   * @param credentials the tag of its copy. This and the next are null from release 0.4.0
+   * @param strays what to say of the processes that call it although no run reads them, by office
+   */
+  public record Health(
+      @JsonProperty("position") Position position,
+      @JsonProperty("problem") @Nullable String problem,
+      @JsonProperty("run") long run,
+      @JsonProperty("sentInRun") long sentInRun,
+      @JsonProperty("sources") Map<String, Long> sources,
+      @JsonProperty("vitals") MachineHealth vitals,
+      @JsonProperty("overview") @Nullable Overview overview,
+      @JsonProperty("credentials") @Nullable Integer credentials,
+      @JsonProperty("strays") @Nullable Map<String, String> strays) {}
+
+  /**
+   * The runs as one voter sees them, unconfirmed.
+   *
+   * @param caughtUp whether it holds the log and all its files; null from release 0.4.0
+   * @param lostRun the latest complete run, if it knows that no voter has the result
+   */
+  public record Overview(
+      @JsonProperty("leads") boolean leads,
+      @JsonProperty("applied") long applied,
+      @JsonProperty("latestComplete") @Nullable RunReport latestComplete,
+      @JsonProperty("newestRun") @Nullable RunReport newestRun,
+      @JsonProperty("progress") @Nullable Progress progress,
+      @JsonProperty("owners") List<String> owners,
+      @JsonProperty("notTold") Set<String> notTold,
+      @JsonProperty("caughtUp") @Nullable Boolean caughtUp,
+      @JsonProperty("lostRun") @Nullable Long lostRun) {}
+
+  /** Holds a roster only if it is newer than the asker's, or in a check-in, if it is another. */
+  public record RosterNews(@JsonProperty("roster") @Nullable Roster roster) {}
+
+  /**
+   * What an office says of itself as it checks in.
+   *
+   * @param written its last write; null if a voter has told it that it is retired
+   */
+  public record Hello(
+      @JsonProperty("rosterVersion") long rosterVersion,
+      @JsonProperty("release") Release release,
+      @JsonProperty("written") @Nullable Long written) {}
+
+  /**
+   * What the run log, confirmed by a quorum, says of the office that asks.
+   *
+   * @param displaced see {@link nearjoin.cluster.log.LogState#displacedPosition}
+   * @param credentials the tag of its share; null from release 0.4.0
+   * @param restore see {@link nearjoin.cluster.log.LogState#lastRestore}; null from release 0.4.0
+   */
+  public record CheckIn(
+      @JsonProperty("member") boolean member,
+      @JsonProperty("logged") @Nullable Position logged,
+      @JsonProperty("displaced") @Nullable Position displaced,
+      @JsonProperty("news") RosterNews news,
+      @JsonProperty("credentials") @Nullable Integer credentials,
+      @JsonProperty("restore") @Nullable String restore) {
+    public boolean leavesUnread(@Nullable Long written) {
+      return written != null && written > (logged == null ? 0 : logged.sequence());
+    }
+  }
+
+  public record Start(
+      @JsonProperty("key") String key,
+      @JsonProperty("deadlineMillis") @Nullable Long deadlineMillis,
+      @JsonProperty("ticket") @Nullable Ticket ticket) {}
+
+  /** Release 0.4.0 knows only the bare number. */
+  public record Cancel(
+      @JsonProperty("run") long run, @JsonProperty("ticket") @Nullable Ticket ticket) {}
+
+  public record Watch(@JsonProperty("run") long run, @JsonProperty("waitMillis") long waitMillis) {}
+
+  public record Reports(@JsonProperty("reports") List<RunReport> reports) {}
+
+  /**
+   * A request that one office take over as voter from another.
+   *
+   * @param rosterVersion when its client was last seen to wait. Release 0.4.0 sends none
+   */
+  public record Replacement(
+      @JsonProperty("leaving") String leaving,
+      @JsonProperty("joining") String joining,
+      @JsonProperty("rosterVersion") @Nullable Long rosterVersion,
+      @JsonProperty("ticket") @Nullable Ticket ticket) {}
+}

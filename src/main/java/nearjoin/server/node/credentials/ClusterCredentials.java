@@ -1,0 +1,220 @@
+package nearjoin.server.node.credentials;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.CredentialTable;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.Standing;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.Credentials;
+import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Role;
+import nearjoin.server.node.context.AuthorizingTransport;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.voter.Voter;
+import nearjoin.server.node.voter.VoterLifecycle;
+
+/** The credentials that the run log holds. Any node can check one; voters list and change them. */
+public final class ClusterCredentials implements Credentials {
+  /** How much later a repeat of a request may come, which moves the expiry that it asks for. */
+  private static final Duration LONGEST_REPEAT = Duration.ofMinutes(15);
+
+  /** Status must answer quickly, also when an office cannot fetch. */
+  private static final Duration WAIT_IN_STATUS = Duration.ofSeconds(2);
+
+  private final NodeContext context;
+  private final VoterLifecycle voter;
+  private final CredentialCopy copy;
+  private final CredentialDelivery delivery;
+
+  public ClusterCredentials(
+      NodeContext context,
+      KnownRoster roster,
+      VoterLifecycle voter,
+      CredentialCopy copy,
+      CredentialDelivery delivery) {
+    this.context = context;
+    this.voter = voter;
+    this.copy = copy;
+    this.delivery = delivery;
+    CredentialCalls.FETCH.serve(
+        new AuthorizingTransport(context.transport(), roster::requireMember), this::share);
+    CredentialCalls.CHANGED.serve(
+        new AuthorizingTransport(context.transport(), roster::requireVoter),
+        (_, nothing) -> {
+          copy.update();
+          return nothing;
+        });
+  }
+
+  @Override
+  public Optional<Credential> holderOf(String secret) throws InterruptedException {
+    return copy.holderOf(secret);
+  }
+
+  @Override
+  public Optional<Credential> confirmedHolderOf(String secret) throws InterruptedException {
+    return copy.confirmedHolderOf(secret);
+  }
+
+  @Override
+  public Optional<Credential> knownHolderOf(String secret) {
+    return copy.knownHolderOf(secret);
+  }
+
+  @Override
+  public boolean isLogged(String secret) {
+    return true;
+  }
+
+  @Override
+  public void refreshFor(String secret) throws InterruptedException {
+    copy.awaitCheckUnlessCutOff();
+  }
+
+  @Override
+  public List<HashedCredential> all() {
+    return copy.current();
+  }
+
+  /** Confirmed with a quorum. */
+  public List<Credential> list() throws InterruptedException {
+    return confirmed().stream().map(HashedCredential::credential).toList();
+  }
+
+  /** Returns the offices that could not be told. */
+  public List<String> add(HashedCredential added) throws InterruptedException {
+    Credential asked = added.credential();
+    List<HashedCredential> all = confirmed();
+    requireRoom(all, added);
+    for (HashedCredential held : all) {
+      if (held.sha256().equals(added.sha256()) && !held.credential().name().equals(asked.name())) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT, held.credential().name() + " has that secret. Make another.");
+      }
+    }
+    asked.scope().forEach(log().read(LogState::roster)::member);
+    log().submit(new Entry.AddCredential(added));
+    // The log keeps the first of two requests with one name and secret.
+    Optional<Credential> kept = log().read(state -> state.credentials().named(asked.name()));
+    if (kept.isPresent() && !isRepeat(asked, kept.get())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The cluster already has a credential named %s, with another role, other offices or another expiry. Revoke it first."
+              .formatted(asked.name()));
+    }
+    // Any other is fetched when it is first shown, which spares a call to every office.
+    Roster roster = log().read(LogState::roster);
+    return announce(
+        asked.office() != null || asked.role() == Role.ADMIN
+            ? CredentialTable.holdersOf(asked, roster)
+            : roster.voters());
+  }
+
+  /** Returns the offices that could not be told. A repeat tells them again. */
+  public List<String> revoke(String name) throws InterruptedException {
+    List<HashedCredential> all = confirmed();
+    Optional<HashedCredential> named =
+        all.stream().filter(it -> it.credential().name().equals(name)).findFirst();
+    // Release 0.4.0 took one secret under several names, and any of them would keep it working.
+    List<String> aliases =
+        all.stream()
+            .filter(it -> named.filter(one -> one.sha256().equals(it.sha256())).isPresent())
+            .map(it -> it.credential().name())
+            .filter(alias -> !alias.equals(name))
+            .toList();
+    for (String alias : aliases) {
+      log().submit(new Entry.RevokeCredential(alias));
+    }
+    log().submit(new Entry.RevokeCredential(name));
+    Roster roster = log().read(LogState::roster);
+    return announce(
+        named.isPresent() && aliases.isEmpty()
+            ? CredentialTable.holdersOf(named.get().credential(), roster)
+            : roster.members().keySet());
+  }
+
+  /**
+   * Tells the offices whose copies differ from this voter's log, and returns all that it has not
+   * yet told.
+   *
+   * @param tags of the copies, by office
+   */
+  public Set<String> reconcile(Map<String, Integer> tags) throws InterruptedException {
+    RunLog log = voter.current().map(Voter::log).filter(it -> it.obstacle().isEmpty()).orElse(null);
+    if (log == null) {
+      return Set.of();
+    }
+    Set<String> owed = delivery.notTold();
+    List<String> behind =
+        tags.entrySet().stream()
+            .filter(
+                it ->
+                    owed.contains(it.getKey())
+                        || !it.getValue()
+                            .equals(log.read(state -> Standing.credentialsOf(state, it.getKey()))))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!behind.isEmpty()) {
+      var _ = delivery.tell(behind, WAIT_IN_STATUS);
+    }
+    return delivery.notTold();
+  }
+
+  /** A share that no message can carry would keep every later revocation from the offices. */
+  private static void requireRoom(List<HashedCredential> all, HashedCredential added) {
+    CredentialCalls.Share whole =
+        new CredentialCalls.Share(Stream.concat(all.stream(), Stream.of(added)).toList());
+    try {
+      var _ = ControlCodec.decode(ControlCodec.encode(whole), CredentialCalls.Share.class);
+    } catch (NearjoinException e) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "The credentials name too many offices in all. Revoke some, or limit auditors to fewer.",
+          e);
+    }
+  }
+
+  private boolean isRepeat(Credential asked, Credential kept) {
+    Instant end = asked.expiry().orElse(Instant.MAX);
+    Duration shift = Duration.between(kept.expiry().orElse(Instant.MAX), end).abs();
+    Duration lifetime = Duration.between(context.clock().instant(), end).abs();
+    return asked.role() == kept.role()
+        && Set.copyOf(asked.scope()).equals(Set.copyOf(kept.scope()))
+        && shift.compareTo(LONGEST_REPEAT) <= 0
+        && shift.compareTo(lifetime.dividedBy(10)) <= 0;
+  }
+
+  private List<String> announce(Collection<String> concerned) throws InterruptedException {
+    return List.copyOf(delivery.tell(concerned, context.timing().briefPatience()));
+  }
+
+  private CredentialCalls.Share share(String office, CredentialCalls.Fetch request)
+      throws InterruptedException {
+    List<HashedCredential> needed =
+        log().readConfirmed(state -> state.credentials().shareOf(office, state.roster()));
+    return new CredentialCalls.Share(
+        CredentialTable.digest(needed).equals(request.knownDigest()) ? null : needed);
+  }
+
+  private List<HashedCredential> confirmed() throws InterruptedException {
+    return log().readConfirmed(state -> state.credentials().all());
+  }
+
+  private RunLog log() {
+    return voter.require().log();
+  }
+}

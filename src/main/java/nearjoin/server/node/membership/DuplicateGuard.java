@@ -1,0 +1,379 @@
+package nearjoin.server.node.membership;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+import nearjoin.server.node.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether another process claims this office, as a cloned machine would.
+ *
+ * <p>An office is the process at its address in the roster, since that is where runs ask. At its
+ * start a node has another, the observer, call that address. If someone else answers, this node is
+ * the duplicate. It then takes no writes, which no run would see, and does not vote. It goes on
+ * asking, so that the real office can name it in its status, and in case the address changes. A
+ * node takes none either once an observer has found nobody at the address, since the office may be
+ * down and this its copy. While no observer answers, it takes them only on its {@link HomeMachine}.
+ *
+ * <p>The office may also be given to another machine while this one hangs or is cut off. So the
+ * node asks again when the roster has another address for it, and now and then while it writes or
+ * is the only voter.
+ */
+public final class DuplicateGuard implements AutoCloseable {
+  /**
+   * Asks the observer. Both answer whether the claimant is the process at the office's address. The
+   * observer throws {@code NOT_FOUND} if nobody answers there.
+   */
+  public static final Call<Claim, Boolean> OBSERVE =
+      new Call<>(Route.toAnyProcess(37, "members"), Claim.class, Boolean.class);
+
+  public static final Call<Claim, Boolean> IDENTIFY =
+      new Call<>(38, "members", Claim.class, Boolean.class);
+
+  /** How many of a duplicate's claims must fail to come before it counts as stopped. */
+  private static final int MISSED_CLAIMS = 3;
+
+  private final NodeContext context;
+  private final KnownRoster roster;
+  private final HomeMachine home;
+  private final Strays strays;
+  private final long process = ThreadLocalRandom.current().nextLong();
+  private final CountDownLatch firstTry = new CountDownLatch(1);
+  private final BackgroundTask task;
+  private volatile boolean known;
+  private volatile boolean duplicate;
+  private volatile boolean unreached;
+  private volatile @Nullable Sighting sighting;
+
+  /** The office's address as it was at the start, or when an observer last answered. */
+  private volatile Optional<String> checkedAddress;
+
+  private Check lastCheck;
+  private int failedAsks;
+  private volatile CountDownLatch nextAnswer = new CountDownLatch(1);
+
+  /**
+   * A process that says it is this office.
+   *
+   * @param whereabouts given once the claimant knows that it is not at the address. Until then the
+   *     claim may be a late one, of a process that has since been restarted
+   */
+  public record Claim(
+      @JsonProperty("process") long process,
+      @JsonProperty("whereabouts") @Nullable String whereabouts) {}
+
+  private record Check(Instant at, long atNanos, boolean overdue, CountDownLatch answer) {
+    /** The wait counts from when the check began, which may have been for another caller. */
+    void await(Duration wait) throws InterruptedException {
+      var _ = answer.await(wait.toNanos() - (System.nanoTime() - atNanos), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private record Sighting(String whereabouts, long atNanos) {}
+
+  public DuplicateGuard(
+      NodeContext context,
+      KnownRoster roster,
+      HomeMachine home,
+      Strays strays,
+      Transport forMembers) {
+    this.strays = strays;
+    this.home = home;
+    this.context = context;
+    this.roster = roster;
+    checkedAddress = address();
+    lastCheck =
+        new Check(context.clock().instant(), System.nanoTime(), false, new CountDownLatch(0));
+    IDENTIFY.serve(forMembers, (_, claim) -> identify(claim));
+    OBSERVE.serve(forMembers, this::observe);
+    task =
+        new BackgroundTask(context.office() + " checks its address", context.timing(), this::check);
+    roster.onChange(this::noteRoster);
+    task.start();
+  }
+
+  /** Throws if it is not yet known whether this is a duplicate, and the observer cannot tell. */
+  void checkUnlessKnown(String observer) throws InterruptedException {
+    if (!known) {
+      ask(observer);
+    }
+  }
+
+  /** An office that is cut off must go on working, so only the first try is waited for. */
+  public void awaitFirstTry(Duration limit) throws InterruptedException {
+    var _ = firstTry.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Comes before a position is lodged, which would count against the real office's records. */
+  public void checkAgainIfDue(Duration wait) throws InterruptedException {
+    beginCheckIfDue().await(wait);
+  }
+
+  /** Call this every few seconds. Nothing else tells an only voter that it has moved. */
+  public void checkSoonAsOnlyVoter() {
+    if (isOnlyVoter()) {
+      var _ = beginCheckIfDue();
+    }
+  }
+
+  /** An only voter that has missed a check was paused, and may have been moved meanwhile. */
+  void awaitCheckAfterPause() throws InterruptedException {
+    if (isOnlyVoter()) {
+      Check check = beginCheckIfDue();
+      if (check.overdue()) {
+        check.await(context.timing().patience());
+      }
+    }
+  }
+
+  private boolean isOnlyVoter() {
+    return roster.get().voters().equals(List.of(context.office()));
+  }
+
+  private synchronized Check beginCheckIfDue() {
+    Instant now = context.clock().instant();
+    Duration gap = Duration.between(lastCheck.at(), now).abs();
+    Duration period = context.timing().patience();
+    if (gap.compareTo(period) > 0) {
+      boolean overdue = gap.compareTo(period.multipliedBy(2)) > 0;
+      lastCheck = new Check(now, System.nanoTime(), overdue, nextAnswer);
+      task.wake();
+    }
+    return lastCheck;
+  }
+
+  /** Gives the check of a new address a moment. */
+  public void awaitCheckOfMove(Duration limit) throws InterruptedException {
+    CountDownLatch answer = nextAnswer;
+    if (hasMoved() && !unreached) {
+      var _ = answer.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  public boolean hasTried() {
+    return firstTry.getCount() == 0;
+  }
+
+  /** Why this process must stand aside, if it is the duplicate. */
+  public Optional<NearjoinException> refusal() {
+    if (!duplicate) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new NearjoinException(
+            ErrorCode.NOT_ALLOWED,
+            ("Another process answers as %s at the office's address, so no run would see this one's"
+                    + " records. Stop this one. If the office has moved here, stop the other and give"
+                    + " 'nearjoin office join' the new address.")
+                .formatted(context.office())));
+  }
+
+  /** Why this process may be a duplicate, although no other has answered. */
+  public Optional<NearjoinException> doubt() {
+    if (unreached) {
+      return Optional.of(
+          new NearjoinException(
+              ErrorCode.NOT_READY,
+              ("The other nodes answer, but find nobody at %s's address, so no run would see this"
+                      + " process's records. It takes writes once one has reached it there. If it"
+                      + " has moved, give 'nearjoin office join' the new address.")
+                  .formatted(context.office())));
+    } else if (hasMoved()) {
+      return Optional.of(
+          new NearjoinException(
+              ErrorCode.NOT_READY,
+              "%s has the new address %s. This process takes writes once another node has reached it there."
+                  .formatted(context.office(), address().orElse(""))));
+    } else if (home.isHere()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new NearjoinException(
+            ErrorCode.NOT_READY,
+            ("%s's records may be a copy from another machine or folder. It takes writes once"
+                    + " another node has reached it at the office's address. If it has moved, give"
+                    + " 'nearjoin office join' the new address.")
+                .formatted(context.office())));
+  }
+
+  /** Names a duplicate of this process, while there is one. */
+  public Optional<String> problem() {
+    long memoryNanos = context.timing().patience().multipliedBy(MISSED_CLAIMS).toNanos();
+    return Optional.ofNullable(sighting)
+        .filter(last -> System.nanoTime() - last.atNanos() < memoryNanos)
+        .map(
+            last ->
+                "A second process claims to be %s: %s. It takes no writes and no part in runs. Stop it."
+                    .formatted(context.office(), last.whereabouts()));
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private boolean observe(String office, Claim claim) throws InterruptedException {
+    for (boolean first = true; ; first = false) {
+      try {
+        return IDENTIFY.ask(context.transport(), office, claim, context.timing().briefPatience());
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.UNREACHABLE) {
+          throw e;
+        } else if (first) {
+          // The call may have met a connection from before the office's restart.
+          continue;
+        } else if (claim.whereabouts() != null) {
+          strays.note(
+              office,
+              "A process claims to be %s, but is not at its address: %s. It takes no writes. Stop it, or give 'nearjoin office join' its address."
+                  .formatted(office, claim.whereabouts()));
+        }
+        throw new NearjoinException(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()), e);
+      }
+    }
+  }
+
+  private boolean identify(Claim claim) {
+    if (claim.process() != process && claim.whereabouts() != null) {
+      sighting = new Sighting(claim.whereabouts(), System.nanoTime());
+    }
+    return claim.process() == process;
+  }
+
+  private boolean check() throws InterruptedException {
+    if (!roster.get().hasMember(context.office())) {
+      // It has no address yet, and takes no writes either.
+      firstTry.countDown();
+      return false;
+    }
+    boolean before = duplicate;
+    try {
+      askObservers();
+    } finally {
+      firstTry.countDown();
+    }
+    if (duplicate && before) {
+      Thread.sleep(context.timing().patience());
+    }
+    return !duplicate && !hasMoved();
+  }
+
+  private void askObservers() throws InterruptedException {
+    NearjoinException failure = null;
+    for (String observer : observers()) {
+      try {
+        ask(observer);
+        return;
+      } catch (NearjoinException e) {
+        failure = e;
+        failedAsks++;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    // An only office has nobody to disagree with.
+    noteAnswered(address());
+  }
+
+  private void ask(String observer) throws InterruptedException {
+    Optional<String> address = address();
+    Claim claim = new Claim(process, duplicate || unreached ? whereabouts() : null);
+    try {
+      duplicate =
+          !OBSERVE.ask(context.transport(), observer, claim, context.timing().briefPatience());
+    } catch (NearjoinException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      noteUnreached();
+      throw new NearjoinException(ErrorCode.UNREACHABLE, observer + " says: " + e.getMessage(), e);
+    }
+    noteAnswered(address);
+  }
+
+  /** A slow observer's failure does not undo another's success. */
+  private synchronized void noteUnreached() {
+    unreached = !known || duplicate || hasMoved();
+    endWaits();
+  }
+
+  private synchronized void noteAnswered(Optional<String> address) {
+    if (duplicate) {
+      home.leave();
+    } else if (address.equals(address())) {
+      home.confirm();
+    }
+    known = true;
+    unreached = false;
+    checkedAddress = address;
+    endWaits();
+  }
+
+  private synchronized void noteRoster() {
+    if (hasMoved()) {
+      home.leave();
+      task.wake();
+    }
+  }
+
+  private synchronized void endWaits() {
+    CountDownLatch answered = nextAnswer;
+    nextAnswer = new CountDownLatch(1);
+    answered.countDown();
+  }
+
+  private Optional<String> address() {
+    return Optional.ofNullable(roster.get().members().get(context.office())).map(Member::address);
+  }
+
+  private boolean hasMoved() {
+    Optional<String> checked = checkedAddress;
+    return checked.isPresent() && address().filter(it -> !it.equals(checked.get())).isPresent();
+  }
+
+  /**
+   * The other voters, from the one that a check-in asks first. A lone voter takes two members, and
+   * moves on from those that fail.
+   */
+  private List<String> observers() {
+    List<String> voters = new ArrayList<>(roster.get().voters());
+    Collections.rotate(voters, context.office().hashCode());
+    voters.remove(context.office());
+    if (!voters.isEmpty()) {
+      return voters;
+    }
+    List<String> members = new ArrayList<>(roster.get().members().keySet());
+    members.remove(context.office());
+    Collections.rotate(members, -failedAsks);
+    return members.stream().limit(2).toList();
+  }
+
+  private String whereabouts() {
+    String host;
+    try {
+      host = InetAddress.getLocalHost().toString();
+    } catch (UnknownHostException _) {
+      host = "an unnamed host";
+    }
+    return "process %d on %s, with its data in %s"
+        .formatted(ProcessHandle.current().pid(), host, context.data().toAbsolutePath());
+  }
+}

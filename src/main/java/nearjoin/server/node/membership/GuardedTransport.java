@@ -1,0 +1,50 @@
+package nearjoin.server.node.membership;
+
+import java.time.Duration;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.log.ratis.RaftRoutes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Route;
+import nearjoin.net.transport.Transport;
+
+/**
+ * The transport of the join and the voter, which a duplicate may not use. Nor may a node ask for
+ * votes until it knows that it is no duplicate: its vote for itself would be its office's second.
+ * An only voter is its own quorum, so nothing but a check of its address shows that it has moved.
+ */
+public record GuardedTransport(Transport transport, DuplicateGuard guard, KnownRoster roster)
+    implements Transport {
+  @Override
+  public String self() {
+    return transport.self();
+  }
+
+  @Override
+  public byte[] call(String peer, Route route, byte[] request, Duration patience)
+      throws InterruptedException {
+    if (RaftRoutes.asksForVote(route) && !peer.equals(self())) {
+      guard.checkUnlessKnown(peer);
+    } else if (RaftRoutes.submitsEntry(route) || route.equals(OfficeCalls.CUTOFF.route())) {
+      guard.awaitCheckAfterPause();
+    }
+    if (guard.refusal().isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, "Another process answers as " + self() + ".");
+    }
+    try {
+      return transport.call(peer, route, request, patience);
+    } catch (NearjoinException e) {
+      if (e.code() == ErrorCode.UNREACHABLE) {
+        // It may have moved while this node was not listening.
+        roster.refreshSoon();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void serve(Route route, Handler handler) {
+    transport.serve(route, handler);
+  }
+}

@@ -1,0 +1,136 @@
+package nearjoin.server.node.membership;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.lang.System.Logger.Level;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.Call;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Position;
+import nearjoin.server.node.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The losses that operators have accepted at this office, kept on both its disks. A run log that is
+ * restored, or otherwise goes back, may forget them. The office then has them logged again.
+ */
+public final class KnownLosses {
+  private static final System.Logger LOG = System.getLogger(KnownLosses.class.getName());
+  private static final FileFormat FORMAT = new FileFormat("accepted-losses", 1);
+  private static final Call<Nothing, Losses> FETCH =
+      new Call<>(172, "members", Nothing.class, Losses.class);
+  private static final Call<Forgotten, Nothing> LOG_AGAIN =
+      new Call<>(173, "members", Forgotten.class, Nothing.class);
+
+  private final AnyVoter voters;
+  private final List<SealedFile> files;
+  private volatile Losses known;
+
+  /** Oldest first. */
+  private record Losses(@JsonProperty("losses") List<AcceptedLoss> all) {
+    int incarnation() {
+      return all.isEmpty() ? 0 : all.getLast().incarnation();
+    }
+  }
+
+  private record Forgotten(
+      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("reached") Position reached) {}
+
+  public KnownLosses(NodeContext context, AnyVoter voters) {
+    this.voters = voters;
+    files =
+        Stream.of(context.data(), context.mirror())
+            .map(
+                folder -> new SealedFile(context.disk(), folder.resolve("accepted-losses"), FORMAT))
+            .toList();
+    known =
+        files.stream()
+            .map(KnownLosses::read)
+            .max(Comparator.comparingInt(Losses::incarnation))
+            .orElseThrow();
+  }
+
+  /** A voter's side. An office reads and logs only its own losses. */
+  public static void serve(RunLog log, Transport members) {
+    FETCH.serve(
+        members,
+        (office, _) ->
+            new Losses(
+                log.readConfirmed(
+                    state ->
+                        state.losses().stream()
+                            .filter(it -> it.office().equals(office))
+                            .toList())));
+    LOG_AGAIN.serve(
+        members,
+        (office, forgotten) -> {
+          if (!forgotten.loss().office().equals(office)) {
+            throw new NearjoinException(ErrorCode.NOT_ALLOWED, "That loss is another office's.");
+          }
+          log.submit(new Entry.AcceptLoss(forgotten.loss(), forgotten.reached()));
+          return NOTHING;
+        });
+  }
+
+  /** Whether only losses that were accepted lie between the run log's position and the store's. */
+  public boolean explain(@Nullable Position logged, Position now) {
+    Losses losses = known;
+    return (logged == null ? 0 : logged.incarnation()) < now.incarnation()
+        && losses.incarnation() == now.incarnation()
+        && losses.all().getLast().survivingSequence() <= now.sequence();
+  }
+
+  /** Call it only if they {@link #explain} the store's position. A repeat changes nothing. */
+  public void logAgain(Position now) throws InterruptedException {
+    for (AcceptedLoss loss : known.all()) {
+      // Of an earlier incarnation only the number counts, since the next entry ends it.
+      Position reached =
+          loss.incarnation() == now.incarnation()
+              ? now
+              : new Position(loss.incarnation(), loss.survivingSequence(), 0, 0, 0);
+      voters.askEachOnce(LOG_AGAIN, new Forgotten(loss, reached));
+    }
+  }
+
+  /** A failure, as with voters of release 0.4.0, leaves it to the next check-in. */
+  public void learn(@Nullable Position logged) throws InterruptedException {
+    if (logged == null || logged.incarnation() == 0) {
+      return;
+    }
+    try {
+      Losses fetched = voters.askEachOnce(FETCH, NOTHING);
+      if (fetched.incarnation() == logged.incarnation()) {
+        keep(fetched);
+      }
+    } catch (NearjoinException e) {
+      LOG.log(Level.INFO, "The accepted losses are saved later: {0}", e.getMessage());
+    }
+  }
+
+  private synchronized void keep(Losses losses) {
+    known = losses;
+    files.stream()
+        .filter(file -> !read(file).equals(losses))
+        .forEach(file -> file.write(ControlCodec.encode(losses)));
+  }
+
+  private static Losses read(SealedFile file) {
+    try {
+      return ControlCodec.decode(file.read(), Losses.class);
+    } catch (NearjoinException _) {
+      return new Losses(List.of());
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package nearjoin.server.node.membership;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.ClientCall;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.config.OfficeName;
+import nearjoin.net.transport.Address;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.Positions;
+import nearjoin.server.node.context.NodeCalls;
+
+/** An operator's changes to who belongs. Each can be repeated after a failure at any step. */
+public final class Membership {
+  private static final int MAX_TEXT_CHARACTERS = 1000;
+
+  private final VoterContext context;
+  private final RosterDelivery delivery;
+
+  public Membership(VoterContext context, RosterDelivery delivery) {
+    this.delivery = delivery;
+    this.context = context;
+  }
+
+  public void put(Member member) throws InterruptedException {
+    OfficeName.check(member.office());
+    Address.parse(member.address());
+    requireShort("An API's address", member.api());
+    Member before = context.log().readConfirmed(LogState::roster).members().get(member.office());
+    context.log().submit(new Entry.PutMember(member));
+    // An owner may be calling the old address just now, in a run that is past its cutoffs.
+    boolean moved = before != null && !before.address().equals(member.address());
+    delivery.tell(
+        moved ? context.log().read(LogState::roster).members().keySet() : List.of(member.office()));
+  }
+
+  /**
+   * Every member is told now, and not at its next cutoff, so that it stops answering the office.
+   * Returns whether the office itself was told.
+   */
+  public boolean retire(String office) throws InterruptedException {
+    context.log().submit(new Entry.Retire(office, context.clock().millis()));
+    Set<String> offices = new TreeSet<>(context.log().read(LogState::roster).members().keySet());
+    offices.add(office);
+    return !delivery.tell(offices).contains(office);
+  }
+
+  /** Returns the members that could not be told. */
+  public Set<String> revoke(List<String> entries) throws InterruptedException {
+    for (String entry : entries) {
+      context.log().submit(new Entry.Revoke(entry));
+    }
+    delivery.tell(delivery.notTold());
+    return delivery.notTold();
+  }
+
+  /** The office begins its new incarnation first, and takes no write until that is logged. */
+  public AcceptedLoss acceptLoss(String office, String reason) throws InterruptedException {
+    requireShort("A reason", reason);
+    context.log().readConfirmed(state -> state.roster().member(office));
+    List<Position> latestFirst =
+        context
+            .log()
+            .read(state -> Stream.of(state.position(office), state.displacedPosition(office)))
+            .flatMap(Optional::stream)
+            .sorted(Positions.ORDER.reversed())
+            .toList();
+    NearjoinException noLoss =
+        new NearjoinException(
+            ErrorCode.BAD_INPUT,
+            "The voters know of no write at " + office + ", so no loss is known.");
+    for (Position logged : latestFirst) {
+      try {
+        return giveUpOn(office, logged, reason);
+      } catch (NearjoinException e) {
+        if (e.code() != ErrorCode.BAD_INPUT) {
+          throw e;
+        }
+        noLoss = e;
+      }
+    }
+    Optional<AcceptedLoss> repeated =
+        latestFirst.stream().findFirst().flatMap(logged -> acceptedJustNow(office, logged, reason));
+    if (repeated.isEmpty()) {
+      throw noLoss;
+    }
+    return repeated.get();
+  }
+
+  private AcceptedLoss giveUpOn(String office, Position logged, String reason)
+      throws InterruptedException {
+    ClientCall.requireCurrentWanted(context.log());
+    NodeCalls.Remainder left =
+        NodeCalls.GIVE_UP_ON.ask(context.transport(), office, logged, context.timing().patience());
+    // A disk of an earlier incarnation may have writes that an earlier loss gave up.
+    long survived =
+        AcceptedLoss.lastSurviving(
+            context.log().read(LogState::losses), office, left.lastConfirmed());
+    AcceptedLoss loss =
+        new AcceptedLoss(
+            office,
+            left.position().incarnation(),
+            Objects.requireNonNullElse(left.lacking(), logged).sequence(),
+            survived,
+            reason,
+            context.clock().millis());
+    context.log().submit(new Entry.AcceptLoss(loss, left.position()));
+    delivery.tell(List.of(office));
+    return loss;
+  }
+
+  private Optional<AcceptedLoss> acceptedJustNow(String office, Position logged, String reason) {
+    return context.log().read(LogState::losses).stream()
+        .filter(loss -> loss.office().equals(office))
+        .filter(loss -> loss.incarnation() == logged.incarnation())
+        .filter(
+            loss -> loss.survivingSequence() == logged.sequence() || loss.reason().equals(reason))
+        .findFirst();
+  }
+
+  private static void requireShort(String what, String text) {
+    if (text.length() > MAX_TEXT_CHARACTERS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, what + " has at most " + MAX_TEXT_CHARACTERS + " characters.");
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package nearjoin.server.node.membership;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.ClientCall;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.ForwardedCalls;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.Roster;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeCalls.Replacement;
+
+/**
+ * Hands a voter's role to another office. It adds before it removes, so the log and the results are
+ * never on fewer voters than before. After a failure it can be repeated, or given up.
+ */
+public final class VoterReplacement {
+  private final VoterContext context;
+  private final RosterDelivery delivery;
+  private final Lock replacing = new ReentrantLock();
+
+  public VoterReplacement(VoterContext context, RosterDelivery delivery) {
+    this.delivery = delivery;
+    this.context = context;
+    NodeCalls.REPLACE_VOTER.serve(
+        context.transport(),
+        (asker, change) ->
+            ForwardedCalls.serve(
+                context.transport(),
+                context.timing(),
+                asker,
+                change.ticket(),
+                () -> replaceInTurn(change)));
+  }
+
+  public void replace(String leaving, String joining, ForwardedCalls forwarded)
+      throws InterruptedException {
+    Retry.within(
+        context.timing(),
+        () -> {
+          long rosterVersion = context.log().readConfirmed(LogState::roster).version();
+          ClientCall.requireCurrentWanted(context.log());
+          return forwarded.forward(
+              ticket ->
+                  NodeCalls.REPLACE_VOTER.ask(
+                      context.transport(),
+                      context.log().requireLeader(),
+                      new Replacement(leaving, joining, rosterVersion, ticket),
+                      context.timing().patience()));
+        });
+  }
+
+  /** Two at once could each remove a voter by a list that the other has outdated. */
+  private Nothing replaceInTurn(Replacement change) throws InterruptedException {
+    if (!replacing.tryLock()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, "A voter is being replaced already.");
+    }
+    try {
+      return replaceAsLeader(change);
+    } finally {
+      replacing.unlock();
+    }
+  }
+
+  private Nothing replaceAsLeader(Replacement change) throws InterruptedException {
+    context.log().append(new Entry.Barrier());
+    ClientCall.requireCurrentWanted(context.log());
+    Roster roster = context.log().read(LogState::roster);
+    if (change.rosterVersion() != null && change.rosterVersion() != roster.version()) {
+      // A request that was held up on its way must not undo a later replacement.
+      throw new NearjoinException(ErrorCode.NOT_READY, "The members have changed meanwhile.");
+    } else if (!isStillToDo(change, roster)) {
+      return NOTHING;
+    }
+    Set<String> staying = new TreeSet<>(roster.voters());
+    staying.add(change.joining());
+    staying.remove(change.leaving());
+    if (!givesUp(change, roster, staying)) {
+      add(change.joining(), roster, staying);
+    }
+    if (change.leaving().equals(context.self())) {
+      context.log().handOverTo(successor(change.joining(), staying));
+      throw new NearjoinException(
+          ErrorCode.NOT_LEADER, context.self() + " has handed over the lead.");
+    }
+    context.log().setVoters(staying);
+    context.log().append(new Entry.SetVoter(change.leaving(), false));
+    delivery.tell(List.of(change.leaving()));
+    return NOTHING;
+  }
+
+  /**
+   * Whether the change only takes back a half-done one. That must not wait for the voter that
+   * stays, whose loss is the usual reason for a replacement.
+   */
+  private boolean givesUp(Replacement change, Roster roster, Set<String> staying)
+      throws InterruptedException {
+    if (!roster.hasVoter(change.joining()) || !context.log().voters().containsAll(staying)) {
+      return false;
+    }
+    Optional<String> newcomer = context.log().read(state -> state.members().newcomer());
+    if (newcomer.isPresent()) {
+      return newcomer.get().equals(change.leaving());
+    }
+    // Cluster version 1 does not note who came last. Nothing is lost with a voter that has no copy.
+    return !context.log().voters().contains(change.leaving());
+  }
+
+  private void add(String joining, Roster roster, Set<String> staying) throws InterruptedException {
+    // The joining office must answer before the log counts on it.
+    OfficeCalls.ROSTER.ask(context.transport(), joining, roster, context.timing().patience());
+    context.log().append(new Entry.SetVoter(joining, true));
+    delivery.tell(List.of(joining));
+    // After a half-done replacement, the one whom the log lacks need not be the one named now.
+    if (!context.log().voters().containsAll(staying)) {
+      context.log().setVoters(new TreeSet<>(context.voters()));
+    }
+    Retry.within(
+        context.timing(),
+        () -> {
+          Optional<String> why = whyBehind(joining);
+          if (why.isPresent()) {
+            throw new NearjoinException(
+                ErrorCode.NOT_READY,
+                "%s has not caught up as a voter yet. %s Repeat the command to go on."
+                    .formatted(joining, why.get()));
+          }
+          return NOTHING;
+        });
+  }
+
+  private String successor(String joining, Set<String> staying) throws InterruptedException {
+    for (String voter : Stream.concat(Stream.of(joining), staying.stream()).distinct().toList()) {
+      if (whyBehind(voter).isEmpty()) {
+        return voter;
+      }
+    }
+    return joining;
+  }
+
+  /** An office's other problems, such as a failing source, do not keep it from voting. */
+  private Optional<String> whyBehind(String voter) throws InterruptedException {
+    NodeCalls.Health health;
+    try {
+      health =
+          NodeCalls.HEALTH.ask(context.transport(), voter, NOTHING, context.timing().patience());
+    } catch (NearjoinException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+    NodeCalls.Overview overview = health.overview();
+    boolean caughtUp =
+        overview != null
+            && Objects.requireNonNullElse(overview.caughtUp(), health.problem() == null);
+    return caughtUp
+        ? Optional.empty()
+        : Optional.of(Objects.requireNonNullElse(health.problem(), ""));
+  }
+
+  private boolean isStillToDo(Replacement change, Roster roster) {
+    boolean leaves = roster.member(change.leaving()).voter();
+    boolean joined = roster.member(change.joining()).voter();
+    // Clusters have an odd number of voters, except in the middle of a replacement.
+    boolean halfDone =
+        roster.voters().size() % 2 == 0 && !change.leaving().equals(change.joining());
+    if (!leaves && !joined) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, change.leaving() + " is not a voter.");
+    } else if (leaves && joined && !halfDone) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, change.joining() + " is a voter already.");
+    } else if (!joined && halfDone) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "An earlier replacement is half done: %s all vote. Repeat it, or undo it by swapping its two names."
+              .formatted(String.join(", ", roster.voters())));
+    }
+    return leaves;
+  }
+}

@@ -1,0 +1,76 @@
+package nearjoin.server.node.office;
+
+import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Standing;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.credentials.CredentialCopy;
+import nearjoin.server.node.membership.DuplicateGuard;
+import nearjoin.server.node.membership.KnownRoster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node's copies of the roster and the credentials current. Every contact with a voter
+ * shows its {@link Standing}. What then fails, such as a fetch or a write to a full disk, is
+ * repeated here, and an office that has heard nothing for long checks in.
+ */
+public final class CopyKeeper implements AutoCloseable {
+  private final NodeContext context;
+  private final KnownRoster roster;
+  private final CredentialCopy credentials;
+  private final WriteGate gate;
+  private final DuplicateGuard duplicates;
+  private final BackgroundTask task;
+
+  public CopyKeeper(
+      NodeContext context,
+      KnownRoster roster,
+      CredentialCopy credentials,
+      WriteGate gate,
+      DuplicateGuard duplicates) {
+    this.duplicates = duplicates;
+    this.context = context;
+    this.roster = roster;
+    this.credentials = credentials;
+    this.gate = gate;
+    task = new BackgroundTask(context.office() + " keeps its copies", context.timing(), this::step);
+    task.start();
+  }
+
+  /**
+   * Catches up with what a voter has shown in an answer that followed a commit.
+   *
+   * @param standing null from a voter of release 0.4.0
+   */
+  void compare(@Nullable Standing standing) throws InterruptedException {
+    if (standing == null || roster.differsFrom(standing.rosterVersion())) {
+      gate.checkIn();
+    } else {
+      credentials.compareConfirmed(standing.credentials());
+    }
+  }
+
+  /** A voter checks in only with its own log, which no longer reaches it if it has moved. */
+  void noteRefusal(Standing standing) throws InterruptedException {
+    if (standing.rosterVersion() > rosterVersion() && roster.get().hasVoter(context.office())) {
+      roster.refresh();
+    }
+  }
+
+  long rosterVersion() {
+    return roster.get().version();
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private boolean step() throws InterruptedException {
+    Thread.sleep(context.timing().patience().dividedBy(10));
+    duplicates.checkSoonAsOnlyVoter();
+    gate.checkInIfDue();
+    credentials.catchUp();
+    roster.requireSaved();
+    return false;
+  }
+}

@@ -1,0 +1,59 @@
+package nearjoin.server.node.office;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.lang.System.Logger.Level;
+import java.util.Optional;
+import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.common.disk.FileFormat;
+import nearjoin.common.disk.SealedFile;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Position;
+import nearjoin.server.node.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last cutoff that this office gave. If most voters lose their disks, the run log goes back and
+ * hands out run numbers again, under which the join has filed work on other records. This memory
+ * sees to it that at one office, one number always means one run with one cutoff.
+ */
+public final class CutoffMemory {
+  private static final System.Logger LOG = System.getLogger(CutoffMemory.class.getName());
+
+  private final SealedFile file;
+  private @Nullable Given last;
+
+  private record Given(
+      @JsonProperty("run") long run,
+      @JsonProperty("identity") long identity,
+      @JsonProperty("position") Position position) {}
+
+  public CutoffMemory(NodeContext context) {
+    file = new SealedFile(context.disk(), context.cutoffFile(), new FileFormat("last-cutoff", 1));
+    try {
+      last = file.exists() ? ControlCodec.decode(file.read(), Given.class) : null;
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "{0} The next run writes it anew.", e.getMessage());
+    }
+  }
+
+  /**
+   * The cutoff given before for this run, if the store still holds it, or else the position now.
+   * Empty if the run's number is not above that of another run seen here.
+   */
+  synchronized Optional<Position> give(CutoffRequest request, Position now, WriteGate gate) {
+    if (last != null && last.run() >= request.run() && last.identity() != request.identity()) {
+      return Optional.empty();
+    }
+    if (last == null || last.run() < request.run() || gate.lossAgainst(last.position()) != null) {
+      Given given = new Given(request.run(), request.identity(), now);
+      file.write(ControlCodec.encode(given));
+      last = given;
+    }
+    return Optional.of(last.position());
+  }
+
+  public synchronized long lastRun() {
+    return last == null ? 0 : last.run();
+  }
+}

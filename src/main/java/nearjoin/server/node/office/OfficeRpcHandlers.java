@@ -1,0 +1,162 @@
+package nearjoin.server.node.office;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.lang.System.Logger.Level;
+import java.util.concurrent.atomic.AtomicReference;
+import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
+import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
+import nearjoin.cluster.coordinator.TrafficMeter;
+import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.resultstore.FieldDigests;
+import nearjoin.cluster.resultstore.TokenDigests;
+import nearjoin.cluster.resultstore.TokenHashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Transport;
+import nearjoin.records.sources.InputReport;
+import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.credentials.CredentialCopy;
+import nearjoin.server.node.membership.KnownRoster;
+import org.jspecify.annotations.Nullable;
+
+/** An office's answers to the voters. */
+public final class OfficeRpcHandlers {
+  private static final System.Logger LOG = System.getLogger(OfficeRpcHandlers.class.getName());
+
+  private final String office;
+  private final RecordStore store;
+  private final WriteGate gate;
+  private final KnownRoster roster;
+  private final CredentialCopy credentials;
+  private final TrafficMeter meter;
+  private final CutoffMemory memory;
+  private final OfficeInputs inputs;
+  private final AtomicReference<@Nullable Position> oldestKept = new AtomicReference<>();
+
+  public OfficeRpcHandlers(
+      NodeContext context,
+      RecordStore store,
+      WriteGate gate,
+      KnownRoster roster,
+      CredentialCopy credentials,
+      TrafficMeter meter,
+      OfficeInputs inputs) {
+    office = context.office();
+    memory = new CutoffMemory(context);
+    this.store = store;
+    this.gate = gate;
+    this.roster = roster;
+    this.credentials = credentials;
+    this.meter = meter;
+    this.inputs = inputs;
+  }
+
+  public void serve(Transport voters) {
+    OfficeCalls.CUTOFF.serve(voters, (_, request) -> cutoff(request));
+    OfficeCalls.TRAFFIC.serve(voters, (_, question) -> endRun(question));
+    OfficeCalls.ROSTER.serve(voters, (_, offered) -> adopt(offered));
+    RecordsAtCutoff.CALL.serve(voters, (_, request) -> records(request));
+    TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
+    FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
+    TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
+    NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
+  }
+
+  private Cutoff cutoff(CutoffRequest request) {
+    meter.mark(request.run());
+    credentials.compare(request.credentials());
+    gate.requireHistory(request.logged(), request.displaced());
+    inputs.sources().requireFresh();
+    oldestKept.set(request.oldestKept());
+    Position position = memory.give(request, store.position(), gate).orElse(null);
+    InputReport input = position == null ? null : inputs.reportAt(position, request.settings());
+    return new Cutoff(position, memory.lastRun(), roster.get().version(), input);
+  }
+
+  /** The byte count comes last in a run, so it is the time to drop dead versions. */
+  private TrafficMeter.Reading endRun(TrafficMeter.Question question) {
+    Position kept = oldestKept.getAndSet(null);
+    if (kept != null) {
+      // A platform thread, since a compaction computes for long.
+      Thread.ofPlatform().daemon().start(() -> retainFrom(kept));
+    }
+    return meter.read(question);
+  }
+
+  private void retainFrom(Position kept) {
+    try {
+      store.retainFrom(kept);
+    } catch (NearjoinException e) {
+      LOG.log(Level.WARNING, "Dead versions stay until the next run: {0}", e.getMessage());
+    }
+  }
+
+  /** The news may be that this office has joined or retired, or that its loss was accepted. */
+  private Nothing adopt(Roster offered) throws InterruptedException {
+    if (offered.version() != roster.get().version() + 1 || roster.excludesThisOffice()) {
+      // It may have missed its own retirement, and with it revocations that went only to members.
+      credentials.compare(null);
+    }
+    gate.noteDismissed(!offered.hasMember(office));
+    roster.adopt(offered);
+    // A joining voter's first check-in waits for the caller to add it, so it stays in the
+    // background.
+    boolean awaitsItsAddition = roster.get().hasVoter(office) && !gate.hasRefused();
+    if (!awaitsItsAddition && (gate.obstacle().isPresent() || !offered.hasMember(office))) {
+      try {
+        gate.checkIn();
+      } catch (NearjoinException e) {
+        LOG.log(Level.INFO, e.getMessage());
+      }
+    }
+    if (!awaitsItsAddition && roster.differsFrom(offered.version())) {
+      // Either the offer is late or the run log has gone back, and only a quorum can tell which.
+      gate.checkIn();
+    }
+    // The run log may have gone back, and lack this office's position.
+    gate.checkInSoon();
+    roster.requireSaved();
+    return NOTHING;
+  }
+
+  private RecordsAtCutoff.Found records(RecordsAtCutoff request) throws InterruptedException {
+    gate.requireOpen();
+    return request.answer(office, store);
+  }
+
+  private byte[] tokenDigests(TokenDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  private byte[] fieldDigests(FieldDigests question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  private byte[] tokenHashes(TokenHashes question) throws InterruptedException {
+    gate.requireOpen();
+    return question.answer(store);
+  }
+
+  /** Begins the incarnation after the lost one, with the records that are left. */
+  private NodeCalls.Remainder giveUpOn(Position logged) throws InterruptedException {
+    // The request may be late, or come from a log that has yet to be told of the accepted losses.
+    gate.checkIn();
+    Position lacking = gate.latestLacking(logged, null);
+    if (!gate.hasRefused() || lacking == null) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          office + " holds every write that the run log knows of, so there is no loss to accept.");
+    }
+    gate.noteUnconfirmed();
+    store.beginIncarnation(lacking.incarnation() + 1);
+    return new NodeCalls.Remainder(store.position(), gate.lastConfirmed(lacking), lacking);
+  }
+}

@@ -1,0 +1,52 @@
+package nearjoin.server.node.status;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.log.RunReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one look finds it. Reports are brief.
+ *
+ * @param leader null if none could be reached; the rest is then what the asked node can see
+ * @param mirroredOnOneDisk the offices whose store and mirror share a file system
+ * @param newestRun the last one asked for, in any state
+ * @param bytesSoFar what the nodes that answered have sent for the run under way
+ * @param clusterVersion the highest that every member's release has reached
+ */
+public record ClusterStatus(
+    @Nullable String leader,
+    List<NodeStatus> nodes,
+    Set<String> mirroredOnOneDisk,
+    @Nullable RunReport latestComplete,
+    @Nullable RunReport newestRun,
+    @Nullable Progress progress,
+    long bytesSoFar,
+    int clusterVersion) {
+
+  /**
+   * One member, dead or alive. The counts are 0 for a node that is down.
+   *
+   * @param roles any of {@code owner}, {@code voter} and {@code leader}
+   * @param sources when each one's last good pass began
+   * @param problem why it is down or cannot do its part, and what to do about it
+   * @param warnings what will become a problem unless someone acts
+   * @param release null if it is down
+   * @param told false while it may not know of a revocation, retirement or voter's new address
+   */
+  public record NodeStatus(
+      String office,
+      boolean up,
+      List<String> roles,
+      long sequence,
+      long records,
+      long dataBytes,
+      Map<String, Instant> sources,
+      @Nullable String problem,
+      List<String> warnings,
+      @Nullable String release,
+      boolean told) {}
+}

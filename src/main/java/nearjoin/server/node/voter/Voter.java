@@ -1,0 +1,203 @@
+package nearjoin.server.node.voter;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalLong;
+import nearjoin.cluster.backup.VoterBackup;
+import nearjoin.cluster.backup.VoterRestore;
+import nearjoin.cluster.coordinator.Coordinator;
+import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.coordinator.Progress;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.erasure.Eraser;
+import nearjoin.cluster.log.InterimReport;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.RunLog;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunStateMachine;
+import nearjoin.cluster.resultstore.ResultRepairer;
+import nearjoin.cluster.resultstore.ResultStore;
+import nearjoin.cluster.resultstore.StoreContext;
+import nearjoin.cluster.verdicts.VerdictKeeper;
+import nearjoin.cluster.verdicts.store.VerdictStore;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.common.identity.ClusterId;
+import nearjoin.results.query.Result;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeCalls.Overview;
+import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.Membership;
+import nearjoin.server.node.membership.RosterDelivery;
+import nearjoin.server.node.membership.VoterReplacement;
+
+/** The parts that only a voter has. */
+public final class Voter implements AutoCloseable {
+  private final VoterContext context;
+  private final ResultStore results;
+  private final ResultRepairer repairer;
+  private final VerdictStore verdicts;
+  private final VerdictKeeper verdictKeeper;
+  private final ClusterId cluster;
+  private final VoterRestore restore;
+  private final Coordinator coordinator;
+  private final Eraser eraser;
+  private final RosterDelivery delivery;
+  private final Membership membership;
+  private final VoterReplacement replacement;
+
+  Voter(NodeContext parts, VoterContext context, Joins joins) {
+    this.context = context;
+    StoreContext stores = new StoreContext(context.transport(), context.log(), context.timing());
+    results = new ResultStore(stores, parts.disk(), parts.resultsFolder());
+    repairer = new ResultRepairer(stores, results);
+    Path verdictsFolder = parts.verdictsFolder();
+    verdicts = new VerdictStore(stores, parts.disk(), verdictsFolder);
+    verdictKeeper = new VerdictKeeper(verdicts, results);
+    cluster = parts.cluster();
+    restore =
+        new VoterRestore(
+            cluster,
+            parts.founders().stream().map(Member::office).toList(),
+            stores,
+            results,
+            verdicts);
+    coordinator = new Coordinator(context, results, joins);
+    eraser =
+        new Eraser(
+            stores, results, verdicts, coordinator, parts.clock(), parts.foldersWithOldFiles());
+    delivery = new RosterDelivery(context);
+    membership = new Membership(context, delivery);
+    replacement = new VoterReplacement(context, delivery);
+    NodeCalls.OVERVIEW.serve(context.transport(), (_, _) -> overview());
+  }
+
+  public RunLog log() {
+    return context.log();
+  }
+
+  public VerdictStore verdicts() {
+    return verdicts;
+  }
+
+  public VoterBackup backUp() throws InterruptedException {
+    return new VoterBackup(cluster, log(), results, verdicts);
+  }
+
+  public VoterRestore restore() {
+    return restore;
+  }
+
+  public Eraser eraser() {
+    return eraser;
+  }
+
+  public Membership membership() {
+    return membership;
+  }
+
+  RosterDelivery delivery() {
+    return delivery;
+  }
+
+  public VoterReplacement replacement() {
+    return replacement;
+  }
+
+  /** Why this voter has not caught up, if it has not. */
+  Optional<String> obstacle() {
+    return log().obstacle().or(repairer::obstacle).or(verdictKeeper::obstacle);
+  }
+
+  public Overview overview() {
+    Progress progress = coordinator.progress().orElse(null);
+    boolean leads = log().leads();
+    boolean caughtUp = obstacle().isEmpty() && repairer.isCurrent() && verdictKeeper.isCurrent();
+    Long lostRun = results.lostLatestRun().orElse(null);
+    return log()
+        .read(
+            state ->
+                new Overview(
+                    leads,
+                    log().applied(),
+                    state.runs().latestComplete().map(RunReport::brief).orElse(null),
+                    state.runs().newest(1).stream().map(RunReport::brief).findFirst().orElse(null),
+                    progress,
+                    progress == null || progress.owners().isEmpty()
+                        ? state.runs().joinState().owners()
+                        : progress.owners(),
+                    state.members().notTold(),
+                    caughtUp,
+                    lostRun));
+  }
+
+  public PinnedResult openResult(OptionalLong run) throws InterruptedException {
+    RunReport report = log().readConfirmed(state -> readable(state, run));
+    boolean renumbered =
+        log().read(state -> state.runs().formerDigests(report.run())).stream()
+            .anyMatch(former -> !former.equals(report.facts().digest()));
+    return new PinnedResult(
+        report,
+        results
+            .result(report.facts().digest())
+            .orElseThrow(
+                () ->
+                    new NearjoinException(
+                        ErrorCode.DAMAGED,
+                        "No voter has an intact copy of run %d. The next run starts from nothing."
+                            .formatted(report.run()))),
+        renumbered);
+  }
+
+  public PinnedInterim openInterim() throws InterruptedException {
+    InterimReport interim =
+        log()
+            .readConfirmed(state -> state.runs().interim())
+            .orElseThrow(
+                () -> notFound("There is no interim result: no run is waiting for an office."));
+    Result result =
+        results
+            .result(interim.facts().digest())
+            .orElseThrow(
+                () ->
+                    notFound(
+                        "The interim result was lost with its leader. The next run makes another."));
+    return log()
+        .read(
+            state ->
+                new PinnedInterim(
+                    interim.facts(),
+                    interim.report(),
+                    result,
+                    state.nightBefore(interim),
+                    state.lossesIn(interim.report())));
+  }
+
+  @Override
+  public void close() {
+    delivery.close();
+    coordinator.close();
+    verdictKeeper.close();
+    repairer.close();
+    log().close();
+  }
+
+  private static RunReport readable(LogState state, OptionalLong run) {
+    RunStateMachine runs = state.runs();
+    if (run.isEmpty()) {
+      return runs.latestComplete().orElseThrow(() -> notFound("No run is complete yet."));
+    }
+    RunReport report = runs.report(run.getAsLong());
+    if (report.state() != RunReport.State.COMPLETE) {
+      throw notFound("Run " + report.run() + " is not complete, so it has no result.");
+    } else if (!runs.kept().contains(report)) {
+      throw notFound("The result of run " + report.run() + " is no longer kept.");
+    }
+    return report;
+  }
+
+  private static NearjoinException notFound(String message) {
+    return new NearjoinException(ErrorCode.NOT_FOUND, message);
+  }
+}

@@ -1,0 +1,162 @@
+package nearjoin.server.node.voter;
+
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import nearjoin.cluster.coordinator.VoterContext;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.ForwardedCalls;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Retry;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
+import nearjoin.cluster.log.Standing;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.net.transport.Transport;
+import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeCalls.CheckIn;
+import nearjoin.server.node.context.NodeCalls.Reports;
+import nearjoin.server.node.context.NodeCalls.Start;
+import nearjoin.server.node.context.NodeCalls.Watch;
+import nearjoin.server.node.context.RunView;
+import nearjoin.server.node.membership.KnownLosses;
+import nearjoin.server.node.membership.KnownRoster;
+import nearjoin.server.node.membership.Strays;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's answers to the members, itself included. An outsider may only check in. */
+record VoterRpcHandlers(VoterContext context, Strays strays) {
+  private static final int MAX_KEY_CHARACTERS = 256;
+  private static final Duration LONGEST_WATCH = Duration.ofMinutes(1);
+
+  void serve(Transport offices, Transport anyone) {
+    NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
+    KnownLosses.serve(context.log(), offices);
+    new PositionRegister(context).serve(offices);
+    NodeCalls.START.serve(
+        offices, (asker, start) -> forClient(asker, start.ticket(), () -> start(start)));
+    NodeCalls.WATCH.serve(offices, (_, watch) -> watch(watch));
+    NodeCalls.CANCEL.serve(offices, (_, run) -> cancel(run));
+    NodeCalls.CANCEL_FOR_CLIENT.serve(
+        offices, (asker, asked) -> forClient(asker, asked.ticket(), () -> cancel(asked.run())));
+    NodeCalls.RUNS.serve(offices, (_, limit) -> newest(limit));
+    RunPages.CALL.serve(offices, (_, wanted) -> RunPages.answer(context.log(), wanted));
+    NodeCalls.SETTINGS.serve(offices, (_, _) -> context.log().readConfirmed(LogState::settings));
+    NodeCalls.LATEST.serve(
+        offices,
+        (_, _) ->
+            context
+                .log()
+                .readConfirmed(
+                    state -> new Reports(state.runs().latestComplete().stream().toList())));
+  }
+
+  private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
+    // Confirmed, for a copy that lags, as at a founding, may not know the office yet.
+    if (context
+        .log()
+        .readConfirmed(
+            state ->
+                state.roster().hasMember(office)
+                    && !state.members().release(office).equals(Optional.of(hello.release())))) {
+      context.log().submit(new Entry.NoteRelease(office, hello.release()));
+    }
+    CheckIn answer =
+        context
+            .log()
+            .read(
+                state ->
+                    new CheckIn(
+                        state.roster().hasMember(office),
+                        state.position(office).orElse(null),
+                        state.displacedPosition(office).orElse(null),
+                        KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
+                        Standing.credentialsOf(state, office),
+                        state.lastRestore().orElse(null)));
+    if (!answer.member() && answer.leavesUnread(hello.written())) {
+      strays.note(
+          office,
+          "%s is not a member, but has acknowledged writes that no run will read. Give 'nearjoin office join' its addresses, or stop its node."
+              .formatted(office));
+    }
+    return answer;
+  }
+
+  /** The call is checked against this voter's copy of the log, so that is confirmed first. */
+  private RunReport forClient(
+      String asker, ForwardedCalls.@Nullable Ticket ticket, Retry.Request<RunReport> change)
+      throws InterruptedException {
+    context.log().submit(new Entry.Barrier());
+    return ForwardedCalls.serve(context.transport(), context.timing(), asker, ticket, change);
+  }
+
+  private RunReport start(Start start) throws InterruptedException {
+    Duration deadline =
+        start.deadlineMillis() == null
+            ? Duration.ofSeconds(context.log().read(LogState::settings).deadlineSeconds())
+            : Duration.ofMillis(start.deadlineMillis());
+    if (!deadline.isPositive() || deadline.compareTo(Settings.LONGEST_DEADLINE) > 0) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "A deadline is above 0 and at most " + Settings.LONGEST_DEADLINE.toDays() + " days.");
+    } else if (start.key().length() > MAX_KEY_CHARACTERS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT, "A run's key has at most " + MAX_KEY_CHARACTERS + " characters.");
+    }
+    Function<LogState, Optional<RunReport>> named = state -> state.runs().requestedAs(start.key());
+    // A key gives its run again whatever the attempt's number.
+    if (context.log().read(named).isEmpty()) {
+      long now = context.clock().millis();
+      context.log().submit(new Entry.RequestRun(start.key(), now, now + deadline.toMillis()));
+    }
+    return context.log().read(named).orElseThrow();
+  }
+
+  /** Waits on this voter's own copy, which costs no bytes. A finished run never changes. */
+  private RunView watch(Watch watch) throws InterruptedException {
+    long waitMillis = Math.min(watch.waitMillis(), LONGEST_WATCH.toMillis());
+    long end = System.nanoTime() + Duration.ofMillis(waitMillis).toNanos();
+    Function<LogState, RunReport> reader = state -> state.runs().report(watch.run());
+    boolean known =
+        context.log().obstacle().isEmpty()
+            && context.log().read(state -> state.runs().newest(1)).stream()
+                .anyMatch(newest -> newest.run() >= watch.run());
+    RunReport report = known ? context.log().read(reader) : context.log().readConfirmed(reader);
+    while (!report.finished() && end - System.nanoTime() > 0) {
+      Thread.sleep(context.timing().pause().dividedBy(5));
+      report = context.log().read(reader);
+    }
+    return report.finished() ? new RunView(report, null) : withProgress(report);
+  }
+
+  /** A voter that is cut off fails here, rather than show a run as under way for ever. */
+  private RunView withProgress(RunReport report) throws InterruptedException {
+    NodeCalls.Overview overview =
+        Retry.within(
+            context.timing(),
+            () ->
+                NodeCalls.OVERVIEW.ask(
+                    context.transport(),
+                    context.log().requireLeader(),
+                    NOTHING,
+                    context.timing().briefPatience()));
+    return new RunView(report.brief(), overview.progress());
+  }
+
+  private RunReport cancel(long run) throws InterruptedException {
+    context
+        .log()
+        .submit(new Entry.Fail(run, "An operator cancelled the run.", context.clock().millis()));
+    return context.log().read(state -> state.runs().report(run));
+  }
+
+  private Reports newest(int limit) throws InterruptedException {
+    List<RunReport> reports =
+        context.log().readConfirmed(state -> state.runs().newest(Math.max(0, limit)));
+    return new Reports(reports.stream().map(RunReport::brief).toList());
+  }
+}

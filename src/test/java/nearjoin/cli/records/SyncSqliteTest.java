@@ -1,0 +1,452 @@
+package nearjoin.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import nearjoin.cli.Cli;
+import nearjoin.cli.SyncContract;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Change;
+import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.LoneOffice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SyncSqliteTest extends SyncContract {
+  @Override
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection("jdbc:sqlite:" + file());
+  }
+
+  @Override
+  public List<Object> databaseOptions() {
+    return List.of("--database", "jdbc:sqlite:" + file());
+  }
+
+  @Test
+  void aMissingFileIsNotCreated() throws Exception {
+    Files.delete(file());
+    assertThat(syncDeeds().err()).contains("could not be read");
+    assertThat(file()).doesNotExist();
+  }
+
+  @Test
+  void refusesAColumnOfBytes() throws Exception {
+    execute(
+        "ALTER TABLE deeds ADD scan blob DEFAULT ''",
+        "UPDATE deeds SET scan = x'ff' WHERE id = '8'");
+    assertThat(syncDeeds().err()).contains("'scan' holds bytes");
+  }
+
+  @Test
+  void refusesBytesUnderAnyDeclaredTypeUnlessLeftOut() throws Exception {
+    execute(
+        "ALTER TABLE deeds ADD shape POLYGON", "UPDATE deeds SET shape = x'0001ff' WHERE id = '8'");
+    assertThat(syncDeeds().err()).contains("'shape' holds bytes");
+    syncDeeds("--exclude", "shape").succeeded();
+  }
+
+  @Test
+  void skipsARowWhoseTextIsNotUtf8() throws Exception {
+    execute("INSERT INTO deeds VALUES ('1', CAST(x'496ee873' AS TEXT)), ('2', char(65533))");
+    assertThat(syncDeeds().err()).contains("The row '1' is skipped", "not UTF-8");
+    assertThat(office.records()).containsKey("2").doesNotContainKey("1");
+  }
+
+  @Test
+  void leavesNoFileBesideADatabaseInWalMode() throws Exception {
+    execute("PRAGMA journal_mode = WAL");
+    syncDeeds().succeeded();
+    assertThat(home).isDirectoryNotContaining("glob:**.db-*");
+
+    try (Connection application = connect();
+        var statement = application.createStatement()) {
+      statement.execute("INSERT INTO deeds VALUES ('9', 'Not yet checkpointed')");
+      syncDeeds().succeeded();
+    }
+    assertThat(office.records()).containsKey("9");
+  }
+
+  @Test
+  void oneFileFollowsSeveralTablesThoughOneFails() throws Exception {
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "max_age": "3h", "sources": [
+              {"table": "gone", "id_prefix": "x/"},
+              {"table": "deeds", "id_prefix": "deed/", "exclude": ["owner"]},
+              {"query": "SELECT 1 AS n", "id_column": "n", "decimal_comma": true}]}"""
+                .formatted(file()));
+    Cli.Outcome outcome = atOffice("sync", "--office", "north", "--config", config);
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("The pass of gone-");
+    assertThat(office.records()).containsOnlyKeys("deed/007", "deed/7", "deed/8", "1");
+
+    Files.writeString(config, "{\"sources\": [{\"password\": \"horse\"}]}");
+    assertThat(atOffice("sync", "--office", "north", "--config", config).err())
+        .contains("source 1: There is no key 'password'")
+        .doesNotContain("horse");
+  }
+
+  @Test
+  void aSourceAddsToTheListsAtTheTopAndNullUnsetsAKey() throws Exception {
+    execute("ALTER TABLE deeds ADD tax_number DEFAULT 5");
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "exclude": ["tax_number"], "id_prefix": "x", "sources": [
+              {"table": "deeds", "exclude": "owner", "id_prefix": null}]}"""
+                .formatted(file()));
+    assertThat(atOffice("sync", "--office", "north", "--config", config, "--null", "Ada").err())
+        .contains("--null does not go with --config");
+    atOffice("sync", "--office", "north", "--config", config, "--max-age", "5h").succeeded();
+    assertThat(office.records()).isEqualTo(Map.of("007", "{}", "7", "{}", "8", "{}"));
+    assertThat(office.sources.sources().getFirst().maxAgeSeconds()).isEqualTo(18_000);
+  }
+
+  @Test
+  void aRoundIsOneJsonValueAndItsFirstFailureDecidesTheExitCode() throws Exception {
+    execute("ALTER TABLE deeds ADD \"a,b\" DEFAULT 5");
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "sources": [{"table": "deeds", "exclude": ["a,b"]},
+              {"query": "SELECT 7 AS id"}, {"query": "SELECT NULL AS id"}, {"table": "gone"}]}"""
+                .formatted(file()));
+    Cli.Outcome outcome = atOffice("sync", "--office", "north", "--config", config, "--json");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(outcome.json().path("sources").findValuesAsText("code"))
+        .containsExactly("OVER_LIMIT", "BAD_INPUT");
+    assertThat(outcome.err().lines().toList().getLast()).startsWith("{\"error\":");
+    assertThat(office.records()).containsEntry("8", "{}");
+  }
+
+  @Test
+  void aFileMayNotHoldOneSourceTwice() throws Exception {
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "table": "deeds", "sources": [{}, {"exclude": "owner"}]}"""
+                .formatted(file()));
+    assertThat(atOffice("sync", "--office", "north", "--config", config).err())
+        .contains("Sources 1 and 2");
+  }
+
+  @Test
+  void anotherDatabaseAtTheSamePathChangesNothingUntilItIsSaidToReplaceTheFirst() throws Exception {
+    Path mount = home.resolve("mount");
+    Object[] sync = syncOf(mount.resolve("registry.db"));
+    mountDatabase(mount, "first", "1", "2", "3");
+    atOffice(sync).succeeded();
+
+    mountDatabase(mount, "second", "1", "2");
+    Cli.Outcome refused = atOffice(syncOf(mount.resolve("registry.db"), "--force"));
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+    assertThat(refused.err()).contains("a folder for each export", "--origin");
+    assertThat(office.records()).containsOnlyKeys("1", "2", "3");
+
+    String first = refused.err().replaceFirst("(?s).*--replaces (\\S+)\\. .*", "$1");
+    Object[] replacing = syncOf(mount.resolve("registry.db"), "--replaces", first);
+    atOffice(replacing).succeeded();
+    atOffice(sync).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+
+    mountDatabase(mount, "third", "1");
+    assertThat(atOffice(replacing).exitCode()).isEqualTo(ExitCode.OVER_LIMIT);
+  }
+
+  @Test
+  void aDatabaseThatItsOperatorNamedMayMove() throws Exception {
+    Path mount = home.resolve("mount");
+    Object[] sync = syncOf(mount.resolve("registry.db"), "--origin", "town hall");
+    mountDatabase(mount, "first", "1", "2", "3");
+    atOffice(sync).succeeded();
+    mountDatabase(mount, "second", "1", "2");
+    atOffice(sync).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void aFileThatIsExportedAgainStaysOneSource() throws Exception {
+    syncDeeds().succeeded();
+    Files.move(file(), home.resolve("yesterday.db"));
+    execute("CREATE TABLE deeds (id text, owner text)", "INSERT INTO deeds VALUES ('7', 'Ada')");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("7");
+  }
+
+  @Test
+  void aColumnOfDatesAndLookAlikesIsNotRewritten() throws Exception {
+    execute("INSERT INTO deeds VALUES ('1', '10-12-2001'), ('2', '10-12-0045')");
+    assertThat(syncDeeds("--dates", "dmy").err()).contains("'owner' on row 4", "--date-columns");
+    assertThat(office.records()).isEmpty();
+  }
+
+  @Test
+  void aStrayDateInANamedColumnIsNamedAndStaysAsWritten() throws Exception {
+    execute(
+        "INSERT INTO deeds VALUES ('1', '04/13/2019'), ('2', '13/04/2019'), ('3', '14/04/2019')");
+    assertThat(syncDeeds("--dates", "dmy", "--date-columns", "owner").succeeded().err())
+        .contains("04/13/2019 in the row '1'");
+    assertThat(office.records())
+        .containsEntry("1", "{\"owner\":\"04/13/2019\"}")
+        .containsEntry("2", "{\"owner\":\"2019-04-13\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 13/04/2019, 1", "1, 2019-04-13, 50", "1, 03/04/2019, 50", "11, 13/04/2019, 100"})
+  void aNamedColumnWhoseOrderIsInDoubtChangesNothing(int strays, String date, int dates)
+      throws Exception {
+    execute("INSERT INTO deeds VALUES ('either', '05/04/2019')");
+    execute(
+        IntStream.range(0, strays + dates)
+            .mapToObj(row -> "('r%d', '%s')".formatted(row, row < strays ? "04/13/2019" : date))
+            .collect(Collectors.joining(", ", "INSERT INTO deeds VALUES ", "")));
+    Cli.Outcome outcome = syncDeeds("--dates", "dmy", "--date-columns", "owner");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("04/13/2019 in the row 'r0'", "Check the order");
+    assertThat(office.records()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"file:%s", "file://%s?mode=ro", "file://localhost%s#top"})
+  void followsAUriWithEscapes(String form) throws Exception {
+    execute("PRAGMA journal_mode = WAL");
+    Path folder = Files.createDirectory(home.resolve("land registry+50%"));
+    Files.move(file(), folder.resolve("a#b.db"));
+    String uri = form.formatted(home + "/land%20registry+50%/a%23b.db");
+    atOffice("sync", "--office", "north", "--database", "jdbc:sqlite:" + uri, "--table", "deeds")
+        .succeeded();
+    assertThat(office.records()).hasSize(3);
+    assertThat(folder).isDirectoryNotContaining("glob:**.db-*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".*/sources", ".*/fencing-tokens", ".*/sources/[^/]+"})
+  void aPassThatANewerOneOvertookLeavesNoOldRow(String pausedAt) throws Exception {
+    syncDeeds().succeeded();
+    execute("INSERT INTO deeds VALUES ('9', 'Gone again')");
+    AtomicBoolean listed = new AtomicBoolean();
+    AtomicLong overtakenAtMillis = new AtomicLong();
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/digests")) {
+            listed.set(true);
+          } else if (listed.get() && call.matches(pausedAt)) {
+            office.beforeEachCall(_ -> {});
+            assertDoesNotThrow(() -> execute("DELETE FROM deeds WHERE id = '9'"));
+            assertDoesNotThrow(() -> syncDeeds().succeeded());
+            overtakenAtMillis.set(System.currentTimeMillis());
+          }
+        });
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8");
+    // The source's age counts from the second reading.
+    assertThat(office.sources.sources().getFirst().readAtMillis())
+        .isGreaterThanOrEqualTo(overtakenAtMillis.get());
+  }
+
+  @Test
+  void ofTwoPassesThatEndTogetherTheSecondToBeNotedStartsAgain() throws Exception {
+    syncDeeds().succeeded();
+    AtomicBoolean listed = new AtomicBoolean();
+    office.beforeEachCall(
+        call -> {
+          listed.compareAndSet(false, call.endsWith("/digests"));
+          if (listed.get() && call.matches(".*/sources/[^/]+")) {
+            office.beforeEachCall(_ -> {});
+            // The other pass has the older rows, and writes after this one has compared.
+            assertDoesNotThrow(() -> execute("INSERT INTO deeds VALUES ('9', 'Gone again')"));
+            assertDoesNotThrow(() -> syncDeeds().succeeded());
+            assertDoesNotThrow(() -> execute("DELETE FROM deeds WHERE id = '9'"));
+          }
+        });
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, /records", "false, /deletions", "true, /records", "true, /deletions"})
+  void aBrokenFirstPassAfterAnUpgradeForgetsNoDeletion(boolean replacing, String brokenAt)
+      throws Exception {
+    upgradeFrom("[0, 4]");
+    Object[] source =
+        replacing
+            ? List.of("--query", "SELECT * FROM deeds").toArray()
+            : List.of("--table", "deeds").toArray();
+    Object[] replaces = {"--replaces", office.sources.sources().getFirst().name()};
+    AtomicInteger announcements = new AtomicInteger();
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/passes")) {
+            announcements.incrementAndGet();
+          } else if (announcements.get() == 2 && call.endsWith(brokenAt)) {
+            throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
+          }
+        });
+    assertThat(
+            sync(replacing
+                    ? Stream.concat(Stream.of(source), Stream.of(replaces)).toArray()
+                    : source)
+                .exitCode())
+        .isEqualTo(ExitCode.DISK_FAILED);
+
+    office.beforeEachCall(_ -> {});
+    execute("DELETE FROM deeds WHERE id <> '007'");
+    sync(source).succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "by hand");
+    assertThat(office.sources.sources()).hasSize(1);
+  }
+
+  @Test
+  void aReplacingPassChangesTheRecordsThatABrokenFirstPassHadClaimed() throws Exception {
+    upgradeFrom("[0, 4]");
+    office.beforeEachCall(
+        call -> {
+          if (call.endsWith("/deletions")) {
+            throw new NearjoinException(ErrorCode.DISK_FAILED, "The pass breaks off.");
+          }
+        });
+    assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.DISK_FAILED);
+    office.beforeEachCall(_ -> {});
+    execute("DELETE FROM deeds WHERE id = '8'", "UPDATE deeds SET owner = 'Eve' WHERE id = '7'");
+
+    String name = office.sources.sources().getFirst().name();
+    sync("--query", "SELECT * FROM deeds", "--replaces", name).succeeded();
+
+    assertThat(office.records())
+        .containsOnlyKeys("007", "7", "by hand")
+        .containsEntry("7", "{\"owner\":\"Eve\"}");
+  }
+
+  @Test
+  void aDryRunForgetsNothing() throws Exception {
+    String name = syncDeeds("--json").json().path("source").asText();
+    assertThat(atOffice("sync", "--office", "north", "--forget", name, "--dry-run").exitCode())
+        .isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(office.sources.sources()).hasSize(1);
+  }
+
+  @Test
+  void theOfficeHearsOfAMissingPasswordFile() throws Exception {
+    syncDeeds().succeeded();
+    assertThat(syncDeeds("--password-file", home.resolve("gone")).exitCode())
+        .isEqualTo(ExitCode.NOT_FOUND);
+    assertThat(office.sources.problem().orElseThrow()).contains("failing");
+  }
+
+  @Test
+  void aLockedDatabaseIsWorthAnotherTry() throws Exception {
+    try (Connection writer = connect();
+        var statement = writer.createStatement()) {
+      statement.execute("BEGIN EXCLUSIVE");
+      assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void whatAnEarlierReleaseKnewOfASourceCarriesOver() throws Exception {
+    upgradeFrom("[0, 4]");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "7", "8", "by hand");
+    assertThat(office.sources.sources()).singleElement().matches(it -> it.maxAgeSeconds() == 60);
+
+    execute("DELETE FROM deeds WHERE id = '7'");
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsOnlyKeys("007", "8", "by hand");
+  }
+
+  @Test
+  void anEqualWriteBeforeTheFirstPassAfterAnUpgradeKeepsItsRecord() throws Exception {
+    upgradeFrom("[0, 4]");
+    atOffice("record", "put", "north", "row is gone", "{}").succeeded();
+    syncDeeds().succeeded();
+    assertThat(office.records()).containsKey("row is gone");
+  }
+
+  @Test
+  void recordsThatAnEarlierReleaseGaveToAnotherTableOfTheSameNameStay() throws Exception {
+    upgradeFrom("[2, 5]");
+    assertThat(syncDeeds().succeeded().err()).contains("keeps 2 records");
+    assertThat(office.records()).hasSize(5);
+  }
+
+  @Test
+  void aRecordThatIsTakenOverWhileItsRowIsBadGoesWithTheRow() throws Exception {
+    upgradeFrom("[0, 4]");
+    execute("UPDATE deeds SET owner = CAST(x'e8' AS TEXT) WHERE id = '7'");
+    assertThat(syncDeeds().err()).contains("The row '7' is skipped");
+    assertThat(office.records()).containsKey("7");
+
+    execute("DELETE FROM deeds WHERE id = '7'");
+    syncDeeds().succeeded();
+    assertThat(office.records()).doesNotContainKey("7");
+  }
+
+  /** An office with five records, and the source as release 0.4.0 named and stored it. */
+  private void upgradeFrom(String owned) throws Exception {
+    long hash = Hashing.xxh3_64().hashCharsToLong("[jdbc:sqlite:" + file() + ", deeds, ]");
+    String sources =
+        """
+        {"sources": [{"name": "deeds-%06x", "id_prefix": "", "read_at_millis": 5,
+          "max_age_seconds": 60, "failing": false, "owned": %s}], "loads": []}"""
+            .formatted(hash >>> 40, owned);
+    List<Change> writes =
+        Stream.of(
+                "{\"id\":\"007\",\"owner\":\"Díaz\"}",
+                "{\"id\":\"7\",\"owner\":\"Ada\"}",
+                "{\"id\":\"8\"}",
+                "{\"id\":\"row is gone\"}",
+                "{\"id\":\"by hand\"}")
+            .map(json -> Change.put(ValidRecord.parse(json.getBytes(UTF_8))))
+            .toList();
+    office.close();
+    office = new LoneOffice(home, "north", store -> store.write(writes), sources);
+  }
+
+  /** Puts another folder at the path, as another container would see it. */
+  private void mountDatabase(Path mount, String folder, String... ids) throws Exception {
+    Files.deleteIfExists(mount);
+    Files.createSymbolicLink(mount, Files.createDirectory(home.resolve(folder)));
+    try (Connection database =
+            DriverManager.getConnection("jdbc:sqlite:" + mount + "/registry.db");
+        var statement = database.createStatement()) {
+      statement.execute("CREATE TABLE deeds (id text)");
+      statement.execute("INSERT INTO deeds VALUES (" + String.join("), (", ids) + ")");
+    }
+  }
+
+  private static Object[] syncOf(Path file, Object... more) {
+    Stream<Object> usual =
+        Stream.of(
+            "sync", "--office", "north", "--database", "jdbc:sqlite:" + file, "--table", "deeds");
+    return Stream.concat(usual, Stream.of(more)).toArray();
+  }
+
+  private Path file() {
+    return home.resolve("registry.db");
+  }
+}
