@@ -11,7 +11,7 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.SealedInput;
 
 /** What a backup's file shows of where its records came from; see {@link Ancestry}. */
-public record BackupHistory(Backup backup, long lineage, long horizon) {
+public record BackupHistory(Backup backup, long lineage, long horizon, BranchList branches) {
   /** Throws {@code DAMAGED} if either file is no whole backup. */
   public static Containment compare(Path earlierFile, Path laterFile) throws IOException {
     BackupHistory earlier = read(earlierFile, _ -> {});
@@ -37,6 +37,8 @@ public record BackupHistory(Backup backup, long lineage, long horizon) {
       return Containment.UNKNOWN;
     } else if (backup.position().incarnation() < end.incarnation() || horizon <= end.sequence()) {
       return Containment.DISPROVEN;
+    } else if (earlier.branches.of(end.sequence()) != branches.of(end.sequence())) {
+      return Containment.DISPROVEN;
     } else if (earlier.lineage == LogIndex.NO_LINEAGE) {
       return Containment.UNKNOWN;
     }
@@ -49,18 +51,21 @@ public record BackupHistory(Backup backup, long lineage, long horizon) {
       DataInputStream in = new DataInputStream(sealed);
       long lineage = LogIndex.NO_LINEAGE;
       long horizon = 0;
+      BranchList branches = new BranchList();
       for (long offset = 0; offset < backup.logBytes(); ) {
         Frame frame = nextFrame(in);
         offset += frame.length();
         if (frame.kind() == Frame.LINEAGE) {
           lineage = frame.reader().fixed(Long.BYTES);
+        } else if (frame.kind() == Frame.BRANCH) {
+          branches.add(Branch.decode(frame));
         } else if (frame.kind() == Frame.BLOCK) {
           Block block = Block.decode(frame);
           horizon = block.horizon() ? block.end().sequence() : horizon;
           blockEnds.accept(block.end());
         }
       }
-      return new BackupHistory(backup, lineage, horizon);
+      return new BackupHistory(backup, lineage, horizon, branches);
     }
   }
 

@@ -1,7 +1,11 @@
 package nearjoin.records.store;
 
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import nearjoin.records.tokens.Fields;
@@ -24,6 +28,8 @@ final class Compaction implements AutoCloseable {
   private final UnaryOperator<Version> change;
   private final LogIndex next = new LogIndex();
   private final LogEncoder encoder;
+  private final Deque<Branch> uncopiedBranches = new ArrayDeque<>();
+  private final Set<Branch> seenBranches = new HashSet<>();
   private Position packed = Positions.START;
   private boolean metErased;
   private int nextBlock;
@@ -46,29 +52,42 @@ final class Compaction implements AutoCloseable {
   }
 
   void copyLiveAt(Position horizon) {
+    findNewBranches();
     packed = Positions.inIncarnation(packed, horizon.incarnation());
     old.scan(0, horizon.sequence(), _ -> true, this::pack);
     if (packed.records() != horizon.records()
         || (!metErased && packed.dataBytes() != horizon.dataBytes())) {
       throw new IllegalStateException("Expected " + horizon + ", but copied " + packed);
     }
-    encoder.endBlock(horizon, true);
+    endBlock(horizon, true);
     save();
     nextBlock = old.index().blocksUpTo(horizon.sequence());
   }
 
   /** Copies and syncs the blocks that the old generation has by now. */
-  LogIndex catchUp() {
-    for (int end = old.index().blockCount(); nextBlock < end; nextBlock++) {
+  void catchUp() {
+    int end = old.index().blockCount();
+    findNewBranches();
+    for (; nextBlock < end; nextBlock++) {
       Block block = old.block(nextBlock);
       List<Version> versions = old.versions(nextBlock);
       for (int i = 0; i < versions.size(); i++) {
         encoder.add(block.entries().get(i), change.apply(versions.get(i)));
       }
-      encoder.endBlock(block.end(), block.horizon());
+      endBlock(block.end(), block.horizon());
       save();
     }
     sync();
+  }
+
+  /** Catches up for the last time, while nothing is written. The last branch may have no write. */
+  LogIndex finish() {
+    catchUp();
+    if (!uncopiedBranches.isEmpty()) {
+      copyBranchesBefore(Long.MAX_VALUE);
+      save();
+      sync();
+    }
     return next;
   }
 
@@ -85,8 +104,23 @@ final class Compaction implements AutoCloseable {
     long source = old.index().sourceOf(version.sequence());
     encoder.add(Block.Entry.put(version.sequence(), 0, entry.idHash(), source), version);
     if (encoder.isBlockFull()) {
-      encoder.endBlock(packed);
+      endBlock(packed, false);
       save();
+    }
+  }
+
+  private void endBlock(Position end, boolean horizon) {
+    copyBranchesBefore(end.sequence());
+    encoder.endBlock(end, horizon);
+  }
+
+  private void findNewBranches() {
+    old.index().branches().all().stream().filter(seenBranches::add).forEach(uncopiedBranches::add);
+  }
+
+  private void copyBranchesBefore(long sequence) {
+    while (!uncopiedBranches.isEmpty() && uncopiedBranches.getFirst().after() < sequence) {
+      encoder.add(uncopiedBranches.removeFirst());
     }
   }
 

@@ -31,6 +31,9 @@ record Frame(byte[] bytes) {
   /** The body is the number (8) that tells this store from any other; see {@link Ancestry}. */
   static final byte LINEAGE = 'L';
 
+  /** The body is a {@link Branch}. It comes before the block with that branch's first write. */
+  static final byte BRANCH = 'R';
+
   /** The body is a {@link HighWaterMark}, which has a file to itself. */
   static final byte MARK = 'M';
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import nearjoin.common.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns writes into the frames that continue a log.
@@ -24,6 +25,7 @@ final class LogEncoder implements AutoCloseable {
   private final List<Frame> frames = new ArrayList<>();
   private final long lineage;
   private boolean lineageLogged;
+  private @Nullable Branch unloggedBranch;
   private ByteWriter sample = new ByteWriter();
   private long offset;
   private int link;
@@ -47,7 +49,20 @@ final class LogEncoder implements AutoCloseable {
     lineageLogged = log.lineage() != LogIndex.NO_LINEAGE;
   }
 
+  /** Has the branch logged with the next write, if there is one. */
+  void prepare(Branch branch) {
+    unloggedBranch = branch;
+  }
+
+  void add(Branch branch) {
+    emit(Frame.BRANCH, branch.encode());
+  }
+
   void add(Block.Entry entry, Version version) {
+    if (unloggedBranch != null) {
+      add(unloggedBranch);
+      unloggedBranch = null;
+    }
     entries.add(entry);
     Block.appendText(text, version);
   }

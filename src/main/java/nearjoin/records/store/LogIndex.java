@@ -27,6 +27,7 @@ final class LogIndex {
   private final DeathsById deathsById = new DeathsById();
   private final LongLongHashMap diedAt = new LongLongHashMap();
   private final Provenance provenance = new Provenance();
+  private final BranchList branches = new BranchList();
   private Map.Entry<Long, byte[]> newestDictionary = NO_DICTIONARY;
   private Position position = Positions.START;
   private Position horizon = Positions.START;
@@ -39,6 +40,7 @@ final class LogIndex {
     switch (frame.kind()) {
       case Frame.OPENING -> {}
       case Frame.LINEAGE -> lineage = frame.reader().fixed(Long.BYTES);
+      case Frame.BRANCH -> branches.add(Branch.decode(frame));
       case Frame.DICTIONARY -> {
         dictionaryOffsets.add(lengthBytes);
         newestDictionary = Map.entry(lengthBytes, frame.body());
@@ -52,6 +54,10 @@ final class LogIndex {
 
   synchronized Position position() {
     return position;
+  }
+
+  BranchList branches() {
+    return branches;
   }
 
   synchronized long lineage() {

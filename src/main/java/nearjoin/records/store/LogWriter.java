@@ -34,6 +34,7 @@ final class LogWriter implements AutoCloseable {
   /** The copies that may hold bytes of a commit which has not been acknowledged. */
   private final Set<Path> touched = ConcurrentHashMap.newKeySet();
 
+  private final OwnBranch branch = new OwnBranch();
   private volatile Log log;
   private @Nullable LogEncoder encoder;
   private @Nullable Runnable owed;
@@ -51,6 +52,11 @@ final class LogWriter implements AutoCloseable {
 
   Log log() {
     return log;
+  }
+
+  /** Any thread may use it. */
+  OwnBranch branch() {
+    return branch;
   }
 
   /** Why the disk refused a commit, until a later one has been saved. Any thread may ask. */
@@ -91,6 +97,17 @@ final class LogWriter implements AutoCloseable {
     }
   }
 
+  /** See {@link RecordStore#endUnwitnessedBranch}. */
+  void endUnwitnessedBranch() {
+    branch
+        .successor(log.index())
+        .ifPresent(
+            next -> {
+              commit(_ -> encoder().add(next));
+              branch.moveTo(next);
+            });
+  }
+
   /** Replaces the log by the synced pending files, which hold all that it holds. */
   void swapIn(LogIndex next) {
     Log old = log;
@@ -117,10 +134,16 @@ final class LogWriter implements AutoCloseable {
     mirrorThread.closeAfter(() -> {});
   }
 
-  private List<Frame> encode(Consumer<Commit> work) {
+  private LogEncoder encoder() {
     if (encoder == null) {
       encoder = new LogEncoder(folders.office(), log.index(), log.index());
     }
+    return encoder;
+  }
+
+  private List<Frame> encode(Consumer<Commit> work) {
+    LogEncoder encoder = encoder();
+    branch.unlogged(log.index()).ifPresent(encoder::prepare);
     try (LogReader saved = openReader()) {
       Commit commit = new Commit(saved, encoder, lastDroppedDeletion);
       work.accept(commit);

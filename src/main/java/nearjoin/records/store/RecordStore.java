@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -134,6 +135,44 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return writer.log().index().position();
   }
 
+  /** The position now, with its branch. */
+  public BranchPosition head() {
+    return withBranch(position());
+  }
+
+  /** For a position that this store has passed. */
+  public BranchPosition withBranch(Position own) {
+    return new BranchPosition(own, writer.log().index().branches().of(own.sequence()));
+  }
+
+  /** Oldest first, and last the one that the next write will be in. */
+  public List<Branch> branches() {
+    LogIndex index = writer.log().index();
+    Optional<Branch> coming = writer.branch().unlogged(index);
+    BranchList all = new BranchList();
+    index.branches().all().forEach(all::add);
+    coming.ifPresent(all::add);
+    return all.all();
+  }
+
+  /** Lets the store log its first {@link Branch}, after which earlier releases cannot open it. */
+  public void allowBranches() {
+    writer.branch().allow();
+  }
+
+  /** Another node vouches that no other history of this office goes past the write. */
+  public void noteWitnessed(long sequence) {
+    writer.branch().noteWitnessed(sequence);
+  }
+
+  /**
+   * Logs which of this process's writes nobody has witnessed, by ending their branch. They then
+   * never pass for lost writes with the same numbers; see {@link Branch#witnessed}.
+   */
+  public void endUnwitnessedBranch() {
+    Worker.await(writerThread.start(writer::endUnwitnessedBranch));
+  }
+
   /** The last write of that moment, or a later one where the store no longer knows. */
   public long sequenceOf(Duration ago) {
     return past.at(System.nanoTime() - ago.toNanos()).orElseGet(() -> position().sequence());
@@ -163,17 +202,44 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   public void requireHistory(Position expected) {
     try (LogReader reader = writer.openReader()) {
       Position now = reader.index().position();
-      if (expected.incarnation() != now.incarnation()) {
-        throw lost("are of incarnation " + now.incarnation() + ", not " + expected.incarnation());
-      }
-      if (expected.sequence() > now.sequence()) {
-        throw lost("end at write " + now.sequence() + ", before write " + expected.sequence());
+      Optional<NearjoinException> shortfall = shortfall(expected, now);
+      if (shortfall.isPresent()) {
+        throw shortfall.get();
       }
       StoreSnapshot.requireRetained(reader.index(), expected.sequence());
       Position found = reader.positionUpTo(expected.sequence());
       if (!Positions.inIncarnation(found, now.incarnation()).equals(expected)) {
-        throw lost("have another history than the one logged up to write " + expected.sequence());
+        throw diverged(expected);
       }
+    }
+  }
+
+  /** Whether this store has passed the position, in its current incarnation. */
+  public boolean holds(BranchPosition expected) {
+    return lossAgainst(expected).isEmpty();
+  }
+
+  /** Why the store does not {@linkplain #holds hold} the position, as {@code RECORDS_LOST}. */
+  public Optional<NearjoinException> lossAgainst(BranchPosition expected) {
+    try (LogReader reader = writer.openReader()) {
+      Optional<NearjoinException> shortfall =
+          shortfall(expected.position(), reader.index().position());
+      return shortfall.isPresent() || new History(reader).passes(expected)
+          ? shortfall
+          : Optional.of(diverged(expected.position()));
+    }
+  }
+
+  /**
+   * The last write that is proven to be the same here and in the history that led to a lost
+   * position. With less to go by, the answer is lower, down to 0.
+   *
+   * @param known any branches of this office, from whatever history
+   * @param earlier positions that the lost history passed
+   */
+  public long lastSurviving(BranchPosition lost, Collection<Branch> known, List<Position> earlier) {
+    try (LogReader reader = writer.openReader()) {
+      return new History(reader).lastCommon(lost, known, earlier);
     }
   }
 
@@ -253,6 +319,21 @@ public final class RecordStore implements Snapshots, AutoCloseable {
       writerThread.closeAfter(writer::close);
       lock.close();
     }
+  }
+
+  private Optional<NearjoinException> shortfall(Position expected, Position now) {
+    if (expected.incarnation() != now.incarnation()) {
+      return Optional.of(
+          lost("are of incarnation " + now.incarnation() + ", not " + expected.incarnation()));
+    } else if (expected.sequence() > now.sequence()) {
+      return Optional.of(
+          lost("end at write " + now.sequence() + ", before write " + expected.sequence()));
+    }
+    return Optional.empty();
+  }
+
+  private NearjoinException diverged(Position expected) {
+    return lost("have another history than the one logged up to write " + expected.sequence());
   }
 
   private NearjoinException lost(String finding) {

@@ -73,7 +73,7 @@ final class Retention implements AutoCloseable {
         Compaction compaction = new Compaction(old, change, () -> closed)) {
       beginning.accept(compaction);
       compaction.catchUp();
-      Worker.await(writerThread.start(() -> writer.swapIn(compaction.catchUp())));
+      Worker.await(writerThread.start(() -> writer.swapIn(compaction.finish())));
     } catch (RuntimeException e) {
       Worker.await(writerThread.start(this::freeDiskSpace));
       throw e;

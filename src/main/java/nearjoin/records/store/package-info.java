@@ -28,6 +28,10 @@
  * that the result holds every acknowledged write, and cuts off unreadable bytes after that as a
  * torn write. While the node runs, a read that meets a damaged frame repairs it from the mirror.
  *
+ * <p>Each process writes in a {@link nearjoin.records.store.Branch} of its own, and the log keeps
+ * all its branches. By those, {@link nearjoin.records.store.History} tells whether a position is in
+ * this log's past, and where a history that was lost parts from it.
+ *
  * <p>Each folder and backup names its cluster and office. A log also holds a random
  * <em>lineage</em>, so that a compacted log replaces an older one only if both come from the same
  * store. The older one is deleted only if its {@link nearjoin.records.store.Ancestry} is proven,

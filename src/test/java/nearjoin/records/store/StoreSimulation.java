@@ -21,6 +21,7 @@ import nearjoin.common.error.NearjoinException;
  */
 final class StoreSimulation {
   private static final int LIVES = 8;
+  private static final int LIVES_WITHOUT_BRANCHES = 2;
   private static final int STEPS_A_LIFE = 10;
   private static final int IDS = 60;
 
@@ -30,6 +31,7 @@ final class StoreSimulation {
   private final Consumer<FaultyDisk> sabotage;
   private final StoreModel model = new StoreModel();
   private final List<Position> retained = new ArrayList<>(List.of(Positions.START));
+  private final List<BranchPosition> acknowledgedHeads = new ArrayList<>();
   private FaultyDisk disk;
 
   /** A batch that failed, of which a crash may keep any first part. */
@@ -47,7 +49,7 @@ final class StoreSimulation {
     for (int life = 0; life < LIVES; life++) {
       sabotage.accept(disk);
       disk.crashAfter(random.nextInt(200));
-      boolean opened = live();
+      boolean opened = live(life >= LIVES_WITHOUT_BRANCHES);
       disk = disk.restarted();
       if (opened) {
         spoilOneCopy();
@@ -62,10 +64,13 @@ final class StoreSimulation {
   }
 
   /** Returns whether the store opened, and so had two whole copies. */
-  private boolean live() {
+  private boolean live(boolean branching) {
     boolean opened = false;
     try (RecordStore store = fixture.open(disk)) {
       opened = true;
+      if (branching) {
+        store.allowBranches();
+      }
       checkRecovered(store);
       for (int step = 0; step < STEPS_A_LIFE; step++) {
         step(store);
@@ -83,6 +88,7 @@ final class StoreSimulation {
     long acknowledged = model.sequence();
     model.apply(inDoubt);
     inDoubt = List.of();
+    assertThat(acknowledgedHeads).allMatch(store::holds);
     assertThat(store.position().sequence()).isBetween(acknowledged, model.sequence());
     model.keepUpTo(store.position().sequence());
     retained.add(store.position());
@@ -131,6 +137,7 @@ final class StoreSimulation {
     List<Receipt> receipts = store.write(batch);
     inDoubt = List.of();
     assertThat(receipts).isEqualTo(model.apply(batch));
+    acknowledgedHeads.add(store.head());
     retained.add(store.position());
   }
 

@@ -1,0 +1,41 @@
+package nearjoin.records.store;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.Comparator;
+import nearjoin.common.codec.ByteReader;
+import nearjoin.common.codec.ByteWriter;
+
+/**
+ * A position, with the {@link Branch} of its last write. A store can always say whether its history
+ * passes through one. As JSON it is a {@link Position} with one more field, so each reads as the
+ * other.
+ */
+public record BranchPosition(
+    @JsonUnwrapped Position position,
+    @JsonProperty("branch") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long branch) {
+  public static final Comparator<BranchPosition> ORDER =
+      Comparator.comparing(BranchPosition::position, Positions.ORDER);
+
+  /** Without the counts of records and bytes, on which no check of a history rests. */
+  public static BranchPosition of(int incarnation, long sequence, long runningHash, long branch) {
+    return new BranchPosition(new Position(incarnation, sequence, runningHash, 0, 0), branch);
+  }
+
+  public int incarnation() {
+    return position.incarnation();
+  }
+
+  public long sequence() {
+    return position.sequence();
+  }
+
+  public ByteWriter write(ByteWriter out) {
+    return position.write(out).fixed(branch, Long.BYTES);
+  }
+
+  public static BranchPosition read(ByteReader in) {
+    return new BranchPosition(Position.read(in), in.fixed(Long.BYTES));
+  }
+}
