@@ -19,7 +19,8 @@ import nearjoin.common.codec.ByteWriter;
  *
  * The kinds are 0 for a put, 1 for a deletion, and from release 0.5.0 on, 2 for a source's put and
  * 3 for a claim. Numbers without a size are LEB128. In a block that ends at 7, the entry {@code 01
- * 04 00 ...} is write 6, a put that replaces version 2.
+ * 04 00 ...} is write 6, a put that replaces version 2. A deletion without a target is a {@link
+ * Tombstone}.
  *
  * @param horizon whether the log up to here is compacted: it holds only what is live at {@code end}
  */

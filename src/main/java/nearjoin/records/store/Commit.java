@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -29,10 +30,33 @@ final class Commit {
     this.position = saved.index().position();
   }
 
+  /**
+   * Whether {@link #apply} would replace, delete or revive a record, or give it to a source.
+   *
+   * @param wasDeleted knows of deletions that the log no longer has
+   */
+  boolean wouldOverwrite(Change change, WriteGuard guard, Predicate<String> wasDeleted) {
+    String id = change.id();
+    Optional<Version> old = liveVersion(id);
+    if (old.isEmpty()) {
+      return !change.isDelete()
+          && (wasDeletedAfter(id, 0) || wasDeleted.test(id))
+          && !wasDeletedAfter(id, guard.after());
+    }
+    long source = sourceOf(old.get());
+    boolean repeats =
+        Arrays.equals(old.get().fields(), change.fields())
+            && (guard.source() == source || guard.source() == WriteGuard.NO_SOURCE);
+    return !repeats && guard.mayTouch(old.get().sequence(), source);
+  }
+
   Receipt apply(Change change, WriteGuard guard) {
     String id = change.id();
-    Optional<Version> old = unsaved.containsKey(id) ? unsaved.get(id) : saved.liveVersion(id);
+    Optional<Version> old = liveVersion(id);
     if (old.isEmpty() && change.isDelete()) {
+      if (!wasDeletedAfter(id, 0)) {
+        appendTombstone(id);
+      }
       return new Receipt(position.sequence(), false);
     } else if (old.isEmpty() && wasDeletedAfter(id, guard.after())) {
       return leaveOut();
@@ -41,7 +65,7 @@ final class Commit {
     }
     if (old.isPresent()) {
       long version = old.get().sequence();
-      long source = unsavedSources.getOrDefault(version, saved.index().sourceOf(version));
+      long source = sourceOf(old.get());
       boolean same = Arrays.equals(old.get().fields(), change.fields());
       boolean untagged = source == WriteGuard.NO_SOURCE && guard.ownedUntagged().test(id, version);
       if (same && guard.source() == source && !untagged) {
@@ -79,6 +103,14 @@ final class Commit {
     }
   }
 
+  private Optional<Version> liveVersion(String id) {
+    return unsaved.containsKey(id) ? unsaved.get(id) : saved.liveVersion(id);
+  }
+
+  private long sourceOf(Version live) {
+    return unsavedSources.getOrDefault(live.sequence(), saved.index().sourceOf(live.sequence()));
+  }
+
   /** For a record that has no version. */
   private boolean wasDeletedAfter(String id, long sequence) {
     return sequence < position.sequence()
@@ -101,6 +133,16 @@ final class Commit {
             ? new Block.Entry(
                 write.sequence(), replaced, Block.Kind.DELETION, idHash, WriteGuard.NO_SOURCE)
             : Block.Entry.put(write.sequence(), replaced, idHash, source),
+        write);
+  }
+
+  private void appendTombstone(String id) {
+    Version write = Tombstone.of(position.sequence() + 1, id);
+    position = Positions.after(position, write, 0, 0);
+    unsaved.put(id, Optional.empty());
+    encode(
+        new Block.Entry(
+            write.sequence(), 0, Block.Kind.DELETION, IdTable.hash(id), WriteGuard.NO_SOURCE),
         write);
   }
 

@@ -27,6 +27,7 @@ final class CommitQueue {
   private final Fence fence;
   private final RecentSequences past;
   private final ArrivalOrder arrivals = new ArrivalOrder();
+  private final RecentDeletions deletions = new RecentDeletions();
 
   CommitQueue(Worker writerThread, LogWriter writer, Fence fence, RecentSequences past) {
     this.writerThread = writerThread;
@@ -80,8 +81,6 @@ final class CommitQueue {
       // Every client tries again after this code, unless it has given the write up.
       code = ErrorCode.NOT_READY;
       reason = "A write that arrived later came first. If this one is still wanted, try again.";
-    } else if (!fence.admit(guard.fencingToken(), batch.changes())) {
-      reason = "A later write came first, or the fencing token has lapsed. Take a new one.";
     } else {
       return false;
     }
@@ -101,13 +100,26 @@ final class CommitQueue {
     return group;
   }
 
+  /** The fence is asked here, since it must know how far the batches before this one got. */
   private List<Receipt> apply(Batch batch, Commit commit) {
+    WriteGuard guard = batch.guard();
+    if (!fence.admits(guard.fencingToken(), batch.changes())) {
+      String reason = "A later write came first, or the fencing token has lapsed. Take a new one.";
+      batch.receipts().completeExceptionally(new NearjoinException(ErrorCode.SUPERSEDED, reason));
+      return List.of();
+    }
     List<Receipt> receipts = new ArrayList<>(batch.changes().size());
     for (Change change : batch.changes()) {
-      boolean outdated =
-          batch.guard().arrival().filter(it -> arrivals.isOutdated(it, change)).isPresent();
-      receipts.add(outdated ? commit.leaveOut() : commit.apply(change, batch.guard()));
+      if (guard.onlyCreates() && commit.wouldOverwrite(change, guard, deletions::contains)) {
+        break;
+      }
+      boolean outdated = guard.arrival().filter(it -> arrivals.isOutdated(it, change)).isPresent();
+      receipts.add(outdated ? commit.leaveOut() : commit.apply(change, guard));
+      if (change.isDelete() && !receipts.getLast().left()) {
+        deletions.add(change.id());
+      }
     }
+    fence.note(guard.fencingToken(), batch.changes().subList(0, receipts.size()));
     return receipts;
   }
 

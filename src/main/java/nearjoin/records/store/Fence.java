@@ -49,12 +49,15 @@ final class Fence {
     }
   }
 
-  /** Whether the changes may go ahead. If so, they count as written from now on. */
-  synchronized boolean admit(OptionalLong given, List<Change> changes) {
+  /** Whether the changes may go ahead. */
+  synchronized boolean admits(OptionalLong token, List<Change> changes) {
+    return token.isEmpty()
+        || (open.contains(token.getAsLong()) && !isOvertaken(token.getAsLong(), changes));
+  }
+
+  /** The changes count as written from now on. Without a token, they are the newest. */
+  synchronized void note(OptionalLong given, List<Change> changes) {
     long token = given.orElseGet(() -> next++);
-    if (given.isPresent() && (!open.contains(token) || isOvertaken(token, changes))) {
-      return false;
-    }
     for (Change change : changes) {
       if (open.lower(token) != null) {
         lastWrites.put(hash(change), token);
@@ -63,7 +66,6 @@ final class Fence {
         }
       }
     }
-    return true;
   }
 
   private boolean isOvertaken(long token, List<Change> changes) {
@@ -81,6 +83,10 @@ final class Fence {
   }
 
   static long hash(Change change) {
-    return HASHER.hashCharsToLong(change.id());
+    return hash(change.id());
+  }
+
+  static long hash(String id) {
+    return HASHER.hashCharsToLong(id);
   }
 }

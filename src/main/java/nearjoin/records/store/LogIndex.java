@@ -128,7 +128,7 @@ final class LogIndex {
   synchronized boolean mayHaveHeld(String id, long bySequence) {
     return horizon.sequence() > 0
         || LongStream.concat(LongStream.of(liveCandidatesFor(id)), diedAfter(0, id))
-            .anyMatch(version -> version <= bySequence);
+            .anyMatch(version -> version <= bySequence && !hasDied(version, version));
   }
 
   synchronized long sourceOf(long version) {
@@ -193,10 +193,10 @@ final class LogIndex {
       if (!liveIds.remove(entry.idHash(), entry.target())) {
         throw ByteReader.malformed("write " + entry.sequence() + " ending no live version");
       }
-      deathsByDeletion.set(deadInOrderOfDeath.size(), entry.kind() == Block.Kind.DELETION);
-      deadInOrderOfDeath.add(entry.target());
-      deathsById.add(entry.idHash());
-      diedAt.put(entry.target(), entry.sequence());
+      addDeath(entry.target(), entry);
+    } else if (Tombstone.is(entry)) {
+      // As a version that died at birth, it is in no snapshot, and compaction drops it in its turn.
+      addDeath(entry.sequence(), entry);
     }
     if (entry.makesVersion()) {
       liveIds.add(entry.idHash(), entry.sequence());
@@ -204,6 +204,13 @@ final class LogIndex {
     if (entry.kind().hasSource()) {
       provenance.assign(entry.sequence(), entry.source());
     }
+  }
+
+  private void addDeath(long version, Block.Entry by) {
+    deathsByDeletion.set(deadInOrderOfDeath.size(), by.kind() == Block.Kind.DELETION);
+    deadInOrderOfDeath.add(version);
+    deathsById.add(by.idHash());
+    diedAt.put(version, by.sequence());
   }
 
   /** How many of the ascending values are at most the bound. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import nearjoin.common.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +67,16 @@ final class LogReader implements AutoCloseable {
 
   /** The version of this number, live or dead, unless it was erased. */
   Optional<Version> version(long sequence) {
+    return textOf(sequence, Block.Entry::makesVersion).filter(found -> !Erasure.isErased(found));
+  }
+
+  private Optional<Version> textOf(long sequence, Predicate<Block.Entry> wanted) {
     int number = index().blocksUpTo(sequence - 1);
     if (number < index().blockCount()) {
       List<Block.Entry> entries = block(number).entries();
       for (int i = 0; i < entries.size(); i++) {
-        if (entries.get(i).sequence() == sequence && entries.get(i).makesVersion()) {
-          return Optional.of(versions(number).get(i)).filter(found -> !Erasure.isErased(found));
+        if (entries.get(i).sequence() == sequence && wanted.test(entries.get(i))) {
+          return Optional.of(versions(number).get(i));
         }
       }
     }
@@ -87,10 +92,18 @@ final class LogReader implements AutoCloseable {
     return find(id, index().candidatesFor(id, sequence));
   }
 
-  /** Whether a later write has ended a version of the record. An erased one has only its hash. */
+  /**
+   * Whether a later write has ended a version of the record, or left a {@link Tombstone} for it. An
+   * erased version has only its hash.
+   */
   boolean wasEndedAfter(String id, long sequence) {
     return LongStream.of(index().deadCandidatesFor(id, sequence))
-        .anyMatch(dead -> version(dead).map(version -> version.id().equals(id)).orElse(true));
+        .anyMatch(
+            dead ->
+                textOf(dead, Tombstone::is)
+                    .map(tombstone -> Tombstone.names(tombstone, id))
+                    .or(() -> version(dead).map(version -> version.id().equals(id)))
+                    .orElse(true));
   }
 
   private Optional<Version> find(String id, long[] candidates) {
@@ -121,14 +134,17 @@ final class LogReader implements AutoCloseable {
     }
   }
 
-  /** Streams the ids of the deletions after a write, but for those that were erased. */
+  /** Streams the ids of the records deleted after a write, but for those that were erased. */
   boolean scanDeletions(long after, Consumer<String> consumer) {
     boolean complete = after >= index().horizon().sequence();
     int endBlock = index().blockCount();
     for (int block = index().blocksUpTo(after); block < endBlock; block++) {
       List<Block.Entry> entries = block(block).entries();
       for (int i = 0; i < entries.size(); i++) {
-        if (entries.get(i).kind() == Block.Kind.DELETION && entries.get(i).sequence() > after) {
+        Block.Entry entry = entries.get(i);
+        if (entry.kind() == Block.Kind.DELETION
+            && !Tombstone.is(entry)
+            && entry.sequence() > after) {
           Version deletion = versions(block).get(i);
           if (Erasure.isErased(deletion)) {
             complete = false;

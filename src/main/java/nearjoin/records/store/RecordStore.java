@@ -75,7 +75,8 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   }
 
   /**
-   * The same, under conditions.
+   * The same, under conditions. A write that {@link WriteGuard#onlyCreates} may get receipts for
+   * only a first part of its changes, and has then saved none of the rest.
    *
    * @throws NearjoinException {@code SUPERSEDED}, having saved none, if the write comes too late
    */
@@ -105,7 +106,12 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** Whether retention has dropped versions, so that the log no longer shows what was replaced. */
   public boolean isCompacted() {
-    return writer.log().index().horizon().sequence() > 0;
+    return horizon() > 0;
+  }
+
+  /** The log holds every write after this one. */
+  long horizon() {
+    return writer.log().index().horizon().sequence();
   }
 
   public Optional<Version> get(String id) {

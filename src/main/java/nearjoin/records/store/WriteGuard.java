@@ -12,6 +12,8 @@ import java.util.function.LongPredicate;
  *
  * @param fencingToken from {@link RecordStore#fencingToken}. Without one, the write counts as the
  *     newest
+ * @param onlyCreates whether it must stop before a change that could undo another write: one that
+ *     replaces, deletes or revives a record
  * @param arrival stands in for a missing token, as far as it can
  * @param abandoned whether the caller is known to have given up. It must not block
  * @param after the write leaves alone every version and deletion with a higher sequence number
@@ -21,6 +23,7 @@ import java.util.function.LongPredicate;
  */
 public record WriteGuard(
     OptionalLong fencingToken,
+    boolean onlyCreates,
     Optional<Arrival> arrival,
     BooleanSupplier abandoned,
     long after,
@@ -39,6 +42,7 @@ public record WriteGuard(
       Set<Long> otherSources) {
     this(
         fencingToken,
+        false,
         Optional.empty(),
         abandoned,
         after,

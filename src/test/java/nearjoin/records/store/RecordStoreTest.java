@@ -56,10 +56,10 @@ class RecordStoreTest {
     try (RecordStore store = fixture.open()) {
       List<Change> batch = List.of(put("007", "a"), put("7", "é"), Change.delete("absent"));
       assertThat(store.write(batch))
-          .containsExactly(new Receipt(1, true), new Receipt(2, true), new Receipt(2, false));
+          .containsExactly(new Receipt(1, true), new Receipt(2, true), new Receipt(3, false));
       Position position = store.position();
       assertThat(store.write(batch))
-          .containsExactly(new Receipt(1, false), new Receipt(2, false), new Receipt(2, false));
+          .containsExactly(new Receipt(1, false), new Receipt(2, false), new Receipt(3, false));
       assertThat(store.position()).isEqualTo(position);
       assertThat(position.dataBytes()).isEqualTo(3);
     }

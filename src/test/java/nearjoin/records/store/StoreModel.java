@@ -25,13 +25,17 @@ final class StoreModel {
     return writes.size();
   }
 
-  List<Receipt> apply(List<Change> changes) {
+  /** An absent id's deletion is a write, unless the log has one for it after its horizon. */
+  List<Receipt> apply(List<Change> changes, long horizon) {
     Map<String, Row> live = liveAt(sequence());
     List<Receipt> receipts = new ArrayList<>();
     for (Change change : changes) {
       Row row = Row.of(new Version(sequence() + 1, change.id(), change.fields()));
       Row old = live.get(row.id());
-      if (row.fields().equals(old == null ? "" : old.fields())) {
+      if (old == null && change.isDelete() && !isInLog(row.id(), horizon)) {
+        writes.add(row);
+        receipts.add(new Receipt(sequence(), false));
+      } else if (row.fields().equals(old == null ? "" : old.fields())) {
         receipts.add(new Receipt(old == null ? sequence() : old.sequence(), false));
       } else {
         writes.add(row);
@@ -40,6 +44,10 @@ final class StoreModel {
       }
     }
     return receipts;
+  }
+
+  private boolean isInLog(String id, long horizon) {
+    return writes.stream().anyMatch(write -> write.sequence() > horizon && write.id().equals(id));
   }
 
   /** Forgets the later writes, as a crash may do with those that were not acknowledged. */

@@ -51,10 +51,10 @@ class WriteGuardTest {
   void aTokenLapsesWithTheMemoryOfWhatCameAfterIt() {
     Fence fence = new Fence();
     long token = fence.issue();
-    fence.admit(OptionalLong.empty(), List.of(put("a", "later")));
-    fence.admit(OptionalLong.empty(), puts(0, Fence.MAX_REMEMBERED_IDS, "many"));
-    assertThat(fence.admit(OptionalLong.of(token), List.of(put("a", "late")))).isFalse();
-    assertThat(new Fence().admit(OptionalLong.of(token), List.of(put("a", "late")))).isFalse();
+    fence.note(OptionalLong.empty(), List.of(put("a", "later")));
+    fence.note(OptionalLong.empty(), puts(0, Fence.MAX_REMEMBERED_IDS, "many"));
+    assertThat(fence.admits(OptionalLong.of(token), List.of(put("a", "late")))).isFalse();
+    assertThat(new Fence().admits(OptionalLong.of(token), List.of(put("a", "late")))).isFalse();
   }
 
   @Test

@@ -90,6 +90,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     WriteGuard guard =
         new WriteGuard(
             token,
+            false,
             arrival,
             () -> watched && request.clientHasLeft(),
             after,

@@ -1,0 +1,114 @@
+package nearjoin.records.store;
+
+import static nearjoin.records.store.StoreFixture.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the store takes from a writer that must show a fencing token, and shows none. */
+class OnlyCreatesTest {
+  private static final WriteGuard NO_TOKEN = guard(OptionalLong.empty(), Long.MAX_VALUE);
+
+  @TempDir Path root;
+
+  @Test
+  void itStopsBeforeAChangeThatReplacesDeletesOrRevives() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("live", "x"), put("gone", "x"), delete("gone"), delete("never")));
+      for (Change late :
+          List.of(put("live", "y"), delete("live"), put("gone", "x"), put("never", "x"))) {
+        List<Change> changes =
+            List.of(put("new", "x"), put("live", "x"), delete("gone"), late, put("after", "x"));
+        assertThat(store.write(changes, NO_TOKEN)).hasSize(3);
+        assertThat(store.position().sequence()).isEqualTo(5);
+      }
+      assertThat(store.write(List.of(put("a", "1"), put("a", "2")), NO_TOKEN)).hasSize(1);
+      assertThat(store.write(List.of(delete("b"), put("b", "2")), NO_TOKEN)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aDeletionHoldsThroughAnErasureAndARestart() {
+    StoreFixture office = StoreFixture.in(root);
+    try (RecordStore store = office.open()) {
+      store.write(List.of(put("erased", "x"), delete("erased"), delete("never")));
+      assertThat(store.erase("erased", 2)).isEqualTo(1);
+    }
+    try (RecordStore store = office.open()) {
+      assertThat(store.write(List.of(put("erased", "x")), NO_TOKEN)).isEmpty();
+      assertThat(store.write(List.of(put("never", "x")), NO_TOKEN)).isEmpty();
+    }
+  }
+
+  @Test
+  void aDeletionHoldsAfterACompactionHasDroppedIt() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("gone", "x"), delete("gone"), delete("never")));
+      assertThat(store.retainFrom(store.position())).isTrue();
+      assertThat(store.write(List.of(put("gone", "x")), NO_TOKEN)).isEmpty();
+      assertThat(store.write(List.of(put("never", "x")), NO_TOKEN)).isEmpty();
+      assertThat(store.write(List.of(put("new", "x")), NO_TOKEN)).hasSize(1);
+    }
+  }
+
+  @Test
+  void theDeletionOfAnAbsentIdLeavesNoIdToEraseAndNoVersion() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("a", "x")));
+      Position base = store.position();
+      store.write(List.of(delete("never")));
+
+      List<String> deleted = new ArrayList<>();
+      assertThat(store.deletedAfter(0, deleted::add)).isTrue();
+      assertThat(deleted).isEmpty();
+      assertThat(Tombstone.of(2, "never").id()).isEmpty();
+      assertThat(store.deadVersionsOf("never")).isZero();
+      assertThat(store.at(store.position()).diedAfter(base.sequence())).isEmpty();
+      assertThat(store.position().records()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aChangeThatWasStoppedOvertakesNoToken() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("a", "old")));
+      WriteGuard waiting = guard(OptionalLong.of(store.fencingToken()), Long.MAX_VALUE);
+      assertThat(store.write(List.of(put("a", "stopped")), NO_TOKEN)).isEmpty();
+      assertThat(store.write(List.of(put("a", "new")), waiting))
+          .containsExactly(new Receipt(2, true));
+    }
+  }
+
+  @Test
+  void aChangeThatIsLeftOutNeedsNoToken() {
+    try (RecordStore store = StoreFixture.in(root).open()) {
+      store.write(List.of(put("a", "x"), delete("never")));
+      List<Change> changes = List.of(put("a", "y"), put("never", "y"));
+      assertThat(store.write(changes, guard(OptionalLong.empty(), 0)))
+          .hasSize(2)
+          .allMatch(Receipt::left);
+    }
+  }
+
+  private static Change delete(String id) {
+    return Change.delete(id);
+  }
+
+  private static WriteGuard guard(OptionalLong token, long after) {
+    return new WriteGuard(
+        token,
+        token.isEmpty(),
+        Optional.empty(),
+        () -> false,
+        after,
+        WriteGuard.NO_SOURCE,
+        _ -> false,
+        (_, _) -> false);
+  }
+}
