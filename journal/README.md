@@ -85,6 +85,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Lodging positions](lodging-positions.md) | An office tells the voters of its writes before it acknowledges them |
 | [Tokenising](tokenising.md) | One scanner, with a table for ASCII |
 | [Canonical values](canonical-values.md) | One token for a number's or date's spellings; ICU for folding and Chinese; a second tokeniser from the manual |
+| [Revising the tokeniser](revising-the-tokeniser.md) | A revision in the settings, which follows the cluster version |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
 | [The write guard](write-guard.md) | The store checks a write's conditions, and logs a version's source with it |
 | [Erasing a record](erasure.md) | It fails every unfinished run, and names the nodes that it missed |

@@ -84,6 +84,7 @@ public final class RunsClient {
             run.path("tokeniser").asText(),
             run.path("fields").valueStream().map(JsonNode::asText).toList(),
             Values.parse(run.path("values").asText("as-written")))
-        .withRules(run.has("rules") ? RulesJson.parse(run.get("rules")) : List.of());
+        .withRules(run.has("rules") ? RulesJson.parse(run.get("rules")) : List.of())
+        .inRevision(run.path("tokeniser_revision").asInt(0));
   }
 }

@@ -28,8 +28,9 @@ public final class LogState {
   @JsonProperty("members")
   private final MemberNotes members = new MemberNotes();
 
+  /** Always in the tokeniser's revision 0, since the cluster version says which one holds. */
   @JsonProperty("settings")
-  private Settings settings = Settings.DEFAULT;
+  private Settings settings = Settings.DEFAULT.inRevision(0);
 
   @JsonProperty("coveredUntilMillis")
   private long coveredUntilMillis;
@@ -111,7 +112,7 @@ public final class LogState {
   }
 
   public Settings settings() {
-    return settings;
+    return settings.inRevision(roster.clusterVersion() >= Release.THIRD_VERSION ? 1 : 0);
   }
 
   /** Nightly starts up to this time need no run. */
@@ -317,7 +318,7 @@ public final class LogState {
         runs.markScheduled(request.key());
         coveredUntilMillis = start;
       }
-      case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings);
+      case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings());
       case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::cutOff);
       case Entry.ReportPositions reported -> reportPositions(reported);
       case Entry.Decide decide -> runs.decide(decide);
@@ -458,7 +459,7 @@ public final class LogState {
   }
 
   private void request(Entry.RequestRun request) {
-    runs.request(request, settings.match());
+    runs.request(request, settings().match());
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       ruleTimeline.remember(runs);
     }
@@ -521,8 +522,8 @@ public final class LogState {
 
   private void requireSettingsAsRead(Entry.ChangeSettings change) {
     if (change.before() != null
-        && !settings.equals(change.before())
-        && !settings.equals(change.settings())) {
+        && !settings.equals(change.before().inRevision(0))
+        && !settings.equals(change.settings().inRevision(0))) {
       throw new NearjoinException(ErrorCode.SUPERSEDED, "The settings have changed meanwhile.");
     }
   }
@@ -531,7 +532,7 @@ public final class LogState {
     if (!Objects.equals(changed.nightly(), settings.nightly())) {
       coveredUntilMillis = atMillis;
     }
-    settings = changed;
+    settings = changed.inRevision(0);
   }
 
   private void put(Member member) {

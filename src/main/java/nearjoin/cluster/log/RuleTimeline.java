@@ -61,7 +61,7 @@ public final class RuleTimeline {
           List.of(
               rule.tokeniser(),
               rule.fields(),
-              rule.values(),
+              rule.values() + (rule.revision() == 0 ? "" : " " + rule.revision()),
               new TreeMap<>(where),
               new TreeMap<>(except));
       return new Terms(rule.rule(), rule.threshold(), Hashes.digest(Json.bytes(others)));

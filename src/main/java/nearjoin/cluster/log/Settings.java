@@ -51,6 +51,10 @@ public record Settings(
     return new Settings(match.withRules(rules), nightly, keepRuns, deadlineSeconds, protocol);
   }
 
+  Settings inRevision(int revision) {
+    return new Settings(match.inRevision(revision), nightly, keepRuns, deadlineSeconds, protocol);
+  }
+
   private static void requireWithin(String what, long found, long least, long most) {
     if (found < least || found > most) {
       throw new NearjoinException(

@@ -75,7 +75,7 @@ public final class TokenCensus {
   public synchronized InputReport at(
       Position cutoff, MatchSettings settings, Map<String, Long> sources) {
     String rules =
-        Tokeniser.version()
+        Tokeniser.version(settings.revision())
             + (settings.rules().isEmpty() ? "" : " " + Coverage.VERSION)
             + settings.byRule().stream()
                 .map(it -> " " + it.values() + " " + it.fields() + " " + it.coverage())

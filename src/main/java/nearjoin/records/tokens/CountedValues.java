@@ -2,42 +2,45 @@ package nearjoin.records.tokens;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Steps through the values of a JSON text that give tokens. */
-final class CountedValues {
-  private static final Set<String> SHAPES =
-      Set.of(
-          "Point",
-          "MultiPoint",
-          "LineString",
-          "MultiLineString",
-          "Polygon",
-          "MultiPolygon",
-          "GeometryCollection");
-
-  private final JsonParser parser;
-  private final int recordDepth;
-  private final Predicate<String> counts;
-  private final boolean withoutShapes;
-
-  private CountedValues(
-      JsonParser parser, int recordDepth, Predicate<String> counts, boolean withoutShapes) {
-    this.parser = parser;
-    this.recordDepth = recordDepth;
-    this.counts = counts;
-    this.withoutShapes = withoutShapes;
+final class CountedValues implements Closeable {
+  private interface Text {
+    JsonParser open() throws IOException;
   }
 
-  static CountedValues ofRecord(JsonParser parser, Predicate<String> counts, Values values) {
-    return new CountedValues(parser, 1, counts, values == Values.CANONICAL);
+  final JsonParser parser;
+  private final Text text;
+  private final int recordDepth;
+  private final Predicate<String> counts;
+  private final MatchSettings settings;
+
+  /** Sought only at the first nested value, which most records lack. */
+  private @Nullable JsonShapes shapes;
+
+  private CountedValues(
+      Text text, int recordDepth, Predicate<String> counts, MatchSettings settings)
+      throws IOException {
+    this.text = text;
+    this.recordDepth = recordDepth;
+    this.counts = counts;
+    this.settings = settings;
+    parser = text.open();
+  }
+
+  static CountedValues ofRecord(byte[] fields, Predicate<String> counts, MatchSettings settings)
+      throws IOException {
+    return new CountedValues(() -> Fields.parser(fields), 1, counts, settings);
   }
 
   /** JSON that a table kept as text, all of which lies under one field. */
-  static CountedValues ofCell(JsonParser parser) {
-    return new CountedValues(parser, 0, _ -> true, true);
+  static CountedValues ofCell(char[] text, int from, int to, MatchSettings settings)
+      throws IOException {
+    return new CountedValues(() -> Fields.parser(text, from, to), 0, _ -> true, settings);
   }
 
   /** Moves the parser to the next such value, if there is one. */
@@ -47,22 +50,40 @@ final class CountedValues {
         String name = parser.currentName();
         boolean top = parser.getParsingContext().getNestingDepth() == recordDepth;
         token = parser.nextToken();
-        if (top ? !counts.test(name) : withoutShapes && isShape(name, token)) {
+        if (top ? !counts.test(name) : isOfGeoJson(name, token)) {
           parser.skipChildren();
           continue;
         }
       }
-      if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+      if (token.isScalarValue() && token != JsonToken.VALUE_NULL && !isInShape()) {
         return true;
       }
     }
     return false;
   }
 
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+
   /** The members of a GeoJSON geometry. An outline's corners would outweigh all else. */
-  private boolean isShape(String name, JsonToken value) throws IOException {
-    return name.equals("coordinates")
-        ? value == JsonToken.START_ARRAY
-        : name.equals("type") && SHAPES.contains(parser.getText());
+  private boolean isOfGeoJson(String name, JsonToken value) throws IOException {
+    return settings.values() == Values.CANONICAL
+        && (name.equals("coordinates")
+            ? value == JsonToken.START_ARRAY
+            : name.equals("type") && JsonShapes.GEOJSON_TYPES.contains(parser.getText()));
+  }
+
+  private boolean isInShape() throws IOException {
+    if (settings.revision() == 0 || parser.getParsingContext().getNestingDepth() == recordDepth) {
+      return false;
+    }
+    if (shapes == null) {
+      try (JsonParser ahead = text.open()) {
+        shapes = new JsonShapes(ahead, recordDepth);
+      }
+    }
+    return shapes.contain(parser);
   }
 }

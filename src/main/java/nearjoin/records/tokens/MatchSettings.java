@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param rule the name of the rule that these settings are of, or {@link Rule#NONE}
  * @param coverage that rule's, or null for all records. Any other record has no tokens
  * @param rules a cluster's. If there are any, the other settings only fill in what they leave out
+ * @param revision of the canonical reading of values. A cluster takes a new one only once all its
+ *     nodes know it, and a kept run stays on its own. It is 0 if no value is read canonically
  */
 public record MatchSettings(
     @JsonProperty("threshold") Threshold threshold,
@@ -30,7 +32,11 @@ public record MatchSettings(
     @JsonProperty("values") Values values,
     @JsonProperty("rule") @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule,
     @JsonProperty("coverage") @Nullable Coverage coverage,
-    @JsonProperty("rules") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rule> rules) {
+    @JsonProperty("rules") @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rule> rules,
+    @JsonProperty("revision") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision) {
+  /** Revision 0 took a lone T or F for a truth value, and knew fewer forms of a shape. */
+  public static final int LATEST_REVISION = 1;
+
   public static final MatchSettings DEFAULT =
       new MatchSettings(Threshold.DEFAULT, "words", List.of());
   private static final String QGRAM = "qgram:";
@@ -51,6 +57,10 @@ public record MatchSettings(
     values = Objects.requireNonNullElse(values, Values.CANONICAL);
     rule = Objects.requireNonNullElse(rule, Rule.NONE);
     rules = List.copyOf(Objects.requireNonNullElse(rules, List.of()));
+    if (revision < 0 || revision > LATEST_REVISION) {
+      throw refusal("This release lacks revision " + revision + " of the tokeniser. Upgrade it.");
+    }
+    revision = readsCanonically(values, rules) ? revision : 0;
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Rule each : rules) {
       if (!names.add(each.name())) {
@@ -60,7 +70,7 @@ public record MatchSettings(
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields, Values values) {
-    this(threshold, tokeniser, fields, values, Rule.NONE, null, List.of());
+    this(threshold, tokeniser, fields, values, Rule.NONE, null, List.of(), LATEST_REVISION);
   }
 
   public MatchSettings(Threshold threshold, String tokeniser, List<String> fields) {
@@ -68,16 +78,22 @@ public record MatchSettings(
   }
 
   public MatchSettings with(Values other) {
-    return new MatchSettings(threshold, tokeniser, fields, other, rule, coverage, rules);
+    return new MatchSettings(
+        threshold, tokeniser, fields, other, rule, coverage, rules, nextRevision());
   }
 
   public MatchSettings withRules(List<Rule> others) {
-    return new MatchSettings(threshold, tokeniser, fields, values, rule, coverage, others);
+    return new MatchSettings(
+        threshold, tokeniser, fields, values, rule, coverage, others, nextRevision());
+  }
+
+  public MatchSettings inRevision(int other) {
+    return new MatchSettings(threshold, tokeniser, fields, values, rule, coverage, rules, other);
   }
 
   /** The same reading of fields, for any record. */
   public MatchSettings withoutCoverage() {
-    return new MatchSettings(threshold, tokeniser, fields, values);
+    return new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision);
   }
 
   /** Each rule's own settings, in the rules' order. Without rules, these settings alone. */
@@ -132,6 +148,16 @@ public record MatchSettings(
       throw new IllegalArgumentException("Records are compared under one rule at a time.");
     }
     return this;
+  }
+
+  /** For settings that are made from these. */
+  private int nextRevision() {
+    return readsCanonically(values, rules) ? revision : LATEST_REVISION;
+  }
+
+  private static boolean readsCanonically(Values values, List<Rule> rules) {
+    return values == Values.CANONICAL
+        || rules.stream().anyMatch(it -> it.values() == Values.CANONICAL);
   }
 
   static String tokeniserOf(int gramLength) {

@@ -1,6 +1,7 @@
 package nearjoin.records.tokens;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.codec.Hashes;
@@ -12,7 +13,7 @@ import nearjoin.common.error.NearjoinException;
  * its join protocol. Nodes that differ in either would lose pairs silently, so the reader refuses.
  *
  * <pre>
- * mark       4 bytes; another for a rule that covers only some records
+ * mark       4 bytes; another for each revision, and for a rule that covers only some records
  * threshold  p, then q, as numbers
  * gram       a number: the N of qgram:N, or 0 for words
  * values     1 for as-written, 0 for canonical; plus 2 for a rule's settings
@@ -26,17 +27,20 @@ public final class MatchSettingsCodec {
   private static final int MARK_BYTES = 4;
   private static final int OF_RULE = 2;
 
-  private final String rules;
-  private final long mark;
-  private final long markWithCoverage;
+  private final String protocol;
+
+  /** By revision. */
+  private final long[] marks;
+
+  private final long[] marksWithCoverage;
 
   /**
    * @param protocol names the join protocol, and changes with anything that nodes must agree on
    */
   public MatchSettingsCodec(String protocol) {
-    rules = protocol + ", " + Tokeniser.version();
-    mark = markOf(rules);
-    markWithCoverage = markOf(rules + ", " + Coverage.VERSION);
+    this.protocol = protocol;
+    marks = marksEndingIn("");
+    marksWithCoverage = marksEndingIn(", " + Coverage.VERSION);
   }
 
   public ByteWriter write(ByteWriter out, MatchSettings settings) {
@@ -54,36 +58,56 @@ public final class MatchSettingsCodec {
 
   public MatchSettings read(ByteReader in) {
     long found = in.fixed(MARK_BYTES);
-    if (found == mark || found == markWithCoverage) {
-      MatchSettings settings = readUnmarked(in);
-      if (found == markOf(settings)) {
-        return settings;
+    for (int revision = 0; revision < marks.length; revision++) {
+      if (found == marks[revision] || found == marksWithCoverage[revision]) {
+        MatchSettings settings = readUnmarked(in, revision);
+        if (found == markOf(settings)) {
+          return settings;
+        }
       }
     }
     throw new NearjoinException(
         ErrorCode.ORDER_MISMATCH,
         "This node orders tokens by other rules than the leader (%s, %s). Run one release of nearjoin on every node."
-            .formatted(rules, Coverage.VERSION));
+            .formatted(rulesOf(MatchSettings.LATEST_REVISION), Coverage.VERSION));
   }
 
   private long markOf(MatchSettings settings) {
     Coverage coverage = settings.coverage();
-    return coverage == null || coverage.coversAll() ? mark : markWithCoverage;
+    return (coverage == null || coverage.coversAll() ? marks : marksWithCoverage)
+        [settings.revision()];
+  }
+
+  private long[] marksEndingIn(String suffix) {
+    return IntStream.rangeClosed(0, MatchSettings.LATEST_REVISION)
+        .mapToLong(revision -> markOf(rulesOf(revision) + suffix))
+        .toArray();
+  }
+
+  private String rulesOf(int revision) {
+    return protocol + ", " + Tokeniser.version(revision);
   }
 
   private static long markOf(String rules) {
     return Hashes.digest(new ByteWriter().text(rules).toBytes()) >>> 32;
   }
 
-  private static MatchSettings readUnmarked(ByteReader in) {
+  private static MatchSettings readUnmarked(ByteReader in, int revision) {
     Threshold threshold = new Threshold(in.smallNumber(), in.smallNumber());
     String tokeniser = MatchSettings.tokeniserOf(in.smallNumber());
     int flags = in.below(2 * OF_RULE);
     Values values = flags % 2 == 1 ? Values.AS_WRITTEN : Values.CANONICAL;
     List<String> fields = in.list(in::text);
     return flags < OF_RULE
-        ? new MatchSettings(threshold, tokeniser, fields, values)
+        ? new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision)
         : new MatchSettings(
-            threshold, tokeniser, fields, values, in.text(), Coverage.read(in), List.of());
+            threshold,
+            tokeniser,
+            fields,
+            values,
+            in.text(),
+            Coverage.read(in),
+            List.of(),
+            revision);
   }
 }

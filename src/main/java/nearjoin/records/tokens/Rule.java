@@ -50,7 +50,8 @@ public record Rule(
         Objects.requireNonNullElse(values, cluster.values()),
         name,
         new Coverage(where, except),
-        List.of());
+        List.of(),
+        cluster.revision());
   }
 
   private static void requireUsable(String field, List<String> values) {

@@ -39,11 +39,11 @@ public final class Tokeniser {
   }
 
   /**
-   * Names all that tokens and their hashes depend on, besides the settings. ICU's version is
-   * written out, since asking would load it; a test holds it to the build's.
+   * Names the code that tokens and their hashes depend on, under a {@link MatchSettings#revision}.
+   * ICU's version is written out, since asking would load it; a test holds it to the build's.
    */
-  public static String version() {
-    return "rules-2 xxh3-64 icu-79.1";
+  public static String version(int revision) {
+    return "rules-" + (2 + revision) + " xxh3-64 icu-79.1";
   }
 
   /** Tokenises the fields of a {@link ValidRecord}: a UTF-8 JSON object without the id. */
@@ -90,8 +90,8 @@ public final class Tokeniser {
     if (!covered.test(fields)) {
       return;
     }
-    try (JsonParser parser = Fields.parser(fields)) {
-      CountedValues counted = CountedValues.ofRecord(parser, this::counts, settings.values());
+    try (CountedValues counted = CountedValues.ofRecord(fields, this::counts, settings)) {
+      JsonParser parser = counted.parser;
       while (words.count() < enoughWords && counted.next()) {
         char[] text = parser.getTextCharacters();
         int from = parser.getTextOffset();

@@ -14,11 +14,13 @@ final class ValueScanner {
   }
 
   private final WordScanner scanner;
+  private final MatchSettings settings;
   private final boolean canonical;
   private final @Nullable Segmenter segmenter;
 
   ValueScanner(WordScanner scanner, MatchSettings settings) {
     this.scanner = scanner;
+    this.settings = settings;
     canonical = settings.values() == Values.CANONICAL;
     // Q-grams need no dictionary, and do better without.
     segmenter = settings.gramLength() == 0 ? new Segmenter() : null;
@@ -46,7 +48,8 @@ final class ValueScanner {
         && scanJson(text, start, end, places)) {
       return;
     }
-    String respelt = canonical ? ValueSpelling.respell(text, start, end) : null;
+    String respelt =
+        canonical ? ValueSpelling.respell(text, start, end, settings.revision()) : null;
     if (respelt == null) {
       scanText(text, start, end, places);
     } else {
@@ -80,8 +83,8 @@ final class ValueScanner {
     if (!Fields.isJson(text, from, to)) {
       return false;
     }
-    try (JsonParser parser = Fields.parser(text, from, to)) {
-      for (CountedValues values = CountedValues.ofCell(parser); values.next(); ) {
+    try (CountedValues values = CountedValues.ofCell(text, from, to, settings)) {
+      for (JsonParser parser = values.parser; values.next(); ) {
         char[] value = parser.getText().toCharArray();
         int start = from + (int) parser.currentTokenLocation().getCharOffset();
         int end = from + (int) parser.currentLocation().getCharOffset();

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class ValueSpelling {
   private static final int LONGEST_NUMBER_OR_DATE = 40;
 
+  /** The only shapes of revision 0. */
   private static final Pattern SHAPE =
       Pattern.compile(
           "(?i)(SRID=[0-9]+;)?(GEOMETRYCOLLECTION|(MULTI)?(POINT|LINESTRING|POLYGON)) ?(Z|M|ZM)? ?"
               + "\\([( A-Z]*+[-+0-9.]++ ++[-+0-9.]");
+
   private static final Pattern SQL_ARRAY = Pattern.compile("\\{[-0-9.,]++}");
   private static final Pattern EXPONENT =
       Pattern.compile("(?i)[-+]?[0-9]+(\\.[0-9]+E[-+]?|E[-+])[0-9]{1,2}");
@@ -26,15 +28,19 @@ final class ValueSpelling {
   private ValueSpelling() {}
 
   /** The text to read instead, or null to read the value as it is. It has no spaces around it. */
-  static @Nullable String respell(char[] text, int from, int to) {
+  static @Nullable String respell(char[] text, int from, int to, int revision) {
     char first = text[from];
     char last = text[to - 1];
     int length = to - from;
     if (length <= 5 && ((first | ' ') == 't' || (first | ' ') == 'f')) {
-      return truth(new String(text, from, length));
+      // Alone, the letter is as likely an initial, a unit or a sex as PostgreSQL's truth value.
+      return length == 1 && revision > 0 ? null : truth(new String(text, from, length));
+    }
+    if (revision > 0 && TextShapes.isShape(text, from, to)) {
+      return "";
     }
     if (last == ')') {
-      return SHAPE.matcher(new String(text, from, length)).lookingAt() ? "" : null;
+      return revision == 0 && SHAPE.matcher(new String(text, from, length)).lookingAt() ? "" : null;
     }
     if (first == '{') {
       String value = new String(text, from, length);

@@ -117,9 +117,7 @@ record ComparedRecord(
 
   Comparison.Side beside(ComparedRecord other, MatchSettings rule) {
     // The marks should show how the rule would read a record, also where it does not cover it.
-    Tokeniser tokeniser =
-        new Tokeniser(
-            new MatchSettings(rule.threshold(), rule.tokeniser(), rule.fields(), rule.values()));
+    Tokeniser tokeniser = new Tokeniser(rule.withoutCoverage());
     byte[] own = shownFields();
     List<MarkedField> marked =
         own == null

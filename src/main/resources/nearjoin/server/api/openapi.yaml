@@ -1495,6 +1495,7 @@ components:
         seconds: {type: number}
         threshold: {type: string}
         tokeniser: {type: string}
+        tokeniser_revision: {type: integer, description: Of the rules for canonical values; 0 if there are none.}
         values: {enum: [canonical, as-written]}
         fields: {type: array, items: {type: string}}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static nearjoin.common.disk.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.records.store.Position;
+import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,22 @@ class LogStateTest {
     apply(new Entry.RequestRun("one", 0, 10));
     apply(new Entry.Begin(FIRST, false));
     apply(new Entry.LogCutoffs(FIRST, Map.of("a", at(5))));
+  }
+
+  @Test
+  void theTokeniserIsRevisedOnlyOnceEveryMemberKnowsHow() {
+    apply(new Entry.NoteRelease("a", Release.THIS));
+    apply(new Entry.NoteRelease("b", new Release("0.5.0", Release.SECOND_VERSION)));
+    Settings before = state.settings();
+    assertThat(before.match().revision()).isZero();
+    assertThat(new String(ControlCodec.encode(state.settings()), ISO_8859_1))
+        .doesNotContain("revision");
+
+    apply(new Entry.NoteRelease("b", Release.THIS));
+    assertThat(state.settings()).isEqualTo(Settings.DEFAULT);
+    assertThat(state.runs().report(1).settings()).isEqualTo(before.match());
+    apply(new Entry.RequestRun("two", 0, 10));
+    assertThat(state.runs().report(2).settings()).isEqualTo(MatchSettings.DEFAULT);
   }
 
   @Test

@@ -35,6 +35,18 @@ class MatchSettingsTest {
   void settingsStoredWithoutValuesReadThemAsCanonical() {
     var stored = Map.of("threshold", Threshold.DEFAULT, "tokeniser", "words", "fields", List.of());
     assertThat(ControlCodec.decode(ControlCodec.encode(stored), MatchSettings.class))
-        .isEqualTo(MatchSettings.DEFAULT);
+        .isEqualTo(MatchSettings.DEFAULT.inRevision(0));
+  }
+
+  @Test
+  void aRevisionTravelsInTheMarkAndLeavesValuesAsWrittenAlone() {
+    MatchSettingsCodec codec = new MatchSettingsCodec("test-1");
+    for (MatchSettings sent : List.of(MatchSettings.DEFAULT, MatchSettings.DEFAULT.inRevision(0))) {
+      assertThat(codec.read(new ByteReader(codec.write(new ByteWriter(), sent).toBytes())))
+          .isEqualTo(sent);
+    }
+    MatchSettings asWritten = MatchSettings.DEFAULT.with(Values.AS_WRITTEN);
+    assertThat(asWritten.inRevision(1)).isEqualTo(asWritten.inRevision(0));
+    assertThat(asWritten.with(Values.CANONICAL)).isEqualTo(MatchSettings.DEFAULT);
   }
 }

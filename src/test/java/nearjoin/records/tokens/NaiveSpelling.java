@@ -17,15 +17,10 @@ import java.util.regex.Pattern;
 
 /** Steps 2 and 7 of the {@link NaiveTokeniser}. */
 final class NaiveSpelling {
-  static final String GEOMETRY = "(Multi)?(Point|LineString|Polygon)|GeometryCollection";
-
   private static final Map<String, Pattern> COMPILED = new ConcurrentHashMap<>();
   private static final String YEAR = "(?<year>1[5-9]\\d\\d|2[01]\\d\\d)";
   private static final String DAY = "(?<day>\\d\\d?)(st|nd|rd|th)?";
   private static final String MONTH = "(?<month>[a-z]{3,})\\.?";
-  private static final String NUMBER = "[-+0-9.]+";
-  private static final String SHAPE =
-      "(SRID=\\d+;)?(%s) ?(Z|M|ZM)? ?\\([(a-z ]*%s +%s.*\\)".formatted(GEOMETRY, NUMBER, NUMBER);
   private static final String TIMESTAMP =
       "(?<date>\\d{1,4}[-/.][0-9A-Z]{1,3}[-/.]\\d{1,4})[ T](?<hour>\\d\\d?):(?<minute>\\d\\d)"
           + "(:(?<second>\\d\\d)(?<fraction>\\.\\d{1,9})?)?( ?(?<half>AM|PM))?"
@@ -34,11 +29,11 @@ final class NaiveSpelling {
   private NaiveSpelling() {}
 
   static String ofValue(String value) {
-    if (is("true|t", value)) {
+    if (is("true", value)) {
       return "1";
-    } else if (is("false|f", value)) {
+    } else if (is("false", value)) {
       return "0";
-    } else if (is(SHAPE, value)) {
+    } else if (NaiveShapes.isShape(value)) {
       return "";
     } else if (is("\\{[-0-9.,]+}", value)) {
       return value.replace(',', ' ');

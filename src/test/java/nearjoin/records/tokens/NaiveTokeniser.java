@@ -2,7 +2,6 @@ package nearjoin.records.tokens;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.ibm.icu.text.BreakIterator;
 import com.ibm.icu.util.ULocale;
 import java.io.IOException;
@@ -49,20 +48,10 @@ record NaiveTokeniser(boolean canonical, int gram) {
     if (!value.startsWith("[") && !value.startsWith("{")) {
       return List.of(value);
     }
-    List<String> values = new ArrayList<>();
     try (JsonParser parser = JSON.createParser(value)) {
-      do {
-        JsonToken token = parser.nextToken();
-        String name = String.valueOf(parser.currentName());
-        if (token == JsonToken.START_ARRAY && name.equals("coordinates")) {
-          parser.skipChildren();
-        } else if (token.isScalarValue()
-            && token != JsonToken.VALUE_NULL
-            && !(name.equals("type") && parser.getText().matches(NaiveSpelling.GEOMETRY))) {
-          values.add(parser.getText());
-        }
-      } while (!parser.getParsingContext().inRoot());
-      return parser.nextToken() == null ? values : List.of(value);
+      parser.nextToken();
+      NaiveShapes.Node tree = NaiveShapes.read(parser);
+      return parser.nextToken() == null ? tree.counted() : List.of(value);
     } catch (IOException _) {
       return List.of(value);
     }

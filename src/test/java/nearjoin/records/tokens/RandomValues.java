@@ -1,5 +1,7 @@
 package nearjoin.records.tokens;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -19,6 +21,8 @@ final class RandomValues {
           this::longDate,
           this::timestamp,
           this::shape,
+          this::otherShape,
+          this::geometry,
           this::markup,
           this::word,
           this::anyCharacters,
@@ -90,12 +94,48 @@ final class RandomValues {
       return "{" + several(4, () -> one("|-") + digits(3) + one(",|,|.||, ")) + "}";
     }
     return one("||SRID=4326;")
-        + one("POINT|point|MultiPolygon|LINESTRING|GEOMETRYCOLLECTION|CIRCLE")
-        + one("|| | Z | ZM|M")
+        + one("POINT|point|MultiPolygon|LINESTRING|GEOMETRYCOLLECTION|CIRCLE|CurvePolygon|TIN")
+        + one("|| | Z | ZM|M|\n")
         + one("(|((|( |(POINT(")
         + one("1 2|-1.5 2.25|1e3 4|+1 .5|1,2|1|1  2|north 3 4")
         + one("|, 3 4| x")
         + one(")|))|) y");
+  }
+
+  private String otherShape() {
+    return switch (random.nextInt(5)) {
+      case 0 ->
+          one("||\\x|0x")
+              + one("0101000020|01EB030000|01EB010000|0000000003|0000000008|E6100000010C|4750|0001")
+              + one("00|7C|00F").repeat(random.nextInt(12, 45));
+      case 1 ->
+          one("AQEAA|AQMAA|AQBAA") + one("A|b/|+9").repeat(random.nextInt(10, 26)) + one("|=");
+      case 2 ->
+          one("||((|[(|(|{{") + several(9, () -> one("4.5|-71.03751|12|.1234") + one(",| |;|),("));
+      case 3 -> one("<|<gml:") + one("Polygon|Curve|Plot") + one(">| a=1>|/>") + one("1 2</a>|x");
+      default ->
+          one(
+              "POINT EMPTY|BOX(1 2,3 4)|Box(1,2)|Polygon Z empty|Lot empty|MDSYS.SDO_GEOMETRY(2003,NULL)|{'rings': [[1]]}|"
+                  + "{'type': 'Point', 'coordinates': (1, 2)}|{'type': 'Sale', 'paths': [1]}");
+    };
+  }
+
+  private String geometry() {
+    Supplier<String> position =
+        () ->
+            one("[1,2]|[3.5,4]|[5,6,7.5]|[8]|[9,\"a\"]|{\"lat\":1.5,\"LNG\":2}|{\"x\":1,\"a\":2}");
+    Supplier<String> value =
+        () ->
+            random.nextBoolean()
+                ? one("11|12.5|13.5|\"Polygon\"|\"Ely\"|[14,15]|{\"wkid\":4326}")
+                : "[" + position.get() + several(3, () -> "," + position.get()) + "]";
+    List<String> names =
+        Arrays.asList("x y type rings points bbox spatialReference owner".split(" "));
+    Collections.shuffle(names, random);
+    return names.stream()
+        .limit(random.nextInt(1, 6))
+        .map(name -> '"' + name + "\":" + value.get())
+        .collect(Collectors.joining(",", "{", "}"));
   }
 
   private String markup() {

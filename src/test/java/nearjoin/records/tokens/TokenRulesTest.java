@@ -1,5 +1,6 @@
 package nearjoin.records.tokens;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -15,6 +16,7 @@ import nearjoin.common.json.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of docs/records.md, by example: a value, then its tokens. */
 class TokenRulesTest {
@@ -40,7 +42,9 @@ class TokenRulesTest {
           2'480                       | 2480
           201 202 203                 | 201 202 203
           TRUE                        | 1
-          f                           | 0
+          False                       | 0
+          f                           | F
+          T                           | T
           a true copy, block F        | A TRUE COPY BLOCK F
           2021/7/9 2021.07.10         | 2021-07-09 2021-07-10
           28.2.2021 2/27/2021 5/5/2021| 2021-02-28 2021-02-27 2021-05-05
@@ -93,6 +97,73 @@ class TokenRulesTest {
           """)
   void lettersMarkupAndNestedText(String value, String tokens) {
     assertThat(tokens(value)).isEqualTo(tokens);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MULTISURFACE(CURVEPOLYGON(CIRCULARSTRING(0 0,4 0,4 4,0 4,0 0)))",
+        "POLYGON (\n (1e3 2e3, 5 6, 7 8))",
+        "MultiPolygon EMPTY",
+        "BOX3D(1 2 3,4 5 6)",
+        "0103000020346C00000100000004000000000000000000F03F0000000000000040",
+        "\\x01e9030000000000000000f03f00000000000000400000000000000840",
+        "00000000013FF00000000000004000000000000000",
+        "0xE6100000010C000000000000F03F0000000000000040",
+        "E61000000101000000000000000000F03F0000000000000040",
+        "47500001E61000000101000000000000000000F03F0000000000000040",
+        "AQEAAAAAAAAAAADwPwAAAAAAAABA",
+        "<gml:Polygon srsName=\"EPSG:27700\"><gml:posList>1 2 3 4</gml:posList></gml:Polygon>",
+        "<MultiGeometry><Point><coordinates>4.1,52.2,0</coordinates></Point></MultiGeometry>",
+        "MDSYS.SDO_GEOMETRY(2003,8307,NULL,MDSYS.SDO_ORDINATE_ARRAY(1,2,3,4))",
+        "{'type': 'Polygon', 'coordinates': [[(1, 2), (3, 4)]]}",
+        "((1.5,2.5),(3.5,4.5),(5.5,6.5))",
+        "4.1001,52.2002,0 4.1003,52.2004,0 4.1005,52.2006,0",
+      })
+  void aShapeInTextCountsAsNothing(String shape) {
+    assertThat(tokens(shape)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"hasZ":true,"paths":[[[1,2,3],[4,5,6]]],"spatialReference":{"wkid":2263}} | ''
+          {"curveRings":[[[1,2],{"c":[[3,4],[5,6]]}]]}          | ''
+          {"x":-71.5,"y":42.25}                                 | ''
+          {"xmin":1,"ymax":2,"spatialReference":{"wkid":4326}}  | ''
+          {"bbox":[1,2,3,4],"coordinates":[1,2],"type":"Point"} | ''
+          {"arcs":[[0,1]],"type":"Polygon","owner":"Eva"}       | EVA
+          [[[1.5,2],[3,4],[5,6]]]                               | ''
+          [{"lat":1.5,"lng":2},{"lat":3,"lng":4},{"lat":5,"lng":6}] | ''
+          {"x":7,"y":8}                                         | 7 8
+          {"paths":["east"],"points":[10,20]}                   | EAST 10 20
+          [[1,2],[3,4],[5,6]]                                   | 1 2 3 4 5 6
+          [1.5,2.5,3.5,4.5,5.5,6.5]                             | 1.5 2.5 3.5 4.5 5.5 6.5
+          """)
+  void aShapeInJsonCountsAsNothingWhetherNestedOrInACell(String json, String tokens) {
+    byte[] record = ("{\"é\":null,\"geometry\":" + json + "}").getBytes(UTF_8);
+    assertThat(String.join(" ", tokeniser.tokenise(record).tokens())).isEqualTo(tokens);
+    assertThat(tokens(json)).isEqualTo(tokens);
+  }
+
+  @Test
+  void identifiersAndAmountsAreNoShapes() {
+    for (String value : List.of("010100000012345678", "9.5 8.5 7.5 6.5 5.5 4.5", "LOT EMPTY")) {
+      assertThat(tokens(value)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void anEarlierRevisionAndValuesAsWrittenKeepTheirTokens() {
+    byte[] record = "{\"a\":\"F\",\"b\":{\"rings\":[[[7,8]]]},\"c\":\"TIN(3 4)\"}".getBytes(UTF_8);
+    assertThat(tokeniser.tokenise(record).tokens()).containsExactly("F");
+    assertThat(new Tokeniser(MatchSettings.DEFAULT.inRevision(0)).tokenise(record).tokens())
+        .containsExactly("0", "7", "8", "TIN", "3", "4");
+    assertThat(
+            new Tokeniser(MatchSettings.DEFAULT.with(Values.AS_WRITTEN)).tokenise(record).tokens())
+        .containsExactly("F", "7", "8", "TIN", "3", "4");
   }
 
   @Test

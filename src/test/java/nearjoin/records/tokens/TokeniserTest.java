@@ -110,7 +110,7 @@ class TokeniserTest {
   @Test
   void theVersionNamesTheIcuOfTheBuild() {
     VersionInfo icu = VersionInfo.ICU_VERSION;
-    assertThat(Tokeniser.version()).endsWith("icu-" + icu.getMajor() + "." + icu.getMinor());
+    assertThat(Tokeniser.version(0)).endsWith("icu-" + icu.getMajor() + "." + icu.getMinor());
   }
 
   @Test

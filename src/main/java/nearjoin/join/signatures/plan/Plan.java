@@ -52,7 +52,9 @@ public final class Plan {
     order.write(out);
     cells.write(out.number(margin));
     bytes = out.toBytes();
-    digest = Hashes.digest(new ByteWriter().text(Tokeniser.version()).raw(bytes).toBytes());
+    digest =
+        Hashes.digest(
+            new ByteWriter().text(Tokeniser.version(settings.revision())).raw(bytes).toBytes());
   }
 
   public byte[] encode() {

@@ -76,6 +76,7 @@ public final class RunJson {
     ObjectNode json = Json.object();
     json.put("threshold", settings.threshold().toString()).put("tokeniser", settings.tokeniser());
     json.put("values", settings.values().toString());
+    json.put("tokeniser_revision", settings.revision());
     json.putPOJO("fields", settings.fields());
     return settings.rules().isEmpty() ? json : json.set("rules", RulesJson.of(settings.rules()));
   }

@@ -1,0 +1,16 @@
+# 461. Esri's rings, curved outlines and binary shapes counted as words
+
+**How it showed.** Two flats with one outline and different owners paired at 0.89. A PostGIS column in hexadecimal was one more token, which kept a true pair apart.
+
+**Cause.** The tokeniser knew only GeoJSON and seven names of well-known text.
+
+**Fix.** Revision 1 of the tokeniser. `TextShapes` knows all types of well-known text, its binary forms, GML, KML, Oracle's and Python's spellings, and bare lists of corners.
+`JsonShapes` knows Esri's geometries, TopoJSON and lists of positions.
+
+**Tried or considered.** See [revising the tokeniser](../revising-the-tokeniser.md).
+
+**Cost.** One full resend. A record with nested values is parsed twice.
+
+**Test.** `TokenRulesTest.aShape...`, and `TokeniserDuelTest` with shapes among its random values.
+
+Status: fixed

@@ -1,0 +1,30 @@
+# Revising the tokeniser during an upgrade
+
+## Problem
+
+Bugs [461](bugs/461.md) and [466](bugs/466.md) change tokens. Nodes are upgraded one at a time, and offices that read a record differently would lose pairs unseen.
+Audits, the review page and verdicts also tokenise the records of older runs again.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| Change `Tokeniser.version()`, as 0.4.0 did | Safe, since the marks differ. But no run completes between the first node's upgrade and the last, and an audit of a kept run would report false errors |
+| A new value of `--values`, which operators choose | The default of every existing cluster would stay wrong |
+| Resend only the records whose tokens change | The plan, each chain and each published pair rest on one version having one token set. An office would have to write such records again under new sequence numbers, which `load` and verdicts take for corrections. Not built |
+| Switch only when some record reads differently | It moves the full resend to a night that nobody chose |
+| **A revision in `MatchSettings`, which follows the cluster version** | It is a change of settings, for which runs, plans, kept results and verdicts all have tested code |
+
+`LogState` stores its settings in revision 0, and adds the revision as it hands them out. So the state's bytes are those of 0.5.0 for as long as such a voter may be there,
+and no entry is needed. A run's report keeps the revision that it began with.
+
+## Cost
+
+The first run after the last node's upgrade sends every signature again, as a first run does. A cluster that reads all values as written has no revision, and resends nothing.
+Revision 0 stays in the code, at three tests of the number, for kept runs and for verdicts.
+
+## Which shapes
+
+A rule by density, such as "six numbers with decimals in a row", would cover every form at once. It would also drop lists of amounts and areas without a word.
+So a value is a shape only if its syntax says so, and bare numbers need brackets or four decimals. A lone `{"lat": .., "lon": ..}` still counts, as the same two columns of a table do.
+`load` names any other field that is full of decimals.
