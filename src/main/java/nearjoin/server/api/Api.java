@@ -68,12 +68,13 @@ public final class Api {
     new RecordEndpoints(
             node.office(),
             () -> checkedStore(node),
+            node::lackOfWitnesses,
             node::awaitReported,
             node::backup,
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);
-    new SourceEndpoints(node.office(), () -> checkedStore(node), node.sources()).addTo(router);
+    new SourceEndpoints(node.office(), () -> witnessedStore(node), node.sources()).addTo(router);
     new RunEndpoints(node.control()).addTo(router);
     new StatusEndpoint(node.control()).addTo(router);
     new SettingsEndpoints(node.control()).addTo(router);
@@ -97,6 +98,12 @@ public final class Api {
 
   private static Credentials credentials(Node node, NodeConfig config) {
     return new Credentials.Either(new CredentialFile(config.credentials()), node.credentials());
+  }
+
+  /** A pass that finds nothing to send vouches for writes that may have been refused before. */
+  private static RecordStore witnessedStore(Node node) throws InterruptedException {
+    node.awaitReported();
+    return node.store();
   }
 
   private static RecordStore checkedStore(Node node) throws InterruptedException {

@@ -48,12 +48,12 @@ import nearjoin.server.node.membership.GuardedTransport;
 import nearjoin.server.node.membership.HomeMachine;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.Strays;
+import nearjoin.server.node.office.Acknowledgements;
 import nearjoin.server.node.office.ConfirmingLog;
 import nearjoin.server.node.office.CopyKeeper;
 import nearjoin.server.node.office.ErasureRpcHandlers;
 import nearjoin.server.node.office.OfficeInputs;
 import nearjoin.server.node.office.OfficeRpcHandlers;
-import nearjoin.server.node.office.PositionReporter;
 import nearjoin.server.node.office.WriteGate;
 import nearjoin.server.node.status.MachineProbe;
 import nearjoin.server.node.voter.PinnedInterim;
@@ -74,7 +74,7 @@ public final class Node implements AutoCloseable {
   private final TrafficMeter meter;
   private final DuplicateGuard duplicates;
   private final WriteGate gate;
-  private final PositionReporter positions;
+  private final Acknowledgements acknowledgements;
   private final VoterLifecycle voterRole;
   private final Control control;
   private final Audits audits;
@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
                 confirmer,
                 knownDisk));
     CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate, duplicates));
-    positions = own(new PositionReporter(context, store, gate, voters, copies));
+    acknowledgements = own(new Acknowledgements(context, store, gate, voters, copies));
     credentials =
         new ClusterCredentials(
             context,
@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
         new NodeControl(context, roster, voters, voterRole, credentials, credentialCopy, forwarded);
     new OfficeRpcHandlers(context, store, gate, roster, credentialCopy, meter, inputs)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
-    new ErasureRpcHandlers(context, roster, store, gate, positions, joins)
+    new ErasureRpcHandlers(context, roster, store, gate, acknowledgements, joins)
         .serve(new AuthorizingTransport(context.transport(), roster::requireVoter));
     vitals = new MachineProbe(context);
     Transport forVoters = new AuthorizingTransport(context.transport(), roster::requireVoter);
@@ -275,7 +275,12 @@ public final class Node implements AutoCloseable {
 
   /** Call this between a write and its acknowledgement, so that its loss would be noticed. */
   public void awaitReported() throws InterruptedException {
-    positions.awaitReported();
+    acknowledgements.awaitWitnessed();
+  }
+
+  /** Present while writes are refused for want of witnesses. Reads are still served. */
+  public Optional<NearjoinException> lackOfWitnesses() {
+    return acknowledgements.obstacle();
   }
 
   /** Why this node cannot do its part now, and what to do about it. */
@@ -355,6 +360,7 @@ public final class Node implements AutoCloseable {
         machine
             .fullDisk()
             .or(this::problem)
+            .or(() -> lackOfWitnesses().map(Throwable::getMessage))
             .or(duplicates::problem)
             .or(store::diskProblem)
             .or(trail::problem)

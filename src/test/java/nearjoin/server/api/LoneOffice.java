@@ -12,6 +12,7 @@ import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
@@ -84,6 +85,7 @@ public final class LoneOffice implements AutoCloseable {
     new RecordEndpoints(
             name,
             this::storeOnceAwake,
+            Optional::empty,
             () -> reported = store.position().sequence(),
             () -> store.backup(),
             sources,

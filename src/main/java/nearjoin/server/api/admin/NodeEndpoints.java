@@ -34,17 +34,13 @@ public final class NodeEndpoints {
 
   /** For load balancers and alerts, to which a voter without a quorum is not ready either. */
   static Optional<NearjoinException> obstacleOf(Node node) {
-    return node.obstacle().or(() -> lackOfQuorum(node));
+    return node.obstacle().or(() -> lackOfQuorum(node)).or(node::lackOfWitnesses);
   }
 
   private static Optional<NearjoinException> lackOfQuorum(Node node) {
     return node.runLog()
         .filter(log -> !log.knowsALeader())
-        .map(
-            _ ->
-                new NearjoinException(
-                    ErrorCode.NOT_READY,
-                    node.office() + " has no quorum. It still takes its own office's writes."));
+        .map(_ -> new NearjoinException(ErrorCode.NOT_READY, node.office() + " has no quorum."));
   }
 
   private static Response document() throws IOException {

@@ -58,8 +58,7 @@ public final class StatusEndpoint {
     List<String> steps = new ArrayList<>();
     if (status.leader() == null) {
       steps.add(
-          "No leader answers. If most voters are up, an election is under way; if not, start them."
-              + " Offices still take writes.");
+          "No leader answers. If most voters are up, an election is under way; if not, start them.");
     }
     named(status, node -> !node.up())
         .ifPresent(

@@ -8,6 +8,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 
 /**
@@ -17,6 +18,7 @@ final class ResponseStream extends OutputStream {
   private static final Map<String, String> DEFAULT_HEADERS =
       Map.of("Cache-Control", "no-store", "X-Content-Type-Options", "nosniff");
   private static final int BUFFER_BYTES = 32 << 10;
+  private static final int RETRY_AFTER_SECONDS = 1;
 
   private final org.eclipse.jetty.server.Response target;
   private final long expected;
@@ -38,6 +40,9 @@ final class ResponseStream extends OutputStream {
     target.setStatus(answer.status());
     DEFAULT_HEADERS.forEach(target.getHeaders()::put);
     answer.headers().forEach(target.getHeaders()::put);
+    if (answer.status() == HttpStatus.SERVICE_UNAVAILABLE_503) {
+      target.getHeaders().put(HttpHeader.RETRY_AFTER, RETRY_AFTER_SECONDS);
+    }
     if (length != Response.STREAMED) {
       target.getHeaders().put(HttpHeader.CONTENT_LENGTH, length);
     }

@@ -55,6 +55,7 @@ public final class RecordEndpoints {
   private final String office;
   private final Runs runs;
   private final CheckedStore checkedStore;
+  private final Supplier<Optional<NearjoinException>> lackOfWitnesses;
   private final Reporter reporter;
   private final Supplier<Backup.Source> backups;
   private final SourceRegister sources;
@@ -64,11 +65,13 @@ public final class RecordEndpoints {
   public RecordEndpoints(
       String office,
       CheckedStore checkedStore,
+      Supplier<Optional<NearjoinException>> lackOfWitnesses,
       Reporter reporter,
       Supplier<Backup.Source> backups,
       SourceRegister sources,
       Runs runs) {
     this.backups = backups;
+    this.lackOfWitnesses = lackOfWitnesses;
     this.reporter = reporter;
     this.sources = sources;
     this.runs = runs;
@@ -243,6 +246,11 @@ public final class RecordEndpoints {
   /** Once for a whole request, whose answer acknowledges lines even if it is an error. */
   private Router.Handler reported(Router.Handler write) {
     return request -> {
+      Optional<NearjoinException> refusal = lackOfWitnesses.get();
+      if (refusal.isPresent()) {
+        var _ = storeFor(request);
+        throw refusal.get();
+      }
       Response answer = write.handle(request);
       reporter.awaitReported();
       return answer;

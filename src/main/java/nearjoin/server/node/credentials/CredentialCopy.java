@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks secrets against the cluster's credentials. A voter that has caught up reads its run log.
- * Any other node goes by a copy, so that an office which is cut off still takes writes.
+ * Any other node goes by a copy, so that an office which is cut off still knows its callers.
  *
  * <p>Voters announce each change. In case one was missed, the copy is fetched again when a contact
  * with a voter shows that it differs, when it is in use and old, and when it lacks a secret.

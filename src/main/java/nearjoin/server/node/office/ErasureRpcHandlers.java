@@ -30,7 +30,7 @@ public record ErasureRpcHandlers(
     KnownRoster roster,
     RecordStore store,
     WriteGate gate,
-    PositionReporter positions,
+    Acknowledgements acknowledgements,
     Joins joins) {
   public void serve(Transport voters) {
     ErasureCalls.DELETE.serve(voters, (_, id) -> delete(id, Long.MAX_VALUE));
@@ -82,7 +82,7 @@ public record ErasureRpcHandlers(
           "The id was written after this erasure was first asked for, and that record is kept."
               + " A new erasure, under a new key, erases it too.");
     }
-    positions.awaitReported();
+    acknowledgements.awaitWitnessed();
     return new Deletion(id, receipt.sequence(), versions);
   }
 

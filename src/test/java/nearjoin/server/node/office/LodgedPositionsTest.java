@@ -86,7 +86,7 @@ public class LodgedPositionsTest {
   }
 
   @Test
-  void aCutOffOfficeGoesOnAndIsReportedLaterEvenIfItGaveACutoffThatWasNotLogged() throws Exception {
+  void aCutOffOfficeIsReportedLaterEvenIfItGaveACutoffThatWasNotLogged() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
       cluster.network.intercept(
           (_, callee, route) -> {
@@ -98,7 +98,7 @@ public class LodgedPositionsTest {
                 : MemoryNetwork.Verdict.DELIVER;
           });
       cluster.write("b", "1", 1);
-      cluster.node("b").awaitReported();
+      assertFails(ErrorCode.NOT_READY, "acknowledges no write", cluster.node("b")::awaitReported);
       long run = cluster.startRun("a", Duration.ofSeconds(1));
       assertThat(cluster.awaitEnd("a", run).failure()).isNotNull();
 
