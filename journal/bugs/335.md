@@ -2,14 +2,16 @@
 
 **Found by** comparing the limits of [187](187.md) with the promises.
 
-**How it shows.** All founding voters have handed their roles on. Each then loses both disks and the roster beside its key, and they start while no other member answers. They say that no run is complete, and keep their log when the others return.
+**How it showed.** All founding voters had handed their roles on. Each then lost both disks and the roster beside its key, and they started while no other member answered. They said that no run is complete, and kept their log when the others returned.
 
-**Cause.** They have only their keys and `founding.json`, which names them as the voters.
+**Cause.** Voters began a log whenever all of them were empty. Their files, and all that they hear, are then exactly those of the first day, so no rule could act differently in the two cases.
 
-**Why there is no fix.** Their files, and all that they hear, are exactly those of the first day, when the other members have yet to enrol. They must found then, since enrolment needs them. So no rule can act differently in the two cases. Giving way later to a member's word would let any member's key stop or take the run log.
+**Fix.** No voter begins a log. Empty voters elect nobody until an operator runs `voter found` or `voter restore`, and say so. See [founding](../founding.md).
 
-**Cost.** None, as nothing was changed.
+**Tried before.** Asking the members, and a third copy of the roster beside the key. Both only narrowed the case. Giving way later to a member's word would let any member's key stop or take the run log.
 
-**Test.** `FormerVotersTest.andDenyNoRunWhileNoMemberAnswers`, expected to fail.
+**Cost.** One more command when a cluster is deployed. An operator who runs `voter found` on such voters, while no node that knows better answers, still founds a second log.
 
-Status: open. The operator can prevent it, by marking the present voters in `founding.json`
+**Test.** `FormerVotersTest.andDenyNoRunWhileNoMemberAnswers`, and `FoundingTest`.
+
+Status: fixed

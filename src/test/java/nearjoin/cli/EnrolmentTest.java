@@ -47,6 +47,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.server.api.Api;
 import nearjoin.server.enrolment.CertificateRenewer;
 import nearjoin.server.enrolment.Enrolment;
+import nearjoin.server.node.Founder;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import org.apache.commons.io.FileUtils;
@@ -509,11 +510,14 @@ class EnrolmentTest {
     return text.toString();
   }
 
-  private static void start(NodeConfig config) throws InterruptedException {
+  private static void start(NodeConfig config) throws Exception {
     Node node = Node.start(config);
     RUNNING.push(node);
     RUNNING.push(Api.serve(node, config));
     RUNNING.push(new CertificateRenewer(node, config));
+    if (config.equals(northConfig)) {
+      Founder.found(node);
+    }
     node.requireWritable();
   }
 }

@@ -12,6 +12,7 @@ import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.Api;
 import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.node.Founder;
 import nearjoin.server.node.Node;
 
 /** A local cluster's real nodes and APIs, in this JVM. Office 0 is its one voter. */
@@ -35,6 +36,7 @@ public final class InProcessCluster implements AutoCloseable {
       nodes.add(Node.start(config));
       servers.add(Api.serve(nodes.getLast(), config));
     }
+    Founder.found(nodes.getFirst());
     for (Node node : nodes) {
       node.requireWritable();
     }

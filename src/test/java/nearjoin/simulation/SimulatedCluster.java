@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.FaultyDisk;
@@ -27,9 +28,11 @@ import nearjoin.net.transport.Address;
 import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.tokens.MatchSettings;
+import nearjoin.server.node.Founder;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import nearjoin.server.node.context.JoinFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Real nodes on a network in memory, each with a disk that loses unsynced writes in a crash. */
 final class SimulatedCluster implements Cluster, AutoCloseable {
@@ -46,6 +49,8 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
   private final DirectService service;
   private volatile Tuning tuning = new Tuning(TICK, 5, Layout.FULL_HASH_BITS);
   private volatile int cells = 1;
+  private volatile @Nullable Founder founder;
+  private int foundingTries;
   private volatile LogSizes logSizes = LogSizes.DEFAULT;
   private volatile Duration skipped = Duration.ZERO;
   private volatile Optional<String> leader = Optional.empty();
@@ -73,6 +78,14 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
 
   void startAll() {
     founding.members().forEach(member -> start(member.office()));
+    founder = new Founder(this::tryToFound);
+  }
+
+  /** Any of the voters may be down or cut off. */
+  private void tryToFound() throws InterruptedException {
+    List<BootstrapConfig.Member> voters = founding.voters();
+    String voter = voters.get(foundingTries++ % voters.size()).office();
+    ask(voter, node -> node.control().found(FoundingKind.FIRST));
   }
 
   MemoryNetwork network() {
@@ -283,6 +296,7 @@ final class SimulatedCluster implements Cluster, AutoCloseable {
 
   @Override
   public void close() {
+    Optional.ofNullable(founder).ifPresent(Founder::close);
     offices().forEach(this::crash);
     offices().forEach(this::awaitExit);
   }

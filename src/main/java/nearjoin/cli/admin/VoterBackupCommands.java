@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import nearjoin.cli.command.BackupFile;
 import nearjoin.cli.command.ClusterCall;
@@ -86,6 +87,7 @@ final class VoterBackupCommands {
       if (adopt) {
         restore = restore.with("adopt", true);
       }
+      client.voters().send("POST", Target.of("voters", "found"), Map.of("for_restore", true));
       client.voters().send("POST", restore.with("check", true), saved.encode());
       archive.forEachFile(
           (entry, content) ->

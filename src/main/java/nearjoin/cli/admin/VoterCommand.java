@@ -14,8 +14,10 @@ import picocli.CommandLine.Parameters;
 /** Who holds the run log and the results. */
 @Command(
     name = "voter",
-    description = "Replace or trust a voter, or back up and restore what the voters hold.",
+    description =
+        "Found the cluster, replace or trust a voter, or back up and restore what the voters hold.",
     subcommands = {
+      VoterCommand.Found.class,
       VoterCommand.Replace.class,
       VoterCommand.Vouch.class,
       VoterBackupCommands.Save.class,
@@ -23,6 +25,35 @@ import picocli.CommandLine.Parameters;
     })
 public final class VoterCommand {
   private VoterCommand() {}
+
+  @Command(
+      name = "found",
+      description = "Begin a new cluster's run log. All its voters must be up and empty.")
+  static final class Found extends ClusterCall {
+    @Option(
+        names = "--anew",
+        description =
+            "Go on although the cluster was founded before. What its voters held is lost, unless you restore it before any run.")
+    boolean anew;
+
+    @Override
+    public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
+      JsonNode answer =
+          client.voters().send("POST", Target.of("voters", "found"), Map.of("anew", anew));
+      String voters =
+          answer
+              .path("voters")
+              .valueStream()
+              .map(JsonNode::asText)
+              .collect(Collectors.joining(", "));
+      String line =
+          answer.path("founded_now").asBoolean()
+              ? "Founded the cluster, with the id %s. The voters are %s."
+                  .formatted(answer.path("founding_id").asText(), voters)
+              : "The cluster is founded already. The voters are " + voters + ".";
+      json.print(terminal, answer, () -> terminal.line(line));
+    }
+  }
 
   @Command(name = "replace", description = "Hand a voter's role to another office.")
   static final class Replace extends ClusterCall {

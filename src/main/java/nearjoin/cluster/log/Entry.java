@@ -106,7 +106,32 @@ public sealed interface Entry {
   }
 
   /**
-   * Begins the log.
+   * Founds the cluster, at its roster's version. Only an operator's act logs it. In a founded log
+   * it changes nothing, except that {@link FoundingKind#ANEW} gives up a restore that has not
+   * ended.
+   *
+   * @param id random, so that no two foundings share it
+   */
+  @JsonTypeName("FoundCluster")
+  record FoundCluster(
+      @JsonProperty("id") long id,
+      @JsonProperty("kind") FoundingKind kind,
+      @JsonProperty("roster") Roster roster,
+      @JsonProperty("settings") Settings settings,
+      @JsonProperty("atMillis") long atMillis)
+      implements Entry {}
+
+  /** Gives a log that began with {@link Found} its founding id. The first one stays. */
+  @JsonTypeName("NameFounding")
+  record NameFounding(@JsonProperty("id") long id) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  /**
+   * How a log began before cluster version 3: at version 1, and without a founding id.
    *
    * @param known the roster that outlived an earlier log, if one was lost on every voter
    */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -99,8 +100,40 @@ public final class LogState {
   @JsonProperty("erasureKeys")
   private final ErasureKeys erasureKeys = new ErasureKeys();
 
+  @JsonProperty("foundingId")
+  private @Nullable Long foundingId;
+
+  /** Null, and so in no snapshot, except from a founding for a restore until that has ended. */
+  @JsonProperty("awaitsRestore")
+  private @Nullable Boolean awaitsRestore;
+
   public boolean founded() {
     return roster.version() >= 0;
+  }
+
+  /**
+   * Tells this founding from every other, also from the one whose backup it has restored. A log
+   * from before cluster version 3 has none until a moment after it has reached that version.
+   */
+  public OptionalLong foundingId() {
+    return foundingId == null ? OptionalLong.empty() : OptionalLong.of(foundingId);
+  }
+
+  /** Present while the voters have been founded for a backup that they do not hold yet. */
+  public Optional<String> whyAwaitingRestore() {
+    return Optional.ofNullable(awaitsRestore)
+        .map(
+            _ ->
+                "A restore of the voters has not ended. Repeat `nearjoin voter restore`, or give it up with `nearjoin voter found --anew`.");
+  }
+
+  /** Throws rather than deny the runs that a backup is about to bring back. */
+  public LogState requireRestored() {
+    Optional<String> why = whyAwaitingRestore();
+    if (why.isPresent()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, why.get());
+    }
+    return this;
   }
 
   public Roster roster() {
@@ -288,6 +321,8 @@ public final class LogState {
       case Entry.ClaimErasure claim -> erasureKeys.claim(claim);
       case Entry.BoundErasure bound -> erasureKeys.bind(bound);
       case Entry.Found found -> found(found);
+      case Entry.FoundCluster founding -> found(founding);
+      case Entry.NameFounding(long id) -> foundingId = foundingId().orElse(id);
       case Entry.ChangeSettings change -> {
         requireSettingsAsRead(change);
         changeSettings(change.settings(), change.atMillis());
@@ -393,7 +428,10 @@ public final class LogState {
     LogState saved = ControlCodec.decodeSnapshot(snapshot);
     Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
     Map<String, Position> lodged = Map.copyOf(positions);
+    Long ownFounding = foundingId;
     overwrite(snapshot);
+    foundingId = ownFounding;
+    awaitsRestore = null;
     roster = merged;
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       lodged.forEach(this::keepIfLater);
@@ -459,6 +497,7 @@ public final class LogState {
   }
 
   private void request(Entry.RequestRun request) {
+    requireRestored();
     runs.request(request, settings().match());
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       ruleTimeline.remember(runs);
@@ -517,6 +556,21 @@ public final class LogState {
       changeSettings(found.settings(), found.atMillis());
       recallPositions();
       doubtRoles();
+    }
+  }
+
+  private void found(Entry.FoundCluster founding) {
+    if (!founded()) {
+      foundingId = founding.id();
+      awaitsRestore = founding.kind() == FoundingKind.RESTORE ? true : null;
+      roster = founding.roster();
+      changeSettings(founding.settings(), founding.atMillis());
+      if (founding.kind() != FoundingKind.FIRST) {
+        recallPositions();
+        doubtRoles();
+      }
+    } else if (founding.kind() == FoundingKind.ANEW) {
+      awaitsRestore = null;
     }
   }
 

@@ -17,7 +17,8 @@ import nearjoin.net.pki.Revocations;
  *
  * @param version 0 for the founding members, whom every node knows from its configuration
  * @param revoked the entries of {@link nearjoin.net.pki.Revocations}
- * @param clusterVersion the highest {@link Release#version} that every member has had
+ * @param clusterVersion that of the founding, or a higher {@link Release#version} that every member
+ *     has had
  */
 public record Roster(
     @JsonProperty("version") long version,
@@ -78,7 +79,7 @@ public record Roster(
     return new Roster(version, voters, revoked, clusterVersion);
   }
 
-  Roster at(int newClusterVersion) {
+  public Roster at(int newClusterVersion) {
     return newClusterVersion == clusterVersion
         ? this
         : new Roster(version + 1, members, revoked, newClusterVersion);

@@ -6,6 +6,9 @@ import java.util.function.Function;
 
 /** One voter's end of the replicated log. Safe for many threads. */
 public interface RunLog extends AutoCloseable {
+  /** The {@link #obstacle} of voters that wait for an operator. */
+  String UNFOUNDED =
+      "The voters have no run log. For a new cluster, run `nearjoin voter found`. If they have lost it, run `nearjoin voter restore`. If other nodes vote by now, mark those in the founding file.";
 
   /** Reads this voter's copy, which may lag. The reader must not keep the state itself. */
   <T> T read(Function<LogState, T> reader);
@@ -63,6 +66,18 @@ public interface RunLog extends AutoCloseable {
 
   /** Why this voter cannot answer yet; empty once it has caught up since it started. */
   Optional<String> obstacle();
+
+  /**
+   * Whether the cluster is founded, by what the voters say after this call began. Throws {@code
+   * NOT_READY} unless they have a leader, or all answer that they hold no entry.
+   */
+  boolean confirmFounded() throws InterruptedException;
+
+  /**
+   * Lets empty voters elect a leader, which they never do by themselves, and submits the entry that
+   * founds the cluster. Voters that hold a log go on from it.
+   */
+  void found(Entry founding) throws InterruptedException;
 
   /** Lets this voter take part in elections without hearing from the voters that are absent. */
   void trustDisk();

@@ -49,6 +49,7 @@ final class ClusterWriter {
 
     Authority.create(layout.authority());
     founding.write(layout.founding());
+    Files.createFile(layout.unfounded());
     Credential admin = new Credential("admin", Role.ADMIN, null);
     PrivateFiles.write(layout.token(), CredentialFile.add(layout.credentials(), admin) + "\n");
     ClusterWriter writer = new ClusterWriter(layout);

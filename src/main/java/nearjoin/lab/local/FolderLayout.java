@@ -50,6 +50,11 @@ record FolderLayout(Path root) {
     return config().resolve(BootstrapConfig.FILE_NAME);
   }
 
+  /** Exists from the making of the folder until its cluster is known to be founded. */
+  Path unfounded() {
+    return config().resolve("unfounded");
+  }
+
   Path credentials() {
     return config().resolve("credentials.json");
   }

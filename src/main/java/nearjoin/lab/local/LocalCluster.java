@@ -1,6 +1,7 @@
 package nearjoin.lab.local;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import nearjoin.cli.command.LocalNodes;
+import nearjoin.client.ClusterClient;
+import nearjoin.client.Patience;
+import nearjoin.client.Target;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
@@ -84,7 +88,7 @@ public final class LocalCluster implements LocalNodes {
     return process(office).find().map(ProcessHandle::pid);
   }
 
-  /** Starts the nodes that are down, and returns when all are ready. */
+  /** Starts the nodes that are down, founds a new cluster, and returns when all are ready. */
   public void up(Consumer<String> progress) throws IOException, InterruptedException {
     up(offices(), true, progress);
   }
@@ -104,8 +108,33 @@ public final class LocalCluster implements LocalNodes {
             manifest.member(manifest.node(office)).api(),
             () -> spawn(office, jvm, manifest.javaOptions()));
       }
-      startup.runUntil(awaitReady ? Stage.READY : Stage.LISTENING);
+      startup.runUntil(Stage.LISTENING);
+      // Without a wait, the last host to start a voter founds the cluster.
+      if (Files.exists(layout.unfounded())
+          && !offices.isEmpty()
+          && (awaitReady || startup.allAnswer(votersApis()))) {
+        found(progress);
+      }
+      if (awaitReady) {
+        startup.runUntil(Stage.READY);
+      }
     }
+  }
+
+  private List<URI> votersApis() {
+    return manifest.nodes().stream()
+        .filter(LocalNode::voter)
+        .map(node -> manifest.member(node).api())
+        .toList();
+  }
+
+  private void found(Consumer<String> progress) throws IOException, InterruptedException {
+    ClusterAccess access = ClusterAccess.read(layout.root());
+    Patience patience = new Patience(Startup.STALL, Startup.STALL, progress);
+    try (ClusterClient client = ClusterClient.of(access, access.readToken(), patience)) {
+      client.voters().send("POST", Target.of("voters", "found"), Map.of());
+    }
+    Files.deleteIfExists(layout.unfounded());
   }
 
   /** Starts the node if it is down, and does not wait for it. */

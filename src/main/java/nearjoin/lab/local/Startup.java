@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
@@ -22,7 +23,7 @@ final class Startup {
   private static final Duration REPORT_EVERY = Duration.ofSeconds(3);
 
   /** The wait ends when no node has come further for this long. */
-  private static final Duration STALL = Duration.ofMinutes(2);
+  static final Duration STALL = Duration.ofMinutes(2);
 
   private final HttpClient http;
   private final Consumer<String> progress;
@@ -62,6 +63,9 @@ final class Startup {
         throw new NearjoinException(
             ErrorCode.NOT_READY, report(behind) + " See " + behind.getFirst().log() + ".");
       }
+      if (goal == Stage.READY) {
+        requireFounded();
+      }
       if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos() && !before(goal).isEmpty()) {
         reportedNanos = System.nanoTime();
         progress.accept(report(before(goal)));
@@ -72,6 +76,38 @@ final class Startup {
         throw new NearjoinException(ErrorCode.RECORDS_LOST, "All nodes are up. " + node.lastAnswer);
       }
     }
+  }
+
+  /** Voters that have lost their run log would be waited for in vain. */
+  private void requireFounded() throws InterruptedException {
+    for (Starting node : before(Stage.READY)) {
+      if (node.lastAnswer.equals(RunLog.UNFOUNDED)) {
+        // Its answer may be from before the founding, or from before another voter's start.
+        Thread.sleep(REPORT_EVERY);
+        node.probe();
+        if (node.lastAnswer.equals(RunLog.UNFOUNDED)) {
+          throw new NearjoinException(ErrorCode.NOT_READY, "All nodes are up. " + node.lastAnswer);
+        }
+      }
+    }
+  }
+
+  /** Whether a node listens at each of these APIs, ready or not. */
+  boolean allAnswer(List<URI> apis) throws InterruptedException {
+    try {
+      for (URI api : apis) {
+        var _ = askReady(api);
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private HttpResponse<String> askReady(URI api) throws IOException, InterruptedException {
+    return http.send(
+        HttpRequest.newBuilder(api.resolve("/ready")).timeout(PROBE_TIMEOUT).build(),
+        BodyHandlers.ofString());
   }
 
   /** Nodes that listen are asked again only once all do: they may be waiting for the others. */
@@ -155,10 +191,8 @@ final class Startup {
     }
 
     private void probe() throws InterruptedException {
-      HttpRequest request =
-          HttpRequest.newBuilder(api.resolve("/ready")).timeout(PROBE_TIMEOUT).build();
       try {
-        HttpResponse<String> answer = http.send(request, BodyHandlers.ofString());
+        HttpResponse<String> answer = askReady(api);
         JsonNode error = Json.MAPPER.readTree(answer.body()).path("error");
         lastAnswer = error.path("message").asText();
         if (error.path("code").asText().equals(ErrorCode.RECORDS_LOST.name())) {

@@ -10,6 +10,7 @@ import nearjoin.cluster.backup.VoterBackup;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.erasure.Eraser;
 import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
@@ -19,6 +20,7 @@ import nearjoin.records.store.Version;
 import nearjoin.server.node.context.RunView;
 import nearjoin.server.node.office.RecordsAtCutoff;
 import nearjoin.server.node.status.ClusterStatus;
+import nearjoin.server.node.voter.Founded;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,9 @@ public interface Control {
    * voter must be replaced first.
    */
   boolean retire(String office) throws InterruptedException;
+
+  /** Voters only: founds the cluster, unless it is founded. All voters must be up and empty. */
+  Founded found(FoundingKind kind) throws InterruptedException;
 
   /** Makes another member a voter in place of one, and returns once it votes. */
   void replaceVoter(String leaving, String joining) throws InterruptedException;

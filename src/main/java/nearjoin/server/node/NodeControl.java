@@ -16,6 +16,7 @@ import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.ForwardedCalls;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
@@ -39,6 +40,7 @@ import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.office.RecordsAtCutoff;
 import nearjoin.server.node.status.ClusterStatus;
 import nearjoin.server.node.status.StatusRound;
+import nearjoin.server.node.voter.Founded;
 import nearjoin.server.node.voter.RunPages;
 import nearjoin.server.node.voter.VoterLifecycle;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +143,11 @@ record NodeControl(
   @Override
   public boolean retire(String office) throws InterruptedException {
     return voterRole.require().membership().retire(office);
+  }
+
+  @Override
+  public Founded found(FoundingKind kind) throws InterruptedException {
+    return voterRole.found(kind);
   }
 
   @Override

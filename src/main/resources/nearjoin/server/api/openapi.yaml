@@ -734,7 +734,7 @@ paths:
   /v1/voters/restore:
     post:
       summary: Make a backup's state that of voters which have started empty
-      description: The body is the archive's entry `state`. Safe to repeat.
+      description: The body is the archive's entry `state`. Empty voters are first founded with `for_restore`. Safe to repeat.
       x-access: ADMIN
       parameters:
         - {name: check, in: query, description: Only say whether it would be refused., schema: {type: boolean}}
@@ -752,6 +752,32 @@ paths:
               schema: {type: object, properties: {restored: {type: boolean, description: False under check.}}}
         "202":
           description: The state is logged, and the other voters are still copying. Ask again.
+        default: {$ref: "#/components/responses/Error"}
+  /v1/voters/found:
+    post:
+      summary: Begin the run log of voters that are all up and empty
+      description: Safe to repeat, since it changes nothing in a founded cluster. It takes an admin's credential from the node's own file.
+      x-access: ADMIN
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                anew: {type: boolean, description: "Go on although the cluster was founded before, without what its voters held."}
+                for_restore: {type: boolean, description: "A backup follows. Until it is restored, no run begins and no result is read."}
+      responses:
+        "200":
+          description: The cluster is founded.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  founded_now: {type: boolean, description: False if it was founded before this call.}
+                  founding_id: {type: [string, "null"], description: Null until the cluster version is 3.}
+                  cluster_version: {type: integer}
+                  voters: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/voters/replace:
     post:

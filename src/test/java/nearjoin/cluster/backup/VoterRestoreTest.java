@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
@@ -63,9 +64,7 @@ class VoterRestoreTest {
         cluster.wipe(voter);
         cluster.start(voter);
       }
-      TestCluster.await(
-          "the voters begin anew",
-          () -> VOTERS.stream().allMatch(it -> cluster.node(it).isReady()));
+      cluster.found(FoundingKind.RESTORE);
       TestCluster.persistently(() -> restore(archive, cluster.control("c").restoreVoters()));
       cluster.stop("c");
       cluster.wipe("c");
@@ -92,9 +91,7 @@ class VoterRestoreTest {
         cluster.wipe(voter);
         cluster.start(voter);
       }
-      TestCluster.await(
-          "the voters begin anew",
-          () -> VOTERS.stream().allMatch(it -> cluster.node(it).isReady()));
+      cluster.found(FoundingKind.RESTORE);
       TestCluster.persistently(() -> restore(archive, cluster.control("a").restoreVoters()));
 
       assertThat(

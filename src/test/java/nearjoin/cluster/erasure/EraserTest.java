@@ -172,7 +172,7 @@ class EraserTest {
 
   @Test
   void aVoterOfTheLastReleaseIsNamedIfTheRecordWasJudged() throws Exception {
-    cluster = new TestCluster(folder, OFFICES.size(), 3).withTiming(TIMING);
+    cluster = new TestCluster(folder, OFFICES.size(), 3).withTiming(TIMING).fromVersionOne();
     List.of("a", "b", "c").forEach(cluster::start);
     TestCluster.await("c is ready", () -> cluster.node("c").isReady());
     // A check-in would name its true release again.

@@ -117,6 +117,7 @@ class OverlappingErasureTest {
 
   @Test
   void aVoterThatIsUpgradedOnlyAfterItsSweepIsNamed() throws Exception {
+    cluster.fromVersionOne();
     List.of("a", "b", "c").forEach(cluster::start);
     await("c is ready", () -> cluster.node("c").isReady());
     // A check-in would name its true release again.

@@ -103,6 +103,16 @@ public final class MemoryLog implements RunLog {
   }
 
   @Override
+  public boolean confirmFounded() {
+    return read(LogState::founded);
+  }
+
+  @Override
+  public void found(Entry founding) {
+    append(founding);
+  }
+
+  @Override
   public void trustDisk() {}
 
   @Override

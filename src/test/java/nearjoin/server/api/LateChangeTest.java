@@ -9,13 +9,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import nearjoin.cluster.log.Release;
 import nearjoin.common.json.Json;
 import nearjoin.config.ClusterAccess;
 import nearjoin.config.NodeConfig;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.node.Founder;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -44,9 +44,7 @@ class LateChangeTest {
       NODES.add(Node.start(config));
       SERVERS.add(Api.serve(NODES.getLast(), config));
     }
-    TestCluster.await(
-        "all have checked in",
-        () -> NODES.getFirst().control().status().clusterVersion() >= Release.SECOND_VERSION);
+    Founder.found(NODES.getFirst());
     for (String office : List.of(NORTH, SOUTH)) {
       acknowledged(office, "PUT /v1/offices/" + office + "/records/7", "{'owner':'Ada Byron'}");
     }

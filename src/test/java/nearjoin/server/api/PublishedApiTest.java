@@ -25,6 +25,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.node.Founder;
 import nearjoin.server.node.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,6 +50,7 @@ class PublishedApiTest {
       NODES.add(Node.start(config));
       SERVERS.add(Api.serve(NODES.getLast(), config));
     }
+    Founder.found(NODES.getFirst());
     for (Node node : NODES) {
       node.requireWritable();
     }

@@ -27,6 +27,7 @@ import nearjoin.config.access.Role;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
 import nearjoin.server.api.http.ApiServer;
+import nearjoin.server.node.Founder;
 import nearjoin.server.node.Node;
 import nearjoin.server.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +77,7 @@ class TrailOfEveryCallTest {
       nodes.add(Node.start(config));
       servers.add(Api.serve(nodes.getLast(), config));
     }
+    Founder.found(nodes.getFirst());
     for (Node node : nodes) {
       node.requireWritable();
     }

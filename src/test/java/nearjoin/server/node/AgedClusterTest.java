@@ -189,7 +189,7 @@ class AgedClusterTest {
   private void restoreAllVoters() throws Exception {
     operator.backUp(aged.any(aged.voters));
     aged.loseRecords();
-    operator.swapDataDisks(aged.voters);
+    operator.emptyDataDisks(aged.voters);
     restoreVoters(false);
   }
 

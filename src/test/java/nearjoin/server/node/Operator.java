@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import nearjoin.cluster.backup.BackupArchive;
 import nearjoin.cluster.backup.VoterRestore;
 import nearjoin.cluster.erasure.ErasureReceipt;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Disk;
@@ -54,14 +55,30 @@ public record Operator(TestCluster cluster, Path backupFile) {
     new BackupArchive(backupFile).save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL);
   }
 
-  /** Their records come back from their mirrors. */
+  /** Their records come back from their mirrors. If they are all the voters, those begin anew. */
   public void swapDataDisks(List<String> offices) throws Exception {
+    emptyDataDisks(offices);
+    cluster.found(FoundingKind.ANEW);
+    awaitReady(offices);
+  }
+
+  /** The same, but voters that are all empty are left waiting. */
+  public void emptyDataDisks(List<String> offices) throws Exception {
     offices.forEach(cluster::stop);
     for (String office : offices) {
       Folders.delete(cluster.parts(office).data());
     }
     offices.forEach(cluster::start);
-    awaitReady(offices);
+    awaitReadyOrUnfounded(offices);
+  }
+
+  /** Voters that have all lost their logs get no further by themselves. */
+  public void awaitReadyOrUnfounded(List<String> offices) throws Exception {
+    await(
+        offices + " are ready, or wait for a founding",
+        () ->
+            offices.stream().allMatch(it -> cluster.node(it).isReady())
+                || offices.stream().map(cluster::node).anyMatch(Founder::isAwaitedBy));
   }
 
   public void restore(String via) throws Exception {
@@ -72,6 +89,7 @@ public record Operator(TestCluster cluster, Path backupFile) {
     BackupArchive archive = new BackupArchive(backupFile);
     persistently(
         () -> {
+          var _ = cluster.control(via).found(FoundingKind.RESTORE);
           VoterRestore voter = cluster.control(via).restoreVoters();
           archive.forEachFile(voter::take);
           voter.finish(archive.state(), adopt, List.of(), System.currentTimeMillis());

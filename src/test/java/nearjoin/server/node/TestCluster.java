@@ -14,16 +14,21 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogSizes;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.Settings;
 import nearjoin.common.disk.Disk;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.ClusterId;
 import nearjoin.config.BootstrapConfig;
@@ -42,6 +47,8 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.ValidRecord;
 import nearjoin.server.node.context.JoinFactory;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.voter.Founded;
+import org.jspecify.annotations.Nullable;
 
 /** Real nodes in one JVM, named a, b, c and so on. The first few are the voters. */
 public final class TestCluster implements AutoCloseable {
@@ -55,6 +62,9 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, NodeContext> parts = new ConcurrentSkipListMap<>();
   private final Map<String, Disk> disks = new ConcurrentSkipListMap<>();
   private final Map<String, BootstrapConfig> ownFoundings = new ConcurrentSkipListMap<>();
+  private volatile @Nullable Founder founder;
+  private volatile boolean hasBeenUp;
+  private volatile boolean fromVersionOne;
   private volatile ClusterId authority = new ClusterId(1);
   private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
@@ -138,6 +148,15 @@ public final class TestCluster implements AutoCloseable {
             .with(founding.protocol());
   }
 
+  /**
+   * Its log begins as earlier releases began theirs. The cluster version then stays at 1 until
+   * every member has checked in, and the founding id comes later. It needs several voters.
+   */
+  public TestCluster fromVersionOne() {
+    fromVersionOne = true;
+    return this;
+  }
+
   public TestCluster withTiming(Timing timing) {
     this.timing = timing;
     return this;
@@ -148,13 +167,24 @@ public final class TestCluster implements AutoCloseable {
     return this;
   }
 
-  /** Starts the founders that are down, and waits until all are ready. */
+  /**
+   * Starts the founders that are down, and waits until all are ready. Emptied voters begin anew.
+   */
   public TestCluster up() throws Exception {
     founding.members().stream()
         .map(BootstrapConfig.Member::office)
         .filter(office -> !nodes.containsKey(office))
         .forEach(this::start);
-    await("all nodes are ready", () -> nodes.values().stream().allMatch(Node::isReady));
+    await(
+        "all nodes are ready",
+        () -> {
+          if (hasBeenUp && nodes.values().stream().anyMatch(Founder::isAwaitedBy)) {
+            found(FoundingKind.ANEW);
+          }
+          return nodes.values().stream().allMatch(Node::isReady);
+        });
+    hasBeenUp = true;
+    Objects.requireNonNull(founder).close();
     return this;
   }
 
@@ -177,6 +207,48 @@ public final class TestCluster implements AutoCloseable {
             () -> Instant.now().plus(clockShift),
             joinFactory));
     nodes.put(office, new Node(parts(office)));
+    foundOnce();
+  }
+
+  /** As an operator does on the first day, and never after a loss. */
+  private synchronized void foundOnce() {
+    if (founder == null) {
+      founder =
+          new Founder(
+              fromVersionOne
+                  ? this::foundAtVersionOne
+                  : () -> anyVoter().control().found(FoundingKind.FIRST));
+    }
+  }
+
+  /** For voters that have all lost their run logs. */
+  public Founded found(FoundingKind kind) throws Exception {
+    return persistently(() -> anyVoter().control().found(kind));
+  }
+
+  private void foundAtVersionOne() throws InterruptedException {
+    Node voter = anyVoter();
+    Settings usual = Settings.DEFAULT;
+    Settings settings =
+        new Settings(
+            founding.matchSettings(),
+            usual.nightly(),
+            usual.keepRuns(),
+            usual.deadlineSeconds(),
+            founding.protocol());
+    voter
+        .runLog()
+        .orElseThrow()
+        .found(
+            new Entry.Found(
+                parts(voter.office()).founders(), null, settings, System.currentTimeMillis()));
+  }
+
+  private Node anyVoter() {
+    return nodes.values().stream()
+        .filter(node -> node.runLog().isPresent())
+        .findFirst()
+        .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, "No voter is up."));
   }
 
   /** What the office was last started with. */
@@ -293,6 +365,9 @@ public final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    if (founder != null) {
+      founder.close();
+    }
     List.copyOf(nodes.keySet()).parallelStream().forEach(this::stop);
   }
 }

@@ -3,6 +3,7 @@ package nearjoin.cluster.log.ratis;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -10,11 +11,13 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.net.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the other voters what the {@link RecoveryProtocol} needs to know after a start. */
 final class CatchUp {
@@ -25,6 +28,8 @@ final class CatchUp {
   private final RecoveryProtocol recovery;
   private final HistoryCheck history;
   private volatile boolean undisputed;
+  private volatile boolean mayBegin;
+  private volatile @Nullable String whyEmpty;
 
   CatchUp(
       Transport transport,
@@ -46,6 +51,29 @@ final class CatchUp {
     return undisputed;
   }
 
+  /** Present if the last round found no entry, and could not begin a log. */
+  Optional<String> whyEmpty() {
+    return Optional.ofNullable(whyEmpty);
+  }
+
+  /**
+   * Lets a round of empty voters count. Nothing on their disks tells the first day from the loss of
+   * all disks, so only an operator's act does this, and it ends with the process.
+   */
+  void letBegin() {
+    mayBegin = true;
+  }
+
+  /** Whether no voter holds an entry. Throws if none that answers does, and some are silent. */
+  boolean areAllEmpty() throws InterruptedException {
+    Set<String> voters = voters();
+    Map<String, PeerLogStatus> logs = Parallel.askEach(voters, this::statusOf).answers();
+    if (holdNothing(logs) && logs.size() < voters.size()) {
+      throw new NearjoinException(ErrorCode.NOT_READY, awaitedByEmpty(voters, logs));
+    }
+    return holdNothing(logs);
+  }
+
   /** Has a leader commit an entry, and returns its place. Empty while there is no leader. */
   Optional<LogPosition> commitBarrier() throws InterruptedException {
     Optional<String> followed = recovery.floor().flatMap(_ -> server.leader());
@@ -58,17 +86,26 @@ final class CatchUp {
     return Optional.of(barrier);
   }
 
-  private Optional<String> findLeader() throws InterruptedException {
+  private Set<String> voters() {
     Set<String> voters = new TreeSet<>(roster.get().voters());
     voters.addAll(server.voters());
     voters.add(transport.self());
+    return voters;
+  }
+
+  private Optional<String> findLeader() throws InterruptedException {
+    Set<String> voters = voters();
     Map<String, PeerLogStatus> logs = Parallel.askEach(voters, this::statusOf).answers();
+    boolean waits = holdNothing(logs) && !(mayBegin && logs.size() == voters.size());
+    whyEmpty = waits ? awaitedByEmpty(voters, logs) : null;
     Optional<Map.Entry<String, PeerLogStatus>> leader =
         logs.entrySet().stream()
             .filter(voter -> voter.getValue().leads())
             .max(Comparator.comparingLong(voter -> voter.getValue().term()));
     if (!logs.containsKey(transport.self())) {
       throw new NearjoinException(ErrorCode.NOT_READY, "It is opening or closing its run log.");
+    } else if (waits) {
+      return Optional.empty();
     } else if (leader.isPresent() && history.isForeignTo(leader.get().getValue(), logs)) {
       // The commit proves that a majority holds the leader's log.
       barrierAt(leader.get().getKey());
@@ -84,16 +121,24 @@ final class CatchUp {
     }
     server.enterEpochOf(recovery.term());
     if (leader.isEmpty() && doubt.isPresent()) {
-      throw new NearjoinException(ErrorCode.NOT_READY, advice(doubt.get(), logs));
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "Its disk may be old, there is no leader, and %s. Bring the other voters back; if they are lost for good, trust this voter."
+              .formatted(doubt.get()));
     }
     return leader.map(Map.Entry::getKey);
   }
 
-  private static String advice(String doubt, Map<String, PeerLogStatus> logs) {
-    return logs.values().stream().allMatch(PeerLogStatus::looksNew)
-        ? "It waits for all voters to start: %s.".formatted(doubt)
-        : "Its disk may be old, there is no leader, and %s. Bring the other voters back; if they are lost for good, trust this voter."
-            .formatted(doubt);
+  private static boolean holdNothing(Map<String, PeerLogStatus> logs) {
+    return logs.values().stream().allMatch(PeerLogStatus::holdsNothing);
+  }
+
+  private static String awaitedByEmpty(Set<String> voters, Map<String, PeerLogStatus> logs) {
+    List<String> silent = voters.stream().filter(voter -> !logs.containsKey(voter)).toList();
+    return silent.isEmpty()
+        ? RunLog.UNFOUNDED
+        : "It has no run log, and waits for all voters to start: it has not heard from %s."
+            .formatted(String.join(", ", silent));
   }
 
   private PeerLogStatus statusOf(String voter) throws InterruptedException {

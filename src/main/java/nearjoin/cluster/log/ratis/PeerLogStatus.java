@@ -66,11 +66,6 @@ record PeerLogStatus(
         .orElse(0);
   }
 
-  /** Whether its disk shows no sign of an earlier log. */
-  boolean looksNew() {
-    return holdsNothing() && !lostLog;
-  }
-
   boolean holdsNothing() {
     return last.equals(LogPosition.NONE);
   }

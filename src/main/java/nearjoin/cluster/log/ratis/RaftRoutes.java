@@ -1,5 +1,7 @@
 package nearjoin.cluster.log.ratis;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Set;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Entry;
@@ -20,6 +22,12 @@ public final class RaftRoutes {
   static final Route VOTE_IF_KNOWN = new Route(8, PHASE);
   static final Call<Long, Reconciler.Standing> STANDING =
       new Call<>(9, PHASE, Long.class, Reconciler.Standing.class);
+
+  static final Call<Founders, Nothing> BEGIN =
+      new Call<>(134, PHASE, Founders.class, Nothing.class);
+
+  /** The voters of a log that is about to begin. */
+  record Founders(@JsonProperty("voters") Set<String> voters) {}
 
   private RaftRoutes() {}
 

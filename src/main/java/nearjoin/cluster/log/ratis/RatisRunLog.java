@@ -1,12 +1,16 @@
 package nearjoin.cluster.log.ratis;
 
+import static nearjoin.cluster.log.Call.Nothing.NOTHING;
+
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.ClientCall;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.Entry;
@@ -82,6 +86,7 @@ public final class RatisRunLog implements RunLog {
     catchUp = new CatchUp(transport, timing, roster, server, recovery, history);
     RaftRoutes.STATUS.serve(transport, (_, _) -> status(roster.get()));
     RaftRoutes.SUBMIT.serve(transport, this::commitFor);
+    RaftRoutes.BEGIN.serve(transport, (_, founders) -> letBegin(founders.voters()));
     catchingUp = new BackgroundTask(transport.self() + " catches up", timing, this::tryToCatchUp);
     reconciler = new Reconciler(transport, timing, server, machine, new WayIn());
     catchingUp.start();
@@ -172,11 +177,60 @@ public final class RatisRunLog implements RunLog {
     Optional<String> stopped = whyHalted().or(history::whyDiverged).or(this::whyDisagreed);
     if (stopped.isPresent()) {
       return stopped;
+    } else if (caughtUp) {
+      return read(LogState::founded) ? Optional.empty() : Optional.of(UNFOUNDED);
     }
-    return caughtUp && read(LogState::founded)
-        ? Optional.empty()
-        : Optional.ofNullable(catchingUp.lastError())
-            .or(() -> Optional.of("It waits for a leader."));
+    return Optional.ofNullable(catchingUp.lastError())
+        .or(catchUp::whyEmpty)
+        .or(() -> Optional.of("It waits for a leader."));
+  }
+
+  @Override
+  public boolean confirmFounded() throws InterruptedException {
+    if (!caughtUp && catchUp.areAllEmpty()) {
+      return false;
+    }
+    awaitApplied(submitTo(leaderForFounding(), new Entry.Barrier()));
+    return read(LogState::founded);
+  }
+
+  @Override
+  public void found(Entry founding) throws InterruptedException {
+    LogPosition place =
+        Retry.within(
+            timing,
+            () -> {
+              if (!caughtUp) {
+                RaftRoutes.Founders founders = new RaftRoutes.Founders(voters());
+                for (String voter : founders.voters()) {
+                  RaftRoutes.BEGIN.ask(transport, voter, founders, timing.briefPatience());
+                }
+              }
+              return submitTo(leaderForFounding(), guarded(founding));
+            });
+    awaitApplied(place);
+  }
+
+  private Call.Nothing letBegin(Set<String> founders) {
+    if (!founders.equals(voters())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY,
+          "%s takes %s for the voters. Give all voters the same founding file."
+              .formatted(transport.self(), String.join(", ", new TreeSet<>(voters()))));
+    }
+    catchUp.letBegin();
+    return NOTHING;
+  }
+
+  /** Like {@link #requireLeader}, for a log that need not be founded. */
+  private String leaderForFounding() {
+    if (!obstacle().equals(Optional.of(UNFOUNDED)) || !caughtUp) {
+      return requireLeader();
+    }
+    quiescence.end();
+    return server
+        .leader()
+        .orElseThrow(() -> new NearjoinException(ErrorCode.NOT_READY, "There is no leader."));
   }
 
   @Override

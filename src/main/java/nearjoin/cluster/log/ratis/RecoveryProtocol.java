@@ -181,14 +181,16 @@ final class RecoveryProtocol {
       return Optional.empty();
     } else if (!unheard.isEmpty()) {
       return Optional.of("it has not heard from " + String.join(", ", unheard));
-    } else if (statuses.values().stream().filter(PeerLogStatus::lostLog).count()
-        > voters.size() / 2) {
-      return Optional.of("most voters have set a damaged log aside");
     }
     Map<String, PeerLogStatus> logs = new TreeMap<>(statuses);
     logs.values().removeIf(PeerLogStatus::holdsNothing);
-    if (!logs.isEmpty()
-        && 2 * logs.size() < voters.size()
+    if (logs.isEmpty()) {
+      // Such a round comes here only at an operator's founding.
+      return Optional.empty();
+    } else if (statuses.values().stream().filter(PeerLogStatus::lostLog).count()
+        > voters.size() / 2) {
+      return Optional.of("most voters have set a damaged log aside");
+    } else if (2 * logs.size() < voters.size()
         && logs.values().stream().allMatch(PeerLogStatus::doubted)) {
       return Optional.of(
           "the only run log is on a disk that has not followed it, so it may be an earlier cluster's. If so, stop %s and move its run-log folder away"

@@ -48,6 +48,7 @@ public final class MemberEndpoints {
     router.put("/v1/members/{office}", Access.ADMIN, this::join);
     router.delete("/v1/members/{office}", Access.ADMIN, this::retire);
     router.post("/v1/members/{office}/accept-loss", Access.ADMIN, this::acceptLoss);
+
     router.post("/v1/voters/replace", Access.ADMIN, this::replaceVoter);
     router
         .post("/v1/offices/{office}/trust-voter", Access.ADMIN, this::trustThisVoter)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.json.Json;
 import nearjoin.server.api.http.Access;
@@ -56,7 +57,9 @@ public final class StatusEndpoint {
 
   private static List<String> nextSteps(ClusterStatus status) {
     List<String> steps = new ArrayList<>();
-    if (status.leader() == null) {
+    if (status.nodes().stream().anyMatch(node -> RunLog.UNFOUNDED.equals(node.problem()))) {
+      steps.add(RunLog.UNFOUNDED);
+    } else if (status.leader() == null) {
       steps.add(
           "No leader answers. If most voters are up, an election is under way; if not, start them.");
     }
@@ -88,7 +91,7 @@ public final class StatusEndpoint {
     RunReport newest = status.newestRun();
     if (newest != null && newest.state() == RunReport.State.FAILED) {
       steps.add("Run " + newest.run() + " failed. Once its cause is gone, `nearjoin run` again.");
-    } else if (newest == null && status.leader() != null) {
+    } else if (newest == null && status.leader() != null && !steps.contains(RunLog.UNFOUNDED)) {
       steps.add("Write records with `nearjoin load` or `sync`, then `nearjoin run`.");
     }
     named(status, node -> status.mirroredOnOneDisk().contains(node.office()))

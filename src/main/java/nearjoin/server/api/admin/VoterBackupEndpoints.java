@@ -3,20 +3,26 @@ package nearjoin.server.api.admin;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import nearjoin.cluster.backup.BackupEntry;
 import nearjoin.cluster.backup.SavedState;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.json.Json;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
 import nearjoin.server.api.http.Router;
 import nearjoin.server.node.Control;
+import nearjoin.server.node.voter.Founded;
+import org.jspecify.annotations.Nullable;
 
-/** Backing up what only the voters hold, and restoring it. */
+/** Founding the voters' run log, backing up what only they hold, and restoring it. */
 public record VoterBackupEndpoints(Control control) {
   /** It is checked on the heap, as it was built there. */
   private static final int MAX_FILE_BYTES =
@@ -24,13 +30,35 @@ public record VoterBackupEndpoints(Control control) {
 
   private static final Duration WAIT = Duration.ofSeconds(20);
 
+  private record Founding(@Nullable Boolean anew, @Nullable Boolean forRestore) {}
+
   public void addTo(Router router) {
+    router.post("/v1/voters/found", Access.ADMIN, this::found).withoutQuorum();
     router.get("/v1/voters/backup", Access.ADMIN, this::backup).withFile();
     router.put("/v1/voters/backup", Access.ADMIN, this::take).withFile().takes("name");
     router
         .post("/v1/voters/restore", Access.ADMIN, this::restore)
         .withFile()
         .takes("check", "adopt", "lacking");
+  }
+
+  private Response found(Request request) throws IOException, InterruptedException {
+    Founding asked = request.json(Founding.class);
+    boolean anew = Boolean.TRUE.equals(asked.anew);
+    boolean forRestore = Boolean.TRUE.equals(asked.forRestore);
+    if (anew && forRestore) {
+      throw Request.badInput("Give 'anew' or 'for_restore', but not both.");
+    }
+    Founded founded =
+        control.found(
+            anew ? FoundingKind.ANEW : forRestore ? FoundingKind.RESTORE : FoundingKind.FIRST);
+    OptionalLong id = founded.id();
+    return Response.json(
+        Json.object()
+            .put("founded_now", founded.justNow())
+            .put("founding_id", id.isPresent() ? HexFormat.of().toHexDigits(id.getAsLong()) : null)
+            .put("cluster_version", founded.roster().clusterVersion())
+            .putPOJO("voters", founded.roster().voters()));
   }
 
   private Response backup(Request request) throws InterruptedException {

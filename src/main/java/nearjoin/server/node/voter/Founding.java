@@ -1,21 +1,30 @@
 package nearjoin.server.node.voter;
 
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.FoundingKind;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Settings;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.common.retry.RetryPolicy;
+import nearjoin.config.Timing;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.RosterNews;
 import nearjoin.server.node.context.NodeContext;
@@ -23,9 +32,8 @@ import nearjoin.server.node.membership.KnownRoster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a voter may open its run log, and what it begins one from. The founding file names the
- * voters of the first day, and the later roster may be lost with the disks. So the node asks who
- * votes now. Otherwise it might wait for a former voter, or begin a second log beside the real one.
+ * Begins a run log, at an operator's word. Voters never do that by themselves: empty disks look the
+ * same on the first day as after the loss of all copies, when other nodes may hold the real log.
  */
 final class Founding {
   private final NodeContext context;
@@ -39,9 +47,6 @@ final class Founding {
   /** A member's roster in which this only voter has been replaced. It outlasts their silence. */
   private volatile @Nullable Roster replacedIn;
 
-  /** A member's roster with other voters than the founding file's. It outlasts their silence. */
-  private @Nullable Roster dispute;
-
   /**
    * @param knownDisk whether the node has records or a roster, so that this is not its first day
    */
@@ -51,57 +56,114 @@ final class Founding {
     this.knownDisk = knownDisk;
   }
 
-  /** For a node that has no log. Throws {@code NOT_READY} while others may be the voters by now. */
-  void askBeforeOpening() throws InterruptedException {
+  /**
+   * Founds the cluster, unless it is founded.
+   *
+   * @param log this voter's, which is reopened if the voters turn out to be others
+   */
+  Founded found(FoundingKind kind, Supplier<RunLog> log) throws InterruptedException {
+    long id = new SecureRandom().nextLong();
+    Timing timing = context.timing();
+    // Briefly, so that the operator soon reads which voter is missing.
+    Optional<Entry> entry =
+        new RetryPolicy(timing.pause(), timing.pause())
+            .within(timing.briefPatience(), () -> entryUnlessFounded(id, kind, log.get()));
+    RunLog opened = log.get();
+    if (entry.isPresent()) {
+      opened.found(entry.get());
+    } else if (kind == FoundingKind.ANEW && opened.read(LogState::whyAwaitingRestore).isPresent()) {
+      opened.submit(entry(id, kind));
+    }
+    return opened.read(
+        state ->
+            new Founded(
+                state.foundingId(),
+                state.foundingId().equals(OptionalLong.of(id)),
+                state.roster()));
+  }
+
+  private Optional<Entry> entryUnlessFounded(long id, FoundingKind kind, RunLog log)
+      throws InterruptedException {
+    if (log.confirmFounded()) {
+      return Optional.empty();
+    }
+    learnWhoVotes(true);
     Roster known = roster.get();
-    if (known.voters().equals(List.of(context.office()))) {
-      askAsOnlyVoter(known);
-    } else if (known.version() == 0) {
-      askAsFounder(known);
+    Roster newest =
+        roster
+            .askForNewer(others(known.members().keySet()), context.timing().briefPatience())
+            .values()
+            .stream()
+            .flatMap(news -> Stream.ofNullable(news.roster()))
+            .max(Comparator.comparingLong(Roster::version))
+            .orElse(known);
+    if (!log.voters().equals(Set.copyOf(known.voters()))) {
+      throw new NearjoinException(
+          ErrorCode.NOT_READY, "The voters are " + String.join(", ", known.voters()) + " by now.");
+    } else if (log.confirmFounded()) {
+      // The rosters may be those of a founding that ended just now.
+      return Optional.empty();
+    } else if (kind != FoundingKind.ANEW && !newest.voters().equals(known.voters())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          ("Other offices say that the voters are %s, so nothing was founded. Mark those as the"
+                  + " voters in the founding file of %s, and restart it. If they are lost for good,"
+                  + " run `nearjoin voter found --anew`.")
+              .formatted(String.join(", ", newest.voters()), context.office()));
+    } else if (kind == FoundingKind.FIRST && newest.version() > 0) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "This cluster was founded before, and its voters have lost their run log. Nothing was"
+              + " founded. Run `nearjoin voter restore`. With no backup, add --anew: the results,"
+              + " verdicts, settings and the cluster's credentials are then lost.");
+    } else if (known.voters().size() == 1 && newest.voters().equals(known.voters())) {
+      // No other voter can bring back the members that have joined, or the revocations.
+      roster.adopt(newest);
+    }
+    return Optional.of(entry(id, kind));
+  }
+
+  /** A roster that has outlived an earlier log keeps its members and revocations. */
+  private Entry entry(long id, FoundingKind kind) {
+    Settings settings =
+        new Settings(
+            context.founding().matchSettings(),
+            Settings.DEFAULT.nightly(),
+            Settings.DEFAULT.keepRuns(),
+            Settings.DEFAULT.deadlineSeconds(),
+            context.founding().protocol());
+    return new Entry.FoundCluster(
+        id, kind, roster.get().at(Release.THIS.version()), settings, context.clock().millis());
+  }
+
+  /** Gives a log from before cluster version 3 its founding id. For its leader. */
+  static void nameIfDue(RunLog log) throws InterruptedException {
+    if (log.read(
+        state ->
+            state.foundingId().isEmpty()
+                && state.roster().clusterVersion() >= Release.THIRD_VERSION)) {
+      log.append(new Entry.NameFounding(new SecureRandom().nextLong()));
     }
   }
 
-  /** Several voters wait for each other, but an only one would found at once. */
-  private void askAsOnlyVoter(Roster known) throws InterruptedException {
-    Set<String> members = others(known.members().keySet());
-    if (members.isEmpty()) {
-      return;
+  /**
+   * For a voter whose log is not founded. The founding file names the voters of the first day, and
+   * the later roster may be lost with the disks. A member's key must not make voters, so a member's
+   * word is taken only by a node that has been in the cluster, and that no voter can tell.
+   *
+   * @param allEmpty whether all voters are known to have no log
+   */
+  void learnWhoVotes(boolean allEmpty) throws InterruptedException {
+    Set<String> voters = others(roster.get().voters());
+    boolean allAnswer = true;
+    for (String voter : voters) {
+      allAnswer &= roster.refreshFrom(List.of(voter));
     }
-    boolean hasRoster = roster.isSaved() || known.version() > 0;
-    if (!roster.refreshFrom(members) && knownDisk && !hasRoster && !trusted) {
-      throw new NearjoinException(
-          ErrorCode.NOT_READY,
-          ("%s has records, but neither a run log nor a roster, and no other office answers. Another"
-                  + " may be the voter by now. Start one; if all are lost for good, trust this voter.")
-              .formatted(context.office()));
+    if (knownDisk
+        && (allEmpty || !allAnswer)
+        && (roster.get().version() == 0 || voters.isEmpty())) {
+      roster.refreshFrom(others(roster.get().members().keySet()));
     }
-  }
-
-  /** The founders may all be back on empty disks, while their successors hold the log. */
-  private void askAsFounder(Roster known) throws InterruptedException {
-    roster.refreshFrom(others(known.voters()));
-    if (dispute == null && roster.get().version() == 0) {
-      Set<String> members = others(known.members().keySet());
-      known.voters().forEach(members::remove);
-      dispute =
-          roster.askForNewer(members, context.timing().leaderWait()).values().stream()
-              .flatMap(news -> Stream.ofNullable(news.roster()))
-              .max(Comparator.comparingLong(Roster::version))
-              .filter(newest -> !newest.voters().equals(known.voters()))
-              .orElse(null);
-    }
-    if (dispute == null || trusted || roster.get().version() > 0) {
-      return;
-    } else if (!knownDisk) {
-      // On the first day, a member's key must not make voters.
-      throw new NearjoinException(
-          ErrorCode.NOT_READY,
-          ("%s has neither a run log nor a roster, and other offices say that the voters are %s. Mark"
-                  + " those as the voters in its founding file, and restart it; if they are lost for"
-                  + " good, trust this voter.")
-              .formatted(context.office(), String.join(", ", dispute.voters())));
-    }
-    roster.adopt(dispute);
   }
 
   /**
@@ -150,20 +212,6 @@ final class Founding {
                     .formatted(context.office(), voters));
   }
 
-  /**
-   * For a voter whose log is still empty. A member's key must not make voters, so members are asked
-   * only once the voters have lost their rosters and cannot begin as the file lists them.
-   */
-  void askWhileWaiting() throws InterruptedException {
-    boolean allAnswer = true;
-    for (String voter : others(roster.get().voters())) {
-      allAnswer &= roster.refreshFrom(List.of(voter));
-    }
-    if (!allAnswer && knownDisk && roster.get().version() == 0) {
-      roster.refreshFrom(others(roster.get().members().keySet()));
-    }
-  }
-
   /** Whether most voters are at work without this one, so that it can take its log from them. */
   boolean othersHaveTheLog() throws InterruptedException {
     List<String> voters = roster.get().voters();
@@ -185,22 +233,9 @@ final class Founding {
     return 2 * caughtUp > voters.size();
   }
 
-  /** The operator gives up on the offices that do not answer. */
+  /** The operator says that this only voter has not been replaced. */
   void trust() {
     trusted = true;
-  }
-
-  Entry firstEntry() {
-    Settings settings =
-        new Settings(
-            context.founding().matchSettings(),
-            Settings.DEFAULT.nightly(),
-            Settings.DEFAULT.keepRuns(),
-            Settings.DEFAULT.deadlineSeconds(),
-            context.founding().protocol());
-    Roster known = roster.get();
-    return new Entry.Found(
-        context.founders(), known.version() > 0 ? known : null, settings, context.clock().millis());
   }
 
   private Set<String> others(Collection<String> offices) {

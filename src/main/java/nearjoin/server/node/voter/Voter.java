@@ -107,7 +107,11 @@ public final class Voter implements AutoCloseable {
 
   /** Why this voter has not caught up, if it has not. */
   Optional<String> obstacle() {
-    return log().obstacle().or(repairer::obstacle).or(verdictKeeper::obstacle);
+    return log()
+        .obstacle()
+        .or(() -> log().read(LogState::whyAwaitingRestore))
+        .or(repairer::obstacle)
+        .or(verdictKeeper::obstacle);
   }
 
   public Overview overview() {
@@ -184,7 +188,7 @@ public final class Voter implements AutoCloseable {
   }
 
   private static RunReport readable(LogState state, OptionalLong run) {
-    RunStateMachine runs = state.runs();
+    RunStateMachine runs = state.requireRestored().runs();
     if (run.isEmpty()) {
       return runs.latestComplete().orElseThrow(() -> notFound("No run is complete yet."));
     }

@@ -10,6 +10,7 @@ import nearjoin.cluster.coordinator.Joins;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.coordinator.VoterContext;
 import nearjoin.cluster.log.BackgroundTask;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.ratis.ForeignLog;
@@ -107,12 +108,14 @@ public final class VoterLifecycle implements AutoCloseable {
     return founding.whyReplaced().map(why -> new NearjoinException(ErrorCode.NOT_READY, why));
   }
 
+  /** Founds the cluster, unless it is founded. */
+  public Founded found(FoundingKind kind) throws InterruptedException {
+    return founding.found(kind, () -> require().log());
+  }
+
   /** The operator lets this voter go on without the nodes that it cannot reach. */
   public void trust() {
-    if (isVoter()
-        && voter == null
-        && whyHalted == null
-        && (hasNoLog() || founding.whyReplaced().isPresent())) {
+    if (isVoter() && voter == null && whyHalted == null && founding.whyReplaced().isPresent()) {
       founding.trust();
     } else {
       require().log().trustDisk();
@@ -135,9 +138,7 @@ public final class VoterLifecycle implements AutoCloseable {
         ForeignLog.setAside(
             parts.runLogFolder(), "This run log is that of a cluster with another authority.");
       }
-      if (isVoter() && hasNoLog()) {
-        founding.askBeforeOpening();
-      } else if (isVoter()) {
+      if (isVoter() && !hasNoLog()) {
         var _ = founding.askWhetherReplaced();
       }
       Optional<String> replaced = founding.whyReplaced();
@@ -161,8 +162,9 @@ public final class VoterLifecycle implements AutoCloseable {
       if (running.log().isUndisputed()) {
         roster.adopt(running.log().read(LogState::roster));
       }
-    } else if (running.log().leads()) {
-      running.log().append(founding.firstEntry());
+      if (running.log().leads()) {
+        Founding.nameIfDue(running.log());
+      }
     } else if (!openedWith.equals(roster.get().voters())) {
       // An empty log has no voters but those that it was opened with.
       undisturbed(this::stop);
@@ -181,7 +183,7 @@ public final class VoterLifecycle implements AutoCloseable {
     }
     boolean founded = current().filter(it -> it.log().read(LogState::founded)).isPresent();
     if (!founded) {
-      founding.askWhileWaiting();
+      founding.learnWhoVotes(obstacle().equals(Optional.of(RunLog.UNFOUNDED)));
     }
     boolean settled = new MovedVoters(parts, roster).look(current().map(Voter::log));
     if (founded && founding.askWhetherReplaced() && settled) {

@@ -52,7 +52,9 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
             context
                 .log()
                 .readConfirmed(
-                    state -> new Reports(state.runs().latestComplete().stream().toList())));
+                    state ->
+                        new Reports(
+                            state.requireRestored().runs().latestComplete().stream().toList())));
   }
 
   private CheckIn checkIn(String office, NodeCalls.Hello hello) throws InterruptedException {
@@ -156,7 +158,9 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
 
   private Reports newest(int limit) throws InterruptedException {
     List<RunReport> reports =
-        context.log().readConfirmed(state -> state.runs().newest(Math.max(0, limit)));
+        context
+            .log()
+            .readConfirmed(state -> state.requireRestored().runs().newest(Math.max(0, limit)));
     return new Reports(reports.stream().map(RunReport::brief).toList());
   }
 }

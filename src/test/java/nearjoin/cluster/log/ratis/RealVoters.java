@@ -37,7 +37,7 @@ abstract class RealVoters {
     voters.forEach(voter -> start(voter, voter));
     persistently(
         () -> {
-          logs.get(awaitLeader()).append(new Entry.Found(members(), null, Settings.DEFAULT, 0));
+          logs.get(voters.getFirst()).found(new Entry.Found(members(), null, Settings.DEFAULT, 0));
           return null;
         });
   }

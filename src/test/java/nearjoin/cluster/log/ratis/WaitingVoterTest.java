@@ -15,7 +15,9 @@ class WaitingVoterTest {
   void onlyAVoterWithALogDoubtsItsDisk(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3, 3)) {
       cluster.start("a");
-      awaitProblem(cluster, "It waits for all voters to start: it has not heard from b, c.");
+      awaitProblem(
+          cluster,
+          "It has no run log, and waits for all voters to start: it has not heard from b, c.");
 
       cluster.up();
       List.of("a", "b", "c").forEach(cluster::stop);

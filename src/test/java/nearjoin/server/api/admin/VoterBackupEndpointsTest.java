@@ -43,7 +43,7 @@ class VoterBackupEndpointsTest {
 
       cluster.stop("a");
       cluster.wipe("a");
-      cluster.up();
+      cluster.start("a");
       call(cluster, Role.ADMIN, "restore", file).succeeded();
 
       assertThat(Review.at(cluster, "a").noteOn("1")).contains("saved");

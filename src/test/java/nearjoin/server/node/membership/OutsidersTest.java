@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.cluster.coordinator.OfficeCalls;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.Release;
 import nearjoin.common.error.ErrorCode;
@@ -105,6 +106,7 @@ class OutsidersTest {
       cluster.stop("a");
       cluster.wipe("a");
       cluster.start("a");
+      cluster.found(FoundingKind.ANEW);
       cluster.shiftClock(Duration.ofHours(7));
 
       assertStopsAndIsNamed(cluster, "late");

@@ -10,12 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Folders;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.Timing;
 import nearjoin.issues.ExpectedToFail;
+import nearjoin.server.node.Control;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
 import nearjoin.server.node.TestCluster;
@@ -249,22 +253,20 @@ class FormerVotersTest {
   }
 
   @Test
-  void foundersThatHaveKeptNothingWaitIfMembersNameOtherVoters() throws Exception {
+  void foundersThatHaveKeptNothingAreNotFoundedIfMembersNameOtherVoters() throws Exception {
     replaceAndWipeFounders();
     for (String founder : FOUNDERS) {
       Folders.delete(cluster.keyFolder(founder));
     }
 
-    cluster.start("a");
+    FOUNDERS.forEach(cluster::start);
 
-    await(
-        "a waits", () -> cluster.node("a").problem().orElse("").contains("the voters are d, e, f"));
-    assertThat(cluster.parts("a").runLogFolder()).doesNotExist();
-    cluster.control("a").trustThisVoter();
-    await("a goes on", () -> cluster.node("a").runLog().isPresent());
+    for (FoundingKind kind : List.of(FoundingKind.FIRST, FoundingKind.RESTORE)) {
+      assertFails(ErrorCode.NOT_ALLOWED, "the voters are d, e, f", () -> cluster.found(kind));
+    }
+    assertThat(cluster.found(FoundingKind.ANEW).roster().voters()).isEqualTo(FOUNDERS);
   }
 
-  @ExpectedToFail(bug = 335)
   @Test
   void andDenyNoRunWhileNoMemberAnswers() throws Exception {
     replaceAndWipeFounders();
@@ -275,7 +277,16 @@ class FormerVotersTest {
 
     FOUNDERS.forEach(cluster::start);
 
-    assertDeniesNoRun("a");
+    assertFails(ErrorCode.NOT_READY, "voter found", () -> awaitUnfounded("a").latestComplete());
+    SUCCESSORS.forEach(cluster::start);
+    assertThat(persistently(() -> cluster.control("d").latestComplete())).isPresent();
+  }
+
+  private Control awaitUnfounded(String voter) throws Exception {
+    await(
+        voter + " waits for an operator",
+        () -> cluster.node(voter).problem().equals(Optional.of(RunLog.UNFOUNDED)));
+    return cluster.control(voter);
   }
 
   private void assertDeniesNoRun(String office) throws Exception {

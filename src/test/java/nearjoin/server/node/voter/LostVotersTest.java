@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.FoundingKind;
 import nearjoin.cluster.log.Member;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.disk.Folders;
@@ -79,8 +80,7 @@ class LostVotersTest {
     loseDataAndRoster("a");
     cluster.isolate("a");
     cluster.start("a");
-    await("a waits", () -> cluster.node("a").problem().orElse("").contains("no other office"));
-
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("no run log"));
     cluster.network.heal();
     operator.awaitReady(List.of("a"));
     assertThat(operator.voters("a")).containsExactly("b");
@@ -103,15 +103,15 @@ class LostVotersTest {
   }
 
   @Test
-  void aLoneVoterWhoseOfficesAreAllLostGoesOnOnceItIsTrusted() throws Exception {
+  void aLoneVoterWhoseOfficesAreAllLostGoesOnOnceItIsFounded() throws Exception {
     found(2, 1);
     cluster.stop("b");
     cluster.stop("a");
     loseDataAndRoster("a");
     cluster.start("a");
-    await("a waits", () -> cluster.node("a").problem().orElse("").contains("no other office"));
+    await("a waits", () -> cluster.node("a").problem().orElse("").contains("no run log"));
 
-    cluster.control("a").trustThisVoter();
+    cluster.found(FoundingKind.ANEW);
 
     assertThat(operator.voters("a")).containsExactly("a");
   }
@@ -360,7 +360,7 @@ class LostVotersTest {
       loseDataAndRoster(voter);
     }
     voters.forEach(cluster::start);
-    operator.awaitReady(voters);
+    operator.awaitReadyOrUnfounded(voters);
   }
 
   private void moveLost(List<String> voters, List<String> lost) throws Exception {
@@ -383,6 +383,9 @@ class LostVotersTest {
                 ? LOSE_REQUEST
                 : DELIVER);
     voters.forEach(cluster::start);
+    if (movers.equals(voters)) {
+      cluster.found(FoundingKind.ANEW);
+    }
     await(
         "the new addresses are logged",
         () ->
