@@ -53,6 +53,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 |---|---|
 | [Format and streaming](result-format-and-streaming.md) | Compressed columns, and how pairs are streamed |
 | [Results in segments](results-in-segments.md) | A manifest of mapped segments, and verdicts as a history in files |
+| [Digests in results](digests-in-results.md) | What is new comes from comparing 32 bits of each record's tokens with the night before |
 | [What a verdict stores](what-a-verdict-stores.md) | The facts that decide where it holds, and *pending* where they do not |
 | [Indexing verdicts](indexing-verdicts.md) | An index for findings and progress, and the heap that a first run takes |
 | [Counting blocks](counting-blocks.md) | Counts and a checksum by inclusion and exclusion, without expanding a block |

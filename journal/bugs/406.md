@@ -8,11 +8,10 @@
 
 **Tried.** With interim results asking the offices, that test passed, and so did those of interim results. It was not kept. By the code, an office answers for this run's cutoff while an interim result may hold its record as of another run, so a real change could lose its mark. Nor does it help with an absent office.
 
-**Why it stays.** Without that answer an undone edit and a real one are the same input, and the mark that hides no change is "new". Waiting for the office would hold up or fail a run whose pairs are all known, and an interim result exists because offices are away.
-A digest of each record's tokens in the result would do, but changes the stored layout and adds bytes for every paired record.
+**Fix.** The result holds 32 bits of a digest of each record's tokens, and the leader compares it with the night before ([digests in results](../digests-in-results.md)). No office is asked, so interim results are as right as complete ones.
 
-**Cost.** None, as nothing was changed.
+**Cost.** Four bytes for each listed record, to the leader and to each other voter. The entry has the measurements.
 
-**Test.** `NewClustersTest.alsoIfItsOfficeLeavesBeforeItIsAsked` and `andInAnInterimResult`, both expected to fail.
+**Test.** `NewClustersTest.alsoIfItsOfficeLeavesBeforeItIsAsked` and `andInAnInterimResult`, which fail on 0.5.0. `RerunsTest` now demands exact marks with no office to ask.
 
-Status: open
+Status: fixed

@@ -8,8 +8,10 @@
 
 **Tried and failed.** Giving those records the future birth anyway marked too little in 21 of the 24 seeds of `RerunsTest`. Giving them the oldest birth left changed records unmarked in 8. A fix needs a second mark in the stored layout.
 
-**Cost.** None, as nothing was changed.
+**Fix.** A result no longer inherits births. It has its own marks, for records and clusters apart, from a comparison with its night before ([digests in results](../digests-in-results.md)).
 
-**Test.** `NewClustersTest.norIsItsRecordNewInARerunThatAddsToItsCluster`, expected to fail.
+**Cost.** One more small file for each result and rule.
 
-Status: open
+**Test.** `NewClustersTest.norIsItsRecordNewInARerunThatAddsToItsCluster`, which fails on 0.5.0. `RerunsTest` now demands exact marks of records in reruns too.
+
+Status: fixed

@@ -51,6 +51,8 @@ public interface OpenRuns {
    * @param offices sorted
    * @param owners the offices fit to own a cell, the preferred ones first; never empty
    * @param runs oldest first; never empty
+   * @param atThirdVersion whether the cluster version has reached 3, so that every node reads the
+   *     messages that came with it
    */
   record Window(
       long newestBegun,
@@ -58,7 +60,8 @@ public interface OpenRuns {
       List<String> offices,
       List<String> owners,
       Duration deadline,
-      List<Run> runs) {}
+      List<Run> runs,
+      boolean atThirdVersion) {}
 
   /**
    * An open run.

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param cutoffs every office of the run
  * @param owners the offices fit to own a shard, best first; never empty
  * @param base the latest published run, if there is one
+ * @param withDigests whether every office can send the digests of its records' tokens
  */
 public record RunInput(
     long run,
     MatchSettings settings,
     SortedMap<String, Position> cutoffs,
     List<String> owners,
-    @Nullable Base base) {
+    @Nullable Base base,
+    boolean withDigests) {
 
   /** A published run, with what its {@link Join.Outcome} left. */
   public record Base(SortedMap<String, Position> cutoffs, Blocks blocks, byte[] checkpoint) {}

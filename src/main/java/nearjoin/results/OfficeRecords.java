@@ -12,7 +12,7 @@ import java.util.PriorityQueue;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** One office's part of a {@link RecordTable}: about 6 bytes a version, plus its id. */
+/** One office's part of a {@link RecordTable}: about 10 bytes a version, plus its id. */
 public final class OfficeRecords {
   private static final int SORTED_AT_ONCE = 1 << 14;
 
@@ -22,6 +22,7 @@ public final class OfficeRecords {
   private final byte[] ids;
   private final List<String> kinds;
   private final NumberColumn kindNumbers;
+  private final NumberColumn digests;
 
   private OfficeRecords(Builder built) {
     office = built.office;
@@ -30,6 +31,7 @@ public final class OfficeRecords {
     ids = built.ids.toArray();
     kinds = built.kinds.texts();
     kindNumbers = built.kindNumbers.build();
+    digests = built.digests.build();
   }
 
   /** Takes versions of one office, at least one, in any order. Each is named once. */
@@ -110,6 +112,10 @@ public final class OfficeRecords {
     return kinds.get(kindNumber(place));
   }
 
+  int digest(int place) {
+    return digests.getInt(place);
+  }
+
   /** Takes versions by ascending sequence number. */
   public static final class Builder {
     private final String office;
@@ -118,6 +124,7 @@ public final class OfficeRecords {
     private final ByteArrayList ids = new ByteArrayList();
     private final Vocabulary kinds = new Vocabulary();
     private final NumberColumn.Builder kindNumbers = new NumberColumn.Builder();
+    private final NumberColumn.Builder digests = new NumberColumn.Builder();
     private long lastSequence = -1;
 
     public Builder(String office) {
@@ -127,17 +134,18 @@ public final class OfficeRecords {
 
     public void add(RecordRef record) {
       byte[] id = record.id().getBytes(UTF_8);
-      add(record.sequence(), id, 0, id.length, record.kind());
+      add(record.sequence(), id, 0, id.length, record.kind(), record.digest());
     }
 
     /** Returns the version's new place. */
     public int add(OfficeRecords source, int place) {
       int from = source.idStart(place);
-      add(source.sequence(place), source.ids, from, source.idStart(place + 1), source.kind(place));
+      int to = source.idStart(place + 1);
+      add(source.sequence(place), source.ids, from, to, source.kind(place), source.digest(place));
       return sequences.size() - 1;
     }
 
-    public void add(long sequence, byte[] id, int from, int to, String kind) {
+    public void add(long sequence, byte[] id, int from, int to, String kind, int digest) {
       if (sequence <= lastSequence) {
         throw malformed("versions out of order");
       }
@@ -150,6 +158,7 @@ public final class OfficeRecords {
       }
       idStarts.add(ids.size());
       kindNumbers.add(kinds.numberOf(kind));
+      digests.add(digest);
     }
 
     public OfficeRecords build() {

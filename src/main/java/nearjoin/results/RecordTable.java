@@ -99,8 +99,15 @@ public final class RecordTable implements RecordOffices {
     return parts[office].kind(record - officeStarts[office]);
   }
 
+  /** See {@link RecordRef#digest}. */
+  public int digest(int record) {
+    int office = officeNumber(record);
+    return parts[office].digest(record - officeStarts[office]);
+  }
+
   public RecordRef ref(int record) {
-    return new RecordRef(office(record), sequence(record), id(record), kind(record));
+    return new RecordRef(
+        office(record), sequence(record), id(record), kind(record), digest(record));
   }
 
   public IntStream ofOffice(String office) {

@@ -200,7 +200,9 @@ public final class Nights {
   private void write(Name name, Set<String> tokens) {
     long sequence = positions.merge(name.office(), 1L, Long::sum);
     String kind = pick(List.of("", "deed", "parcel"));
-    live.put(name, new Live(new RecordRef(name.office(), sequence, name.id(), kind), tokens));
+    int digest = TokenDigest.of(tokens);
+    live.put(
+        name, new Live(new RecordRef(name.office(), sequence, name.id(), kind, digest), tokens));
   }
 
   private Map<String, long[]> deadVersions(List<Live> before) {
@@ -254,7 +256,7 @@ public final class Nights {
 
   public static Member member(RecordRef record, Set<String> tokens, List<String> pivot) {
     return new Member(
-        record,
+        record.withDigest(TokenDigest.UNKNOWN),
         IntStream.range(0, pivot.size()).filter(at -> !tokens.contains(pivot.get(at))).toArray(),
         tokens.stream().filter(token -> !pivot.contains(token)).toList());
   }

@@ -27,7 +27,7 @@ import nearjoin.results.query.PairDifference;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
 import nearjoin.results.segment.Manifest;
-import nearjoin.results.update.Renaming;
+import nearjoin.results.update.NightBefore;
 import nearjoin.results.update.ResultUpdate;
 import nearjoin.results.update.UpdateOptions;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +52,7 @@ class NightsTest {
       UpdateOptions options =
           UpdateOptions.of(leader, delta, nights.threshold()).withSegmentsOf(1 << (2 + seed % 8));
       ResultUpdate update =
-          ResultUpdate.prepare(leader, delta, options, Renaming.Judge.NONE, PagedFile::inMemory);
+          ResultUpdate.prepare(leader, delta, options, NightBefore.of(leader), PagedFile::inMemory);
       voter = Deltas.received(voter, update);
       Map<List<Name>, Score> expected = nights.pairs();
 
@@ -62,7 +62,7 @@ class NightsTest {
       checkPartners(voter, expected);
       checkClusters(voter, expected);
       checkFilters(voter);
-      checkFreshness(leader, voter);
+
       checkWords(voter, nights.words());
       checkDifferences(leader, before, voter, expected);
       leader = update.result();
@@ -161,31 +161,6 @@ class NightsTest {
                 .filter(Cluster::fresh)
                 .mapToInt(Cluster::number)
                 .toArray());
-  }
-
-  private static void checkFreshness(Result base, Result result) {
-    for (int record : result.records().all().toArray()) {
-      RecordRef ref = result.records().ref(record);
-      int old = base.records().find(ref.office(), ref.sequence());
-      assertThat(result.isFresh(record))
-          .isEqualTo(old == RecordTable.ABSENT || !base.records().id(old).equals(ref.id()));
-    }
-    for (Cluster cluster :
-        result.clusters().select().numbers().mapToObj(result.clusters()::get).toList()) {
-      RecordRef first = result.records().ref(cluster.records()[0]);
-      boolean changed =
-          Arrays.stream(cluster.records()).anyMatch(result::isFresh)
-              || sizeOfCluster(base, base.records().find(first.office(), first.sequence()))
-                  != cluster.records().length;
-      assertThat(cluster.fresh()).isEqualTo(changed);
-    }
-  }
-
-  private static int sizeOfCluster(Result result, int record) {
-    return result.clusters().numberOf(record).stream()
-        .map(result.clusters()::size)
-        .findAny()
-        .orElse(1);
   }
 
   /** No file of the result has a word that only dead records had. */

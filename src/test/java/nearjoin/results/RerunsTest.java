@@ -3,6 +3,8 @@ package nearjoin.results;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -14,8 +16,7 @@ import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Cluster;
 import nearjoin.results.query.Result;
 import nearjoin.results.query.ResultRecords;
-import nearjoin.results.update.Redating;
-import nearjoin.results.update.Renaming;
+import nearjoin.results.update.NightBefore;
 import nearjoin.results.update.ResultUpdate;
 import nearjoin.results.update.UpdateOptions;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,23 +24,26 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Exactly what differs from the night before is new, whatever the runs in between saw. */
 class RerunsTest {
-  /** A result, with every record's tokens at its cutoff. As a judge, it compares with today's. */
-  private record Run(Result result, Nights registry, Map<Name, Set<String>> tokens, int losses)
-      implements Renaming.Judge {
+  /** A result, with every record's tokens at its cutoff. */
+  private record Run(Result result, Nights registry, Map<Name, Set<String>> tokens, int losses) {
     Run(Result result, Nights registry) {
       this(result, registry, registry.tokens(), registry.losses());
     }
 
-    @Override
-    public Set<Renaming> unchanged(Set<Renaming> renamed) {
-      Set<Name> unchanged = unchanged();
-      return renamed.stream()
-          .filter(it -> unchanged.contains(new Name(it.office(), it.id())))
-          .collect(Collectors.toSet());
+    NightBefore asNightBefore(boolean asksOffices) {
+      Map<String, Long> surviving = new HashMap<>();
+      tokens.keySet().forEach(it -> surviving.put(it.office(), lastSurviving(it.office())));
+      surviving.values().removeIf(it -> it == Long.MAX_VALUE);
+      Map<String, Map<String, Integer>> digests = new HashMap<>();
+      tokens.forEach(
+          (name, set) ->
+              digests
+                  .computeIfAbsent(name.office(), _ -> new HashMap<>())
+                  .put(name.id(), TokenDigest.of(set)));
+      return new NightBefore(result, surviving, true, _ -> asksOffices ? digests : Map.of());
     }
 
-    @Override
-    public long lastSurviving(String office) {
+    long lastSurviving(String office) {
       return registry.lastSurviving(office, losses);
     }
 
@@ -77,6 +81,18 @@ class RerunsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void agreesWithBruteForce(int seed) {
+    play(seed, 0);
+  }
+
+  /** Until then too much may be marked, but never too little. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoOnceResultsWithoutDigestsAreLeftBehind(int seed) {
+    play(seed, 1 + seed % 6);
+  }
+
+  /** The first few runs are published without digests. */
+  private static void play(int seed, int withoutDigests) {
     Nights registry = new Nights(seed);
     Random random = new Random(seed);
     Run last = new Run(Result.EMPTY, registry);
@@ -87,52 +103,53 @@ class RerunsTest {
       nightBefore = rerun ? nightBefore : lastNight;
       Map<Name, Set<String>> undone = (random.nextBoolean() ? nightBefore : lastNight).tokens();
       ResultDelta delta = registry.next(last.result(), random.nextBoolean() ? undone : Map.of());
-      Run base = delta.fromNothing() ? lastNight : last;
+      boolean digests = number >= withoutDigests;
+      Run base = delta.fromNothing() && !digests ? lastNight : last;
       UpdateOptions options =
           UpdateOptions.of(base.result(), delta, registry.threshold())
-              .newSince(nightBefore.result())
               .withSegmentsOf(1 << (2 + seed % 8));
-
-      last = new Run(publish(base, delta, options, nightBefore, rerun), registry);
-
-      check(last, nightBefore, rerun);
+      ResultUpdate update =
+          ResultUpdate.prepare(
+              base.result(),
+              delta,
+              digests ? options : options.withoutDigests(nightBefore.result()),
+              (digests ? nightBefore : base).asNightBefore(withoutDigests > 0),
+              PagedFile::inMemory);
+      last = new Run(Deltas.received(base.result(), update), registry);
+      if (digests || base.equals(nightBefore)) {
+        check(last, nightBefore, digests);
+      }
+      if (withoutDigests == 0) {
+        Run now = last;
+        ResultRecords records = now.result().records();
+        assertThat(records.all())
+            .allMatch(it -> records.digest(it) == TokenDigest.of(now.tokens().get(now.name(it))));
+      }
       lastNight = rerun ? lastNight : last;
     }
   }
 
-  /** As a voter makes it from what the leader sends. */
-  private static Result publish(
-      Run base, ResultDelta delta, UpdateOptions options, Run nightBefore, boolean rerun) {
-    ResultUpdate update =
-        ResultUpdate.prepare(base.result(), delta, options, base, PagedFile::inMemory);
-    Result result = update.result();
-    ResultUpdate.Receiver voter = new ResultUpdate.Receiver(base.result(), PagedFile::inMemory);
-    update.parts().forEach(voter::apply);
-    if (!base.equals(nightBefore)) {
-      Redating redating = Redating.of(result, nightBefore.result(), nightBefore, rerun);
-      result = redating.applyTo(result, PagedFile::inMemory);
-      voter.redate(redating.encode());
-    }
-    assertThat(result.summary()).isEqualTo(update.result().summary());
-    return voter.finish(result.digest());
-  }
-
-  private static void check(Run run, Run nightBefore, boolean rerun) {
+  private static void check(Run run, Run nightBefore, boolean exact) {
     Set<Set<Name>> old = nightBefore.clusters().keySet();
     Set<Name> unchanged = nightBefore.unchanged();
-    // A record that is written again after a loss counts as changed, even if its tokens are old.
-    boolean afterLoss = run.losses() > nightBefore.losses();
+    ResultRecords records = run.result().records();
+    Set<Name> undigested =
+        records
+            .all()
+            .filter(it -> records.digest(it) == TokenDigest.UNKNOWN)
+            .mapToObj(run::name)
+            .collect(Collectors.toSet());
     run.clusters()
         .forEach(
             (members, fresh) -> {
               boolean changed = !old.contains(members) || !unchanged.containsAll(members);
-              if (changed || !afterLoss) {
+              if (changed || (exact && Collections.disjoint(members, undigested))) {
                 assertThat(fresh).isEqualTo(changed);
               }
             });
-    for (int record : run.result().records().all().toArray()) {
+    for (int record : records.all().toArray()) {
       boolean changed = !unchanged.contains(run.name(record));
-      if (changed || !(rerun || afterLoss)) {
+      if (changed || (exact && !undigested.contains(run.name(record)))) {
         assertThat(run.result().isFresh(record)).isEqualTo(changed);
       }
     }

@@ -12,6 +12,7 @@ import nearjoin.cluster.log.Attempt;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.InterimResult;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.RunStateMachine;
 import nearjoin.cluster.resultstore.Publisher;
@@ -115,6 +116,7 @@ record LoggedOpenRuns(
             : Duration.ofMillis(newest.deadlineAtMillis() - newest.requestedAtMillis()),
         open.stream()
             .map(run -> new Run(run.run(), runs.isScheduled(run.run()), run.cutoffs()))
-            .toList());
+            .toList(),
+        state.roster().clusterVersion() >= Release.THIRD_VERSION);
   }
 }

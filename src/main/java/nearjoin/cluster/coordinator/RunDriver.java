@@ -157,7 +157,8 @@ final class RunDriver implements Runnable {
             .orElse(null);
     List<String> owners =
         Owners.among(run.cutoffs().keySet(), context.log().read(LogState::roster));
-    return new RunInput(run.run(), run.settings(), run.cutoffs(), owners, built);
+    boolean withDigests = context.log().read(Publisher::writesDigests);
+    return new RunInput(run.run(), run.settings(), run.cutoffs(), owners, built, withDigests);
   }
 
   private void publish(long number, Optional<Base> base, Join.Outcome outcome, TrafficCount count)

@@ -34,6 +34,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
 import nearjoin.results.query.Result;
+import nearjoin.results.update.RecordRemoval;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,6 +222,9 @@ final class ErasureAttempt {
                         .versionsOf(name.office(), name.id())
                         .findAny()
                         .isPresent())
+        || kept.stream()
+            .anyMatch(
+                run -> RecordRemoval.hasDigestOfDeadVersion(run.result(), name.office(), name.id()))
         || notes.knows(name, kept)
         || (withUnlistedNotes && notes.hasUnlisted(name.office()));
   }

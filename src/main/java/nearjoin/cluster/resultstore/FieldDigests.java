@@ -15,6 +15,7 @@ import nearjoin.records.store.Snapshots;
 import nearjoin.records.tokens.Fields;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
+import nearjoin.results.TokenDigest;
 
 /**
  * Like {@link TokenDigests}, but for each field of a record apart, whether it counts or not. Only
@@ -92,7 +93,7 @@ public record FieldDigests(
                       .distinct()
                       .toList();
               if (!tokens.isEmpty()) {
-                digests.put(name, TokenDigests.digest(tokens));
+                digests.put(name, TokenDigest.full(tokens));
               }
             });
     return areFewEnough(digests.keySet()) ? digests : Map.of();

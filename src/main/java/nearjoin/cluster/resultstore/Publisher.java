@@ -5,23 +5,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import nearjoin.cluster.log.AcceptedLoss;
+import nearjoin.cluster.log.LogState;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
-import nearjoin.config.Protocol;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.query.PairDiffCounts;
 import nearjoin.results.query.Result;
-import nearjoin.results.update.Redating;
-import nearjoin.results.update.Renaming;
+import nearjoin.results.update.NightBefore;
 import nearjoin.results.update.UpdateOptions;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's way from a join's deltas, one for each rule, to a result that the run log can name.
@@ -38,6 +37,11 @@ public record Publisher(ResultStore store, Waits waits) {
    */
   public record Prepared(Result result, boolean rerun, PairDiffCounts changes) {}
 
+  /** Whether every office can send digests, and every voter can read results that have them. */
+  public static boolean writesDigests(LogState state) {
+    return state.roster().clusterVersion() >= Release.THIRD_VERSION;
+  }
+
   /** The latest complete run. One that no voter has any more costs a run from nothing. */
   public Optional<Base> base() throws InterruptedException {
     return open(log().read(state -> state.runs().latestComplete()));
@@ -47,24 +51,10 @@ public record Publisher(ResultStore store, Waits waits) {
   public Prepared prepare(RunReport run, Optional<Base> base, Map<String, ResultDelta> deltas)
       throws InterruptedException {
     boolean rerun = log().read(state -> state.isRerun(run));
-    List<ResultStore.RuleChange> changes = new ArrayList<>();
-    for (MatchSettings rule : run.settings().byRule()) {
-      ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
-      Optional<Base> from = startOf(base, delta);
-      Renaming.Judge judge =
-          from.map(it -> judge(it.report(), run, rule, delta)).orElse(Renaming.Judge.NONE);
-      changes.add(
-          new ResultStore.RuleChange(
-              rule.rule(),
-              from,
-              delta,
-              options(from, delta, rule, rerun),
-              judge,
-              redater(from, run, rule, rerun, _ -> true)));
-    }
+    List<ResultStore.RuleChange> changes =
+        changes(run.settings(), base, deltas, rerun, UnaryOperator.identity());
     ResultStore.Built built = onOwnDisk(() -> store.build(changes, false));
-    String baseDigest = base.map(it -> it.report().facts().digest()).orElse(null);
-    replicate(built.result().digest(), run.run(), baseDigest, built.updates());
+    replicate(built.result().digest(), run.run(), built.updates());
     return new Prepared(
         built.result(),
         rerun,
@@ -79,24 +69,15 @@ public record Publisher(ResultStore store, Waits waits) {
       RunReport run, Optional<Base> base, Map<String, ResultDelta> deltas, MatchSettings settings)
       throws InterruptedException {
     boolean rerun = log().read(state -> state.isRerun(run));
-    List<ResultStore.RuleChange> changes = new ArrayList<>();
-    for (MatchSettings rule : settings.byRule()) {
-      ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
-      Optional<Base> from = startOf(base, delta);
-      UpdateOptions options = options(from, delta, rule, rerun).withoutCompaction();
-      // No office is asked, as its records may be as of another run than this.
-      var redater = redater(from, run, rule, rerun, _ -> false);
-      changes.add(
-          new ResultStore.RuleChange(
-              rule.rule(), from, delta, options, Renaming.Judge.NONE, redater));
-    }
+    List<ResultStore.RuleChange> changes =
+        changes(settings, base, deltas, rerun, UpdateOptions::withoutCompaction);
     return onOwnDisk(() -> store.build(changes, true)).result();
   }
 
   /** Replicates a file of the join's, and returns its digest. */
   public String saveFile(byte[] content) throws InterruptedException {
     String digest = onOwnDisk(() -> store.addFile(content));
-    replicate(digest, 0, null, List.of());
+    replicate(digest, 0, List.of());
     return digest;
   }
 
@@ -105,80 +86,61 @@ public record Publisher(ResultStore store, Waits waits) {
     return onOwnDisk(() -> store.file(digest));
   }
 
-  /**
-   * From one run to the next, the signature protocol renames a record only if its tokens changed,
-   * or if its office starts afresh. Asking any other office would waste bytes.
-   */
-  private Renaming.Judge judge(
-      RunReport base, RunReport run, MatchSettings rule, ResultDelta delta) {
-    boolean namesLast =
-        log().read(state -> state.runs().areUnder(Protocol.SIGNATURES))
-            && !delta.fromNothing()
-            && run.run() == base.run() + 1;
-    return new RenamingJudge(
-        store.context(),
-        base,
-        run,
-        rule,
-        office -> !namesLast || delta.droppedOffices().contains(office));
-  }
-
-  /** A result that is built on the night before's needs none. Voters of 0.4.0 cannot apply one. */
-  private Function<Result, Optional<Redating>> redater(
-      Optional<Base> from,
-      RunReport run,
-      MatchSettings rule,
+  private List<ResultStore.RuleChange> changes(
+      MatchSettings settings,
+      Optional<Base> base,
+      Map<String, ResultDelta> deltas,
       boolean rerun,
-      Predicate<String> asked)
+      UnaryOperator<UpdateOptions> adjustment)
       throws InterruptedException {
-    Optional<Base> compared =
-        open(log().read(state -> state.runs().nightBefore(rerun)))
-            .filter(night -> from.isEmpty() || from.get().report().run() != night.report().run())
-            .filter(_ -> allAreUpgraded());
-    return result ->
-        compared
-            .map(
-                night ->
-                    Redating.of(
-                        result,
-                        night.result().ofRule(rule.rule()),
-                        new RenamingJudge(store.context(), night.report(), run, rule, asked),
-                        rerun))
-            .filter(redating -> !redating.isEmpty());
-  }
-
-  /**
-   * The result that a delta is applied to. One from nothing takes only its clusters' ages from it,
-   * and those of a rerun with other settings would be wrong. Voters of 0.4.0 know only the base.
-   */
-  private Optional<Base> startOf(Optional<Base> base, ResultDelta delta)
-      throws InterruptedException {
-    if (delta.fromNothing() && allAreUpgraded()) {
-      return open(log().read(state -> state.runs().nightBefore(false)));
-    }
+    boolean withDigests = log().read(Publisher::writesDigests);
     // The base may have been open for hours. It is opened again, and so repaired if need be.
-    return open(base.map(Base::report)).or(() -> base);
+    Optional<Base> latest = open(base.map(Base::report)).or(() -> base);
+    Optional<Base> night = open(log().read(state -> state.runs().nightBefore(rerun)));
+    List<ResultStore.RuleChange> changes = new ArrayList<>();
+    for (MatchSettings rule : settings.byRule()) {
+      ResultDelta delta = Objects.requireNonNull(deltas.get(rule.rule()));
+      // Births come from the base, and those of a rerun with other settings would be wrong.
+      Optional<Base> from =
+          !withDigests && delta.fromNothing()
+              ? open(log().read(state -> state.runs().nightBefore(false)))
+              : latest;
+      UpdateOptions options =
+          UpdateOptions.of(resultOf(from).ofRule(rule.rule()), delta, rule.threshold());
+      if (!withDigests) {
+        // A rerun must not forget the births that the next night needs.
+        options =
+            options.withoutDigests(
+                nightBefore(rerun).ofRule(rule.rule()), nightBefore(false).ofRule(rule.rule()));
+      }
+      NightBefore compared = compared(withDigests ? night : from, rule);
+      changes.add(
+          new ResultStore.RuleChange(
+              rule.rule(), from, delta, adjustment.apply(options), compared));
+    }
+    return changes;
   }
 
-  /** A rerun must not forget the ages that the next night needs. */
-  private UpdateOptions options(
-      Optional<Base> from, ResultDelta delta, MatchSettings rule, boolean rerun)
+  private NightBefore compared(Optional<Base> night, MatchSettings rule) {
+    if (night.isEmpty()) {
+      return NightBefore.of(Result.EMPTY);
+    }
+    RunReport then = night.get().report();
+    Map<String, Long> lastSurviving =
+        log().read(LogState::losses).stream()
+            .filter(loss -> !then.facts().losses().contains(loss))
+            .collect(
+                Collectors.toMap(AcceptedLoss::office, AcceptedLoss::survivingSequence, Math::min));
+    return new NightBefore(
+        night.get().result().ofRule(rule.rule()),
+        lastSurviving,
+        then.settings().ofRule(rule.rule()).filter(rule::makesTheTokensOf).isPresent(),
+        new OfficeDigests(store.context(), then, rule));
+  }
+
+  private void replicate(String digest, long run, List<ResultStore.Update> updates)
       throws InterruptedException {
-    return UpdateOptions.of(resultOf(from).ofRule(rule.rule()), delta, rule.threshold())
-        .newSince(nightBefore(rerun).ofRule(rule.rule()))
-        .newSince(nightBefore(false).ofRule(rule.rule()))
-        .withAllUpgraded(allAreUpgraded());
-  }
-
-  private boolean allAreUpgraded() {
-    return log().read(state -> state.roster().clusterVersion()) >= Release.SECOND_VERSION;
-  }
-
-  private void replicate(
-      String digest, long run, @Nullable String base, List<ResultStore.Update> updates)
-      throws InterruptedException {
-    ResultStore.Holding holding =
-        new ResultStore.Holding(log().applied(), digest, run, base, updates);
+    ResultStore.Holding holding = new ResultStore.Holding(log().applied(), digest, run, updates);
     try {
       new Replication(store.context(), waits).spread(ResultStore.HOLD, holding);
     } catch (NearjoinException e) {

@@ -2,6 +2,7 @@ package nearjoin.cluster.resultstore;
 
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.query.PairDiffCounts;
 import nearjoin.results.query.Result;
+import nearjoin.results.update.RecordRemoval;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +29,18 @@ public record ResultEraser(ResultStore store) {
   static final Call<Removal, Nothing> REMOVE =
       new Call<>(15, ResultStore.PHASE, Removal.class, Nothing.class);
 
-  /** Asks a voter to make the result {@code to} out of {@code from}. */
+  /**
+   * Asks a voter to make the result {@code to} out of {@code from}.
+   *
+   * @param onlyDead whether the result only loses the digests of versions that it no longer names
+   */
   record Removal(
       @JsonProperty("logIndex") long logIndex,
       @JsonProperty("from") String from,
       @JsonProperty("to") String to,
       @JsonProperty("office") String office,
-      @JsonProperty("id") String id) {}
+      @JsonProperty("id") String id,
+      @JsonProperty("onlyDead") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyDead) {}
 
   public void serve() {
     REMOVE.serve(store.context().transport(), (_, removal) -> remove(removal));
@@ -56,11 +63,15 @@ public record ResultEraser(ResultStore store) {
         continue;
       }
       String to = from;
-      if (run.run() <= lastRun && result.records().versionsOf(office, id).findAny().isPresent()) {
-        result = store.without(from, office, id);
+      boolean onlyDead =
+          run.run() > lastRun || result.records().versionsOf(office, id).findAny().isEmpty();
+      if (!onlyDead || RecordRemoval.hasDigestOfDeadVersion(result, office, id)) {
+        result = without(from, office, id, onlyDead);
         to = result.digest();
         new Replication(store.context(), Waits.briefly(store.context().timing()))
-            .spread(REMOVE, new Removal(store.context().log().applied(), from, to, office, id));
+            .spread(
+                REMOVE,
+                new Removal(store.context().log().applied(), from, to, office, id, onlyDead));
         changed.add(run.run());
       }
       byRun.put(run.run(), result);
@@ -73,6 +84,16 @@ public record ResultEraser(ResultStore store) {
       }
     }
     return replacements;
+  }
+
+  private Result without(String digest, String office, String id, boolean onlyDead)
+      throws InterruptedException {
+    return store.amend(
+        digest,
+        (old, files) ->
+            onlyDead
+                ? RecordRemoval.ofDeadVersions(old, office, id, files)
+                : RecordRemoval.of(old, office, id, files));
   }
 
   private boolean wasReplaced(long run) {
@@ -93,8 +114,7 @@ public record ResultEraser(ResultStore store) {
 
   private Nothing remove(Removal removal) throws InterruptedException {
     store.context().log().awaitApplied(removal.logIndex());
-    if (!store
-        .without(removal.from(), removal.office(), removal.id())
+    if (!without(removal.from(), removal.office(), removal.id(), removal.onlyDead())
         .digest()
         .equals(removal.to())) {
       throw new NearjoinException(

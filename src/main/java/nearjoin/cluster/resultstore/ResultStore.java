@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.RunReport;
@@ -22,10 +22,9 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.ResultDelta;
+import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
-import nearjoin.results.update.RecordRemoval;
-import nearjoin.results.update.Redating;
-import nearjoin.results.update.Renaming;
+import nearjoin.results.update.NightBefore;
 import nearjoin.results.update.ResultUpdate;
 import nearjoin.results.update.UpdateOptions;
 import org.jspecify.annotations.Nullable;
@@ -62,38 +61,29 @@ public final class ResultStore {
       @JsonProperty("logIndex") long logIndex,
       @JsonProperty("digest") String digest,
       @JsonProperty("run") long run,
-      @JsonProperty("base") @Nullable String base,
       @JsonProperty("updates") List<Update> updates) {}
 
   /**
    * The digests of one rule's new result, and of the parts that make it.
    *
-   * @param base of the result that they apply to. Null from a leader of 0.4.0, for the holding's
-   * @param redating of the {@link Redating} that follows the parts, if one does
+   * @param base of the result that they apply to
+   * @param redating set by a leader of the release before, if it has corrected what is new after
+   *     those parts
    */
   record Update(
       @JsonProperty("rule") String rule,
       @JsonProperty("digest") String digest,
       @JsonProperty("parts") List<String> parts,
-      @JsonProperty("base") @Nullable String base,
-      @JsonProperty("redating") @Nullable String redating) {
-    Stream<String> files() {
-      return Stream.concat(parts.stream(), Stream.ofNullable(redating));
-    }
-  }
+      @JsonProperty("base") String base,
+      @JsonProperty("redating") @Nullable String redating) {}
 
-  /**
-   * What a run changes in a base, under one rule.
-   *
-   * @param redater finds what the changed result wrongly marks as new
-   */
+  /** What a run changes in a base, under one rule. */
   record RuleChange(
       String rule,
       Optional<Publisher.Base> from,
       ResultDelta delta,
       UpdateOptions options,
-      Renaming.Judge judge,
-      Function<Result, Optional<Redating>> redater) {
+      NightBefore night) {
     Result base() {
       return from.map(Publisher.Base::result).orElse(Result.EMPTY);
     }
@@ -221,8 +211,9 @@ public final class ResultStore {
     }
   }
 
-  /** Builds a kept result without a record. It stays for as long as the log names the old one. */
-  Result without(String digest, String office, String id) throws InterruptedException {
+  /** Builds a kept result anew. It stays for as long as the log names the old one. */
+  Result amend(String digest, BiFunction<Result, Function<byte[], PagedFile>, Result> amendment)
+      throws InterruptedException {
     return changing.take(
         () -> {
           Result old =
@@ -235,8 +226,7 @@ public final class ResultStore {
 
           Result result =
               results.add(
-                  Parallel.onPlatformThread(
-                      () -> RecordRemoval.of(old, office, id, files.pages()::add)));
+                  Parallel.onPlatformThread(() -> amendment.apply(old, files.pages()::add)));
           sweeper.spareReplacement(result.digest(), digest);
           return result;
         });
@@ -259,25 +249,20 @@ public final class ResultStore {
                     change.base().ofRule(change.rule()),
                     change.delta(),
                     change.options(),
-                    change.judge(),
+                    change.night(),
                     files.pages()::add);
-            Optional<Redating> redating = change.redater().apply(update.result());
-            Result dated =
-                redating
-                    .map(it -> it.applyTo(update.result(), files.pages()::add))
-                    .orElse(update.result());
-            byRule.put(change.rule(), dated);
+            byRule.put(change.rule(), update.result());
             List<String> parts =
                 interim ? List.of() : update.parts().stream().map(files::addBlob).toList();
-            String lastPart =
-                interim ? null : redating.map(Redating::encode).map(files::addBlob).orElse(null);
-            updates.add(
-                new Update(change.rule(), dated.digest(), parts, change.baseDigest(), lastPart));
+            String digest = update.result().digest();
+            updates.add(new Update(change.rule(), digest, parts, change.baseDigest(), null));
           }
           Result result = results.add(Result.of(byRule));
           lost.remove(result.digest());
           sweeper.spareResult(
-              result.digest(), updates.stream().flatMap(Update::files).toList(), interim);
+              result.digest(),
+              updates.stream().flatMap(it -> it.parts().stream()).toList(),
+              interim);
           return new Built(result, updates);
         });
   }
@@ -337,9 +322,9 @@ public final class ResultStore {
   private Result apply(String leader, Holding holding) throws InterruptedException {
     SequencedMap<String, Result> byRule = new LinkedHashMap<>();
     for (Update update : holding.updates()) {
-      String from = update.base() != null ? update.base() : holding.base();
+      String from = update.base();
       Result base =
-          from == null || from.equals(Result.EMPTY.digest())
+          from.equals(Result.EMPTY.digest())
               ? Result.EMPTY
               : results.open(stillWanted(from)).orElse(Result.EMPTY);
       ResultUpdate.Receiver receiver =
@@ -347,11 +332,17 @@ public final class ResultStore {
       for (String part : update.parts()) {
         receiver.apply(files.blobFrom(leader, part));
       }
-      if (update.redating() != null) {
-        receiver.redate(files.blobFrom(leader, update.redating()));
-      }
-      byRule.put(update.rule(), receiver.finish(update.digest()));
+      boolean whole = update.redating() == null;
+      byRule.put(update.rule(), whole ? receiver.finish(update.digest()) : receiver.finish());
     }
-    return results.add(Result.of(byRule));
+    if (holding.updates().stream().allMatch(it -> it.redating() == null)) {
+      return results.add(Result.of(byRule));
+    }
+    // The parts have made all but the few files that the leader corrected, which are copied.
+    return results
+        .open(files.addBlob(files.blobFrom(leader, holding.digest())))
+        .orElseThrow(
+            () ->
+                new NearjoinException(ErrorCode.NOT_READY, "No voter has all of the new result."));
   }
 }

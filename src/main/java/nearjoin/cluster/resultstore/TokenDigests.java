@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import nearjoin.cluster.log.Call;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.common.codec.Hashes;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
@@ -17,10 +16,11 @@ import nearjoin.records.store.Snapshots;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Tokeniser;
+import nearjoin.results.TokenDigest;
 
 /**
- * A voter's question to an office: which tokens had these records at a cutoff? Each answer is 64
- * bits of the SHA-256 of the sorted tokens, or {@link #UNKNOWN}.
+ * A voter's question to an office: which tokens had these records at a cutoff? Each answer is a
+ * full {@link TokenDigest}, or {@link #UNKNOWN}.
  */
 public record TokenDigests(
     @JsonProperty("settings") MatchSettings settings,
@@ -30,7 +30,7 @@ public record TokenDigests(
       new Call<>(25, ResultStore.PHASE, TokenDigests.class, byte[].class);
 
   /** The office had no such record then, or no longer keeps that cutoff. */
-  public static final long UNKNOWN = 0;
+  public static final long UNKNOWN = TokenDigest.UNKNOWN;
 
   private static final int IDS_IN_A_CALL = 1000;
 
@@ -56,7 +56,7 @@ public record TokenDigests(
       for (Position cutoff : cutoffs) {
         out.fixed(
             fields(store, cutoff, id)
-                .map(it -> digest(tokeniser.tokenise(it).tokens()))
+                .map(it -> TokenDigest.full(tokeniser.tokenise(it).tokens()))
                 .orElse(UNKNOWN),
             Long.BYTES);
       }
@@ -78,11 +78,5 @@ public record TokenDigests(
       }
       throw e;
     }
-  }
-
-  static long digest(List<String> tokens) {
-    ByteWriter sorted = new ByteWriter();
-    tokens.stream().sorted().forEach(sorted::text);
-    return Hashes.digest(sorted.toBytes()) | 1;
   }
 }

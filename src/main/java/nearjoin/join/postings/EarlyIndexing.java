@@ -50,6 +50,7 @@ record EarlyIndexing(RunInput input, Set<String> absent) {
       cutoffs.keySet().retainAll(absent);
     }
     cutoffs.putAll(present.cutoffs());
-    return new RunInput(present.run(), present.settings(), cutoffs, present.owners(), base);
+    return new RunInput(
+        present.run(), present.settings(), cutoffs, present.owners(), base, present.withDigests());
   }
 }

@@ -99,7 +99,9 @@ final class JoinPass implements AutoCloseable {
     progress.enter("ledger");
     var answers =
         Parallel.both(
-            () -> verification.identify(verified, bytes -> requireHeap(held.addAndGet(bytes))),
+            () ->
+                verification.identify(
+                    verified, input.withDigests(), bytes -> requireHeap(held.addAndGet(bytes))),
             () -> statements(order, shards));
     CompletenessCheck completeness =
         new CompletenessCheck(plan.offices(), answers.second(), shards, verified);

@@ -52,10 +52,10 @@ record Verification(RecordQueryClient queryClient, Dispatcher dispatcher, Comput
     return verified.size() == parts ? Optional.of(verified) : Optional.empty();
   }
 
-  ListedPairs identify(List<VerificationResult> verified, LongConsumer admit)
+  ListedPairs identify(List<VerificationResult> verified, boolean withDigests, LongConsumer admit)
       throws InterruptedException {
     List<Matches> matches = verified.stream().map(VerificationResult::matches).toList();
-    RecordTable records = queryClient.ids(cores.compute(() -> names(matches)), admit);
+    RecordTable records = queryClient.ids(cores.compute(() -> names(matches)), withDigests, admit);
     return cores.compute(
         () -> {
           ListedPairs.Builder pairs = new ListedPairs.Builder(records);

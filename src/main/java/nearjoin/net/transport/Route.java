@@ -11,6 +11,7 @@ package nearjoin.net.transport;
  * 110 to 113  amendments of the plan       174 to 179  erasure and the trail
  * 114 to 119  checks and searches          183 to 191  entities
  * 120 to 127  audits and trials            192 to 247  bundles of 64 to 119
+ *                                        167         the posting protocol
  * </pre>
  *
  * The rest of 128 to 191 belongs to the control plane.

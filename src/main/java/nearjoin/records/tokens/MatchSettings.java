@@ -96,6 +96,14 @@ public record MatchSettings(
     return new MatchSettings(threshold, tokeniser, fields, values).inRevision(revision);
   }
 
+  /** Whether a record that both cover has the same tokens under both. */
+  public boolean makesTheTokensOf(MatchSettings other) {
+    return tokeniser.equals(other.tokeniser)
+        && fields.equals(other.fields)
+        && values == other.values
+        && revision == other.revision;
+  }
+
   /** Each rule's own settings, in the rules' order. Without rules, these settings alone. */
   public List<MatchSettings> byRule() {
     return rules.isEmpty() ? List.of(this) : rules.stream().map(it -> it.settingsIn(this)).toList();

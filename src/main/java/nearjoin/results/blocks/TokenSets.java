@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.results.Score;
@@ -91,6 +92,15 @@ public final class TokenSets {
     return Arrays.stream(differences, starts[member] + missingCounts[member], starts[member + 1])
         .mapToObj(this::token)
         .toList();
+  }
+
+  /** All of a member's tokens, in no order. */
+  public List<String> tokens(int member) {
+    int[] missing = missing(member);
+    List<String> pivot = pivot();
+    IntStream kept =
+        IntStream.range(0, pivot.size()).filter(at -> Arrays.binarySearch(missing, at) < 0);
+    return Stream.concat(kept.mapToObj(pivot::get), extra(member).stream()).toList();
   }
 
   /** The same sets with no token that none of them has: a dead member's words must not stay. */

@@ -34,6 +34,8 @@ final class Fields {
   static final Field GROUP = new Field(27);
 
   static final Field IS_KNOWN_PIVOT = new Field(28);
+  static final Field HAS_DIGEST = new Field(29);
+  static final Field AS_PARTNERS_DIGEST = new Field(30);
 
   private Fields() {}
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.results.OfficeRecords;
 import nearjoin.results.RecordTable;
+import nearjoin.results.TokenDigest;
 import nearjoin.results.format.Columns.Name;
 
 /**
@@ -45,7 +46,8 @@ public final class RecordColumns {
     for (long sequence : in.column(Name.SEQUENCES).ascending()) {
       int shared = lengths.below(Math.min(idLength, MAX_SHARED_ID_BYTES) + 1);
       replaceEnd(shared, in.column(Name.ID_TEXT).raw(lengths.smallNumber()));
-      part.add(sequence, id, 0, idLength, kinds.get(in.column(Name.KINDS).below(kinds.size())));
+      String kind = kinds.get(in.column(Name.KINDS).below(kinds.size()));
+      part.add(sequence, id, 0, idLength, kind, TokenDigest.UNKNOWN);
     }
     return part.build();
   }

@@ -28,10 +28,7 @@ public interface ClusterFilter {
 
   /** Those that have gained, lost or changed a record since the night before. */
   static ClusterFilter fresh() {
-    return (_, segment, clusters) ->
-        segment.clusters().ranges().stream()
-            .filter(range -> !segment.manifest().isNew(range.birth()))
-            .forEach(range -> clusters.clear(range.from(), range.to()));
+    return (_, segment, clusters) -> clusters.and(segment.marks().clusters());
   }
 
   /** Those with a pair that scores at least this. */

@@ -9,15 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** Some of a result's clusters, in the order of their numbers. */
 public final class ClusterSet {
   private final List<Clusters.Stretch> stretches;
-  private final List<RankedBits> bySegment;
+  private final List<RankedBits> byHalf;
   private final ClusterSet all;
   private final int[] countsBefore;
 
   /** {@code all} is the set of all the result's clusters, or null if this is it. */
-  ClusterSet(
-      List<Clusters.Stretch> stretches, List<RankedBits> bySegment, @Nullable ClusterSet all) {
+  ClusterSet(List<Clusters.Stretch> stretches, List<RankedBits> byHalf, @Nullable ClusterSet all) {
     this.stretches = stretches;
-    this.bySegment = bySegment;
+    this.byHalf = byHalf;
     this.all = all == null ? this : all;
     countsBefore = new int[stretches.size() + 1];
     for (int place = 0; place < stretches.size(); place++) {
@@ -63,6 +62,6 @@ public final class ClusterSet {
   }
 
   private RankedBits bits(int place) {
-    return bySegment.get(stretches.get(place).home().place());
+    return byHalf.get(stretches.get(place).half());
   }
 }

@@ -10,10 +10,10 @@ import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.results.segment.LiveSegment;
-import nearjoin.results.segment.Manifest;
 import nearjoin.results.segment.RankedBits;
 import nearjoin.results.segment.SegmentClusters;
 import nearjoin.results.segment.Segments;
@@ -23,32 +23,36 @@ public final class Clusters {
   private final Segments segments;
   private final List<Stretch> stretches = new ArrayList<>();
 
-  /** For each segment, the places of its stretches by their first cluster. */
-  private final List<NavigableMap<Integer, Integer>> placesBySegment = new ArrayList<>();
+  /** For each half of a segment, the places of its stretches by their first cluster. */
+  private final List<NavigableMap<Integer, Integer>> placesByHalf = new ArrayList<>();
 
   private final ClusterSet all;
 
-  /** Neighbours in a segment that are neighbours in the list too. */
-  record Stretch(LiveSegment home, SegmentClusters.Range range, boolean fresh) {}
+  /** The fresh clusters of a range, or the others. They are neighbours in the list. */
+  record Stretch(LiveSegment home, SegmentClusters.Range range, boolean fresh) {
+    int half() {
+      return halfOf(home, fresh);
+    }
+  }
 
   Clusters(Segments segments) {
     this.segments = segments;
     for (LiveSegment segment : segments.all()) {
-      Manifest manifest = segment.manifest();
-      placesBySegment.add(new TreeMap<>());
-      segment.clusters().ranges().stream()
-          .filter(range -> range.size() > 1)
-          .forEach(
-              range -> stretches.add(new Stretch(segment, range, manifest.isNew(range.birth()))));
+      for (boolean fresh : List.of(false, true)) {
+        placesByHalf.add(new TreeMap<>());
+        segment.clusters().ranges().stream()
+            .filter(range -> range.size() > 1)
+            .forEach(range -> stretches.add(new Stretch(segment, range, fresh)));
+      }
     }
     stretches.sort(
         Comparator.comparing((Stretch it) -> !it.fresh())
             .thenComparingInt(it -> -it.range().size()));
     for (int place = 0; place < stretches.size(); place++) {
       Stretch stretch = stretches.get(place);
-      placesBySegment.get(stretch.home().place()).put(stretch.range().from(), place);
+      placesByHalf.get(stretch.half()).put(stretch.range().from(), place);
     }
-    all = new ClusterSet(stretches, segments.all().stream().map(LiveSegment::live).toList(), null);
+    all = new ClusterSet(stretches, halves(), null);
   }
 
   public int count() {
@@ -86,7 +90,8 @@ public final class Clusters {
   public OptionalInt numberOf(int record) {
     LiveSegment home = segments.ofRecord(record);
     int cluster = home.clusters().of(record - home.firstRecord());
-    Map.Entry<Integer, Integer> place = placesBySegment.get(home.place()).floorEntry(cluster);
+    Map.Entry<Integer, Integer> place =
+        placesByHalf.get(halfOf(home, home.isInFreshCluster(record))).floorEntry(cluster);
     return place == null || partnerCount(record) == 0
         ? OptionalInt.empty()
         : OptionalInt.of(all.countBefore(place.getValue(), cluster) + 1);
@@ -102,16 +107,7 @@ public final class Clusters {
     if (Arrays.stream(filters).allMatch(ClusterFilter.ALL::equals)) {
       return all;
     }
-    List<RankedBits> chosen =
-        segments.all().parallelStream()
-            .map(
-                segment -> {
-                  BitSet clusters = segment.live().toBitSet();
-                  Arrays.stream(filters).forEach(it -> it.narrow(segments, segment, clusters));
-                  return new RankedBits(clusters);
-                })
-            .toList();
-    return new ClusterSet(stretches, chosen, all);
+    return new ClusterSet(stretches, halves(filters), all);
   }
 
   int largestSize() {
@@ -120,6 +116,26 @@ public final class Clusters {
         .map(place -> stretches.get(place).range().size())
         .max()
         .orElse(0);
+  }
+
+  /** A segment has two halves: its old clusters, and its fresh ones. */
+  private static int halfOf(LiveSegment segment, boolean fresh) {
+    return 2 * segment.place() + (fresh ? 1 : 0);
+  }
+
+  /** The live clusters of each half that pass. */
+  private List<RankedBits> halves(ClusterFilter... filters) {
+    return segments.all().parallelStream()
+        .flatMap(
+            segment -> {
+              BitSet old = segment.live().toBitSet();
+              Arrays.stream(filters).forEach(it -> it.narrow(segments, segment, old));
+              BitSet fresh = (BitSet) old.clone();
+              fresh.and(segment.marks().clusters());
+              old.andNot(fresh);
+              return Stream.of(new RankedBits(old), new RankedBits(fresh));
+            })
+        .toList();
   }
 
   private Stretch stretch(int number) {

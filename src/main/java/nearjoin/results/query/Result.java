@@ -116,10 +116,14 @@ public final class Result {
 
   /** Whether the night before had no result that named this record with these tokens. */
   public boolean isFresh(int record) {
-    return segments.ofRecord(record).manifest().isNew(birth(record));
+    LiveSegment home = segments.ofRecord(record);
+    return home.isFresh(record - home.firstRecord());
   }
 
-  /** The generation that first named a record, or 0 if that is too long ago to matter. */
+  /**
+   * Without digests, the generation that first named a record, or 0 if that is too long ago to
+   * matter.
+   */
   public int birth(int record) {
     LiveSegment home = segments.ofRecord(record);
     return home.segment().birth(record - home.firstRecord());

@@ -7,9 +7,12 @@ import java.util.OptionalInt;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import nearjoin.records.tokens.Rule;
+import nearjoin.results.Blocks;
 import nearjoin.results.RecordRef;
 import nearjoin.results.RecordTable;
 import nearjoin.results.StoredIds;
+import nearjoin.results.TokenDigest;
+import nearjoin.results.blocks.Block;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.RecordFinder;
 import nearjoin.results.segment.SegmentRecords;
@@ -63,8 +66,22 @@ public final class ResultRecords {
     return home.records().kind(record - home.firstRecord());
   }
 
+  /** Its {@link TokenDigest}. That is unknown for a listed record of a result without digests. */
+  public int digest(int record) {
+    LiveSegment home = segments.ofRecord(record);
+    int own = record - home.firstRecord();
+    int number = home.segment().blockOf(own);
+    if (number == Blocks.NONE) {
+      return home.digest(own);
+    }
+    Block block = home.block(number).block();
+    return TokenDigest.of(block.sets().tokens(block.memberOf(own)));
+  }
+
   public RecordRef ref(int record) {
-    return new RecordRef(office(record), sequence(record), id(record), kind(record));
+    LiveSegment home = segments.ofRecord(record);
+    int stored = home.digest(record - home.firstRecord());
+    return new RecordRef(office(record), sequence(record), id(record), kind(record), stored);
   }
 
   /** Ascending. */

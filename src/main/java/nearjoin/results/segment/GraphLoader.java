@@ -118,7 +118,7 @@ public final class GraphLoader {
       LiveSegment home = segments.ofRecord(records[places[at]]);
       int record = records[places[at]] - home.firstRecord();
       byte[] id = home.records().storedId(record);
-      part.add(sequences[at], id, 0, id.length, home.records().kind(record));
+      part.add(sequences[at], id, 0, id.length, home.records().kind(record), home.digest(record));
       indexes[places[at]] = next++;
     }
     return part.build();

@@ -7,7 +7,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import nearjoin.results.NumberColumn;
 import nearjoin.results.PairSink;
+import nearjoin.results.TokenDigest;
 import nearjoin.results.blocks.CountedBlock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment as one result has it. The result numbers its records, clusters and blocks through all
@@ -17,6 +19,7 @@ import nearjoin.results.blocks.CountedBlock;
  * @param manifest that rule's
  * @param place among the result's segments
  * @param live its clusters that have no tombstone
+ * @param marks without those of records, if the manifest has no digests
  */
 public record LiveSegment(
     String rule,
@@ -24,7 +27,9 @@ public record LiveSegment(
     Manifest.Item item,
     Segment segment,
     List<BlockFile> blockFiles,
+    @Nullable DigestFile digests,
     RankedBits live,
+    Marks marks,
     int place,
     int firstRecord,
     int firstCluster,
@@ -51,6 +56,22 @@ public record LiveSegment(
   /** The size and birth of a record's cluster. Takes the result's number for the record. */
   public SegmentClusters.Range clusterRangeOf(int record) {
     return clusters().rangeOf(clusters().of(record - firstRecord));
+  }
+
+  /** Takes the result's number for a record. */
+  public boolean isInFreshCluster(int record) {
+    return marks.clusters().get(clusters().of(record - firstRecord));
+  }
+
+  public boolean isFresh(int record) {
+    return manifest.hasDigests()
+        ? marks.records().get(record)
+        : manifest.isNew(segment.birth(record));
+  }
+
+  /** As it is stored, which it need not be for a block's member. */
+  public int digest(int record) {
+    return digests == null ? TokenDigest.UNKNOWN : digests.get(record);
   }
 
   public boolean isLive(int record) {

@@ -62,10 +62,11 @@ public record Manifests(SequencedMap<String, Manifest> byRule) {
   /** Throws for that of a later release. */
   public static long readVersion(ByteReader in) {
     long version = in.number();
-    if (version != VERSION && version != Manifest.VERSION) {
+    if (version < Manifest.WITH_BIRTHS || version > Manifest.WITH_DIGESTS) {
       throw new NearjoinException(
           ErrorCode.UNSUPPORTED_VERSION,
-          "This release reads results up to version " + VERSION + "; found " + version + ".");
+          "This release reads results up to version %d; found %d."
+              .formatted(Manifest.WITH_DIGESTS, version));
     }
     return version;
   }

@@ -11,7 +11,7 @@ import nearjoin.results.format.PagedWriter;
 /**
  * Whole clusters in one {@link PagedFile}: {@link SegmentRecords}, {@link SegmentClusters}, {@link
  * SegmentPairs}, and each record's birth, block and number of partners. The blocks' tokens lie
- * apart, in {@link BlockFile}s.
+ * apart, in {@link BlockFile}s, and the records' digests in a {@link DigestFile}.
  */
 public final class Segment {
   private static final FileFormat FORMAT = new FileFormat("result segment", 1);

@@ -123,6 +123,11 @@ public final class SegmentRecords implements RecordOffices {
     return PairChecksum.ofRecord(office(record), StoredIds.text(storedId(record)));
   }
 
+  /** Reports an office's records with the id, dead or alive. */
+  public void forEachWithId(String office, byte[] storedId, IntConsumer sink) {
+    forEachWithId(storedId, IdIndex.hash(storedId), start(office), end(office), sink);
+  }
+
   /** Reports, ascending, those of a range of records that have the id. */
   void forEachWithId(byte[] storedId, long hash, int from, int to, IntConsumer sink) {
     index.forEachLike(

@@ -92,7 +92,8 @@ public final class Segments {
   private void add(String rule, Manifest manifest) {
     Tombstones dead = new Tombstones();
     manifest.tombstones().forEach(digest -> dead.addAll(file(digest)));
-    for (Manifest.Item item : manifest.segments()) {
+    for (int at = 0; at < manifest.segments().size(); at++) {
+      Manifest.Item item = manifest.segments().get(at);
       Segment segment = Segment.open(file(item.segment()));
       BitSet live = dead.of(item.serial());
       live.flip(0, segment.clusters().count());
@@ -107,7 +108,11 @@ public final class Segments {
               item,
               segment,
               blockFiles,
+              item.digests() == null ? null : new DigestFile(file(item.digests())),
               new RankedBits(live),
+              manifest.marks() == null
+                  ? Marks.ofBirths(segment, manifest)
+                  : Marks.read(file(manifest.marks()), at),
               all.size(),
               recordLimit(),
               firstCluster,

@@ -27,10 +27,10 @@ import nearjoin.results.update.Changes.Merge;
 /**
  * The bulk of some {@link Changes}, as it travels to voters. After each merge's base blocks come
  * three codes, which are worked on side by side: the versions with their pairs and blocks, their
- * ids, and the blocks' tokens.
+ * ids and digests, and the blocks' tokens.
  */
 record Additions(RecordTable records, PairTable pairs, List<Merge> merges) {
-  void write(ByteWriter out, Result base) {
+  void write(ByteWriter out, Result base, boolean withDigests) {
     out.list(merges, merge -> out.list(merge.baseBlocks(), block -> out.number(block)));
     Versions versions = RecordTableCode.versionsOf(records);
     List<int[]> members = merges.stream().map(merge -> merge.added().records()).toList();
@@ -40,7 +40,8 @@ record Additions(RecordTable records, PairTable pairs, List<Merge> merges) {
               PairGraphCode.write(pairs, versions, coder);
               GroupCode.code(members, versions.size(), coder);
             },
-            coder -> new RecordTableCode(versions, pairs, members).write(records, coder),
+            coder ->
+                new RecordTableCode(versions, pairs, members, withDigests).write(records, coder),
             coder -> writeBlocks(coder, base))
         .parallel()
         .map(this::code)
@@ -48,7 +49,7 @@ record Additions(RecordTable records, PairTable pairs, List<Merge> merges) {
   }
 
   /** The leader cut the part by its own heap, so it is counted here while it is decoded. */
-  static Additions read(ByteReader in, Result base) {
+  static Additions read(ByteReader in, Result base, boolean withDigests) {
     AtomicLong held = new AtomicLong();
     LongConsumer admit =
         bytes -> ResultHeap.OF_THIS_NODE.require(held.addAndGet(bytes), ResultBuilder.CHANGED);
@@ -66,7 +67,7 @@ record Additions(RecordTable records, PairTable pairs, List<Merge> merges) {
     ForkJoinTask<List<Merge>> merges =
         ForkJoinTask.adapt(() -> readBlocks(tokens, base, baseBlocks, members, admit)).fork();
     RecordTable records =
-        new RecordTableCode(versions, pairs, members)
+        new RecordTableCode(versions, pairs, members, withDigests)
             .read(ids, idBytes -> admit.accept(SegmentHeap.ofRecord(idBytes) - RECORD_BYTES));
     return new Additions(records, pairs, merges.join());
   }

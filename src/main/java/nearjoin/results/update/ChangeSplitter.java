@@ -34,7 +34,7 @@ final class ChangeSplitter {
     named = changes.records().size();
     indexInPart = new int[named];
     partOf = connect(footprint.groupSizes().length, options.fromNothing());
-    long[] sizes = options.allUpgraded() ? weighed() : counted();
+    long[] sizes = options.weighsHeap() ? weighed() : counted();
     long filled = 0;
     // A root is the least of its set, so it has its part before the others ask for it.
     for (int node = 0; node < partOf.length; node++) {
@@ -48,7 +48,7 @@ final class ChangeSplitter {
   }
 
   static boolean fits(Changes changes, Footprint footprint, UpdateOptions options) {
-    if (options.allUpgraded()) {
+    if (options.weighsHeap()) {
       return footprint.bytesWith(changes) <= options.segmentBytes();
     }
     return changes.records().size() + Arrays.stream(footprint.groupSizes()).asLongStream().sum()
@@ -77,7 +77,7 @@ final class ChangeSplitter {
     return bytes;
   }
 
-  /** The same if all records are usual ones. So 0.4.0 cuts a {@link WholeResultFile}. */
+  /** The same if all records are usual ones. Every release cuts a {@link WholeResultFile} so. */
   private long[] counted() {
     long[] bytes = new long[partOf.length];
     int[] groups = footprint.groupSizes();

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
-import nearjoin.records.tokens.Threshold;
 import nearjoin.results.PairTable;
 import nearjoin.results.RecordTable;
 import nearjoin.results.blocks.Block;
@@ -22,8 +21,8 @@ import nearjoin.results.segment.LiveSegment;
  *
  * @param removed the base's numbers for them, ascending
  * @param records what {@code pairs} and the merges' added members refer to
- * @param births for a record that only continues an earlier version, that one's birth; else {@link
- *     #UNSAID}
+ * @param births in a result without digests, those that a record does not inherit by its name; else
+ *     {@link #UNSAID}
  */
 record Changes(
     int[] removed, RecordTable records, PairTable pairs, List<Merge> merges, int[] births) {
@@ -38,21 +37,21 @@ record Changes(
     return births;
   }
 
-  void write(Columns.Writer out, Result base) {
+  void write(Columns.Writer out, Result base, UpdateOptions options) {
     ByteWriter structure = out.column(Name.STRUCTURE);
     out.recordSet(removed);
-    new Additions(records, pairs, merges).write(structure, base);
+    new Additions(records, pairs, merges).write(structure, base, options.hasDigests());
     int[] said = IntStream.range(0, births.length).filter(it -> births[it] != UNSAID).toArray();
     out.recordSet(said);
     Arrays.stream(said).forEach(it -> out.column(Name.STRUCTURE).number(births[it]));
   }
 
-  static Changes read(Columns.Reader in, Result base, Threshold threshold) {
+  static Changes read(Columns.Reader in, Result base, UpdateOptions options) {
     ByteReader structure = in.column(Name.STRUCTURE);
     int[] removed = in.recordSet(base.segments().recordLimit());
-    Additions added = Additions.read(structure, base);
+    Additions added = Additions.read(structure, base, options.hasDigests());
     RecordTable records = added.records();
-    added.pairs().requireMatches(records, threshold);
+    added.pairs().requireMatches(records, options.threshold());
     int[] births = unsaidBirths(records);
     Arrays.stream(in.recordSet(records.size())).forEach(it -> births[it] = structure.smallNumber());
     return new Changes(removed, records, added.pairs(), added.merges(), births);

@@ -50,20 +50,14 @@ final class CompactionPolicy {
             .toArray();
   }
 
-  /** False if a rewrite, chosen as voters of 0.4.0 do, would outweigh a segment. */
-  boolean isAffordable() {
-    return choose(Integer.MAX_VALUE).stream()
-        .allMatch(it -> it.stream().mapToLong(this::weight).sum() <= options.segmentRecords());
-  }
-
   /** The places for each rewrite. There are no more rewrites than new segments, or one. */
   List<Set<Integer>> choose(int newSegments) {
     int mostRecords = options.segmentRecords();
     List<Size> left = new ArrayList<>();
     for (LiveSegment segment : base.all()) {
       int place = segment.place();
-      long weight = options.allUpgraded() ? weight(place) : live[place];
-      if (live[place] > 0 && (weight <= mostRecords || !options.allUpgraded())) {
+      long weight = options.weighsHeap() ? weight(place) : live[place];
+      if (live[place] > 0 && (weight <= mostRecords || !options.weighsHeap())) {
         left.add(new Size(place, segment.records().size(), live[place], weight));
       }
     }

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import nearjoin.results.Blocks;
 import nearjoin.results.RecordTable;
 import nearjoin.results.blocks.Block;
@@ -49,14 +48,6 @@ final class Footprint {
       Arrays.stream(changes.removed()).forEach(this::groupOfRecord);
       changes.merges().forEach(merge -> merge.baseBlocks().forEach(this::groupOfBlock));
     }
-  }
-
-  /** Of some of the base's own records. */
-  Footprint(Result base, IntStream records) {
-    this.base = base.segments();
-    this.base.all().forEach(_ -> clusters.add(new BitSet()));
-    known = new int[0];
-    records.forEach(this::groupOfRecord);
   }
 
   /** The base's record with the office and sequence number of one that the changes name, if any. */

@@ -3,21 +3,21 @@ package nearjoin.results.update;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import nearjoin.results.RecordTable;
 import nearjoin.results.ResultHeap;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
 import nearjoin.results.segment.BlockFile;
+import nearjoin.results.segment.DigestFile;
 import nearjoin.results.segment.Graph;
 import nearjoin.results.segment.GraphLoader;
 import nearjoin.results.segment.LiveSegment;
 import nearjoin.results.segment.Manifest;
+import nearjoin.results.segment.Marks;
 import nearjoin.results.segment.Segment;
 import nearjoin.results.segment.Segments;
 import nearjoin.results.segment.Tombstones;
@@ -28,8 +28,8 @@ final class ManifestEditor {
   private final Segments base;
   private final UpdateOptions options;
   private final Totals totals;
-  private final Function<byte[], PagedFile> sink;
-  private final Map<String, PagedFile> files;
+  private final ResultFileSet files;
+  private final int generation;
   private final List<Manifest.Item> added = new ArrayList<>();
   private final Tombstones dying = new Tombstones();
   private int nextSerial;
@@ -39,8 +39,8 @@ final class ManifestEditor {
     this.base = base;
     this.options = options;
     this.totals = totals;
-    this.sink = sink;
-    files = new HashMap<>(base.files());
+    files = new ResultFileSet(base, sink);
+    generation = base.manifest().generation() + (options.amends() ? 0 : 1);
     nextSerial = base.manifest().nextSerial();
   }
 
@@ -50,18 +50,22 @@ final class ManifestEditor {
   }
 
   void add(Graph graph) {
-    if (graph.records().size() > 0) {
-      // Births that can no longer make a record new are all alike, and so take no room.
+    RecordTable records = graph.records();
+    if (records.size() > 0) {
       for (int[] births : List.of(graph.births(), graph.clusterBirths())) {
-        Arrays.setAll(births, at -> births[at] > options.newSince() ? births[at] : 0);
+        Arrays.setAll(births, at -> stored(births[at]));
       }
-      List<String> blockFiles = BlockFile.encode(graph.blocks()).stream().map(this::write).toList();
-      added.add(
-          new Manifest.Item(nextSerial++, write(Segment.encode(graph, blockFiles)), blockFiles));
+      List<String> blockFiles = BlockFile.encode(graph.blocks()).stream().map(files::add).toList();
+      String segment = files.add(Segment.encode(graph, blockFiles));
+      String digests =
+          options.hasDigests()
+              ? files.add(DigestFile.encode(records.size(), records::digest))
+              : null;
+      added.add(new Manifest.Item(nextSerial++, segment, blockFiles, digests));
     }
   }
 
-  Result finish() {
+  Result finish(Function<Result, List<Marks>> marker) {
     if (options.compacts() && !options.fromNothing()) {
       compact();
     }
@@ -69,16 +73,16 @@ final class ManifestEditor {
     for (LiveSegment segment : options.fromNothing() ? List.<LiveSegment>of() : base.all()) {
       BitSet left = surviving(segment);
       if (!left.isEmpty()) {
+        Manifest.Item item = segment.item();
+        String digests = options.hasDigests() ? item.digests() : null;
         items.add(
-            new Manifest.Item(
-                segment.item().serial(), segment.item().segment(), blockFiles(segment, left)));
+            new Manifest.Item(item.serial(), item.segment(), blockFiles(segment, left), digests));
       }
     }
     List<String> tombstones =
         tombstones(items.stream().map(Manifest.Item::serial).collect(Collectors.toSet()));
     items.addAll(added);
-    int generation = base.manifest().generation() + 1;
-    return new Result(
+    Manifest manifest =
         new Manifest(
             options.threshold(),
             generation,
@@ -86,8 +90,24 @@ final class ManifestEditor {
             nextSerial,
             totals,
             items,
-            tombstones),
-        digest -> Objects.requireNonNull(files.get(digest)));
+            tombstones,
+            null);
+    if (!options.hasDigests()) {
+      return files.open(manifest);
+    }
+    Result unmarked = files.open(manifest);
+    return files.open(manifest.withMarks(files.add(Marks.encode(marker.apply(unmarked)))));
+  }
+
+  /**
+   * Births that can no longer make a record new are all alike, and so take no room. With digests
+   * none can. They then name the generation, so that the segments of two nights never share a name.
+   */
+  private int stored(int birth) {
+    if (options.hasDigests()) {
+      return generation;
+    }
+    return birth > options.newSince() ? birth : 0;
   }
 
   private void compact() {
@@ -118,7 +138,9 @@ final class ManifestEditor {
           file.numbers().filter(it -> clusters.get(segment.segment().clusterOfBlock(it))).toArray();
       if (alive.length > 0) {
         digests.add(
-            alive.length == file.numbers().count() ? file.digest() : write(file.keeping(alive)));
+            alive.length == file.numbers().count()
+                ? file.digest()
+                : files.add(file.keeping(alive)));
       }
     }
     return digests;
@@ -136,14 +158,8 @@ final class ManifestEditor {
       dying.retain(serials);
     }
     if (dying.count() > 0) {
-      digests.add(write(dying.encode()));
+      digests.add(files.add(dying.encode()));
     }
     return digests;
-  }
-
-  private String write(byte[] content) {
-    PagedFile file = sink.apply(content);
-    files.put(file.digest(), file);
-    return file.digest();
   }
 }

@@ -1,6 +1,7 @@
 package nearjoin.results.update;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,23 +21,26 @@ import nearjoin.results.format.Columns;
 import nearjoin.results.format.Columns.Name;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
+import nearjoin.results.segment.LiveSegment;
+import nearjoin.results.segment.Marks;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A new result, and the few bytes from which any holder of its base can rebuild it.
  *
  * @param parts one for each new segment: {@link Columns} that hold the {@link UpdateOptions}, the
- *     {@link Changes}, and the counts of the blocks that are costly to count
+ *     {@link Changes}, and the counts of the blocks that are costly to count. With digests, the
+ *     last also holds the {@link Marks}, so that no voter needs the night before
  */
 public record ResultUpdate(Result result, List<byte[]> parts) {
 
-  /** Builds the result on the heap. */
+  /** Builds the result on the heap. The base is the night before. */
   public static ResultUpdate prepare(Result base, ResultDelta delta, Threshold threshold) {
     return prepare(
         base,
         delta,
         UpdateOptions.of(base, delta, threshold),
-        Renaming.Judge.NONE,
+        NightBefore.of(base),
         PagedFile::inMemory);
   }
 
@@ -49,19 +53,15 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       Result base,
       ResultDelta delta,
       UpdateOptions options,
-      Renaming.Judge judge,
+      NightBefore night,
       Function<byte[], PagedFile> files) {
     Changes changes = DeltaCompiler.compile(base, delta, options.threshold());
     Footprint footprint = new Footprint(base, changes, options.fromNothing());
-    Renaming.inheritBirths(base, changes, footprint, options.fromNothing(), judge);
-    var policy =
-        new CompactionPolicy(base.segments(), it -> footprint.clusters().get(it.place()), options);
+    if (!options.hasDigests()) {
+      new Births(base, options).dateRewritten(changes, night);
+    }
     return build(
-        base,
-        changes,
-        footprint,
-        policy.isAffordable() ? options : options.withoutCompaction(),
-        files);
+        base, changes, footprint, options, it -> NightComparison.marksOf(it, night), files);
   }
 
   /** A voter's side. It takes the parts in their order. */
@@ -72,7 +72,7 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
     private final Result base;
     private final Function<byte[], PagedFile> files;
     private @Nullable ResultBuilder builder;
-    private @Nullable Redating redating;
+    private List<Marks> marks = List.of();
 
     public Receiver(Result base, Function<byte[], PagedFile> files) {
       this.base = base;
@@ -85,17 +85,17 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       builder = builder == null ? new ResultBuilder(base, part.options(), files) : builder;
       Footprint touched = new Footprint(base, part.changes(), part.options().fromNothing());
       builder.add(part.changes(), touched, part.counts());
+      marks = part.marks();
     }
 
-    /** Takes a {@link Redating} of the result that the parts make. */
-    public void redate(byte[] bytes) {
-      redating = Redating.decode(bytes);
+    /** Writes the rest of the result that the parts make. */
+    public Result finish() {
+      return Objects.requireNonNull(builder, "an update has a part").finish(this::marksOf);
     }
 
     /** Returns exactly the result with that digest, or throws {@code DAMAGED}. */
     public Result finish(String digest) {
-      Result built = Objects.requireNonNull(builder, "an update has a part").finish();
-      Result result = redating == null ? built : redating.applyTo(built, files);
+      Result result = finish();
       if (!result.digest().equals(digest)) {
         throw new NearjoinException(
             ErrorCode.DAMAGED,
@@ -103,6 +103,15 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
                 .formatted(digest, result.digest()));
       }
       return result;
+    }
+
+    private List<Marks> marksOf(Result result) {
+      if (marks.size() != result.segments().all().size()) {
+        throw new NearjoinException(
+            ErrorCode.DAMAGED,
+            "On this base result, the new one has other segments than it should.");
+      }
+      return marks;
     }
   }
 
@@ -116,33 +125,48 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       Changes changes,
       Footprint footprint,
       UpdateOptions options,
+      Function<Result, List<Marks>> marker,
       Function<byte[], PagedFile> files) {
     ResultBuilder builder = new ResultBuilder(base, options, files);
     List<byte[]> parts = new ArrayList<>();
     boolean fits = ChangeSplitter.fits(changes, footprint, options);
     Iterator<Changes> cut =
         fits ? List.of(changes).iterator() : ChangeSplitter.split(changes, footprint, options);
-    while (cut.hasNext()) {
+    while (true) {
       Changes part = cut.next();
       Footprint touched = fits ? footprint : new Footprint(base, part, options.fromNothing());
-      parts.add(new Part(options, part, builder.add(part, touched, Map.of())).write(base));
+      SortedMap<Integer, BlockCounts> counts = builder.add(part, touched, Map.of());
+      if (!cut.hasNext()) {
+        Result result = builder.finish(marker);
+        List<Marks> marks = result.segments().all().stream().map(LiveSegment::marks).toList();
+        parts.add(new Part(options, part, counts, marks).write(base));
+        return new ResultUpdate(result, parts);
+      }
+      parts.add(new Part(options, part, counts, List.of()).write(base));
     }
-    return new ResultUpdate(builder.finish(), parts);
   }
 
   private record Part(
-      UpdateOptions options, Changes changes, SortedMap<Integer, BlockCounts> counts) {
+      UpdateOptions options,
+      Changes changes,
+      SortedMap<Integer, BlockCounts> counts,
+      List<Marks> marks) {
     byte[] write(Result base) {
       Columns.Writer columns = new Columns.Writer();
       ByteWriter structure = columns.column(Name.STRUCTURE);
       options.write(structure);
-      changes.write(columns, base);
+      changes.write(columns, base, options);
       structure.list(
           counts.entrySet(),
           block -> {
             structure.number(block.getKey());
             block.getValue().write(columns);
           });
+      if (options.hasDigests()) {
+        ByteWriter sets = columns.column(Name.RECORD_SETS);
+        sets.list(
+            marks, it -> sets.bytes(it.records().toByteArray()).bytes(it.clusters().toByteArray()));
+      }
       return columns.pack();
     }
 
@@ -150,12 +174,18 @@ public record ResultUpdate(Result result, List<byte[]> parts) {
       Columns.Reader columns = new Columns.Reader(bytes);
       ByteReader structure = columns.column(Name.STRUCTURE);
       UpdateOptions options = UpdateOptions.read(structure);
-      Changes changes = Changes.read(columns, base, options.threshold());
+      Changes changes = Changes.read(columns, base, options);
       SortedMap<Integer, BlockCounts> counts = new TreeMap<>();
       for (int left = structure.count(); left > 0; left--) {
         counts.put(structure.smallNumber(), BlockCounts.read(columns));
       }
-      return new Part(options, changes, counts);
+      ByteReader sets = columns.column(Name.RECORD_SETS);
+      List<Marks> marks =
+          options.hasDigests()
+              ? sets.list(
+                  () -> new Marks(BitSet.valueOf(sets.bytes()), BitSet.valueOf(sets.bytes())))
+              : List.of();
+      return new Part(options, changes, counts, marks);
     }
   }
 }

@@ -1,5 +1,7 @@
 package nearjoin.results.update;
 
+import java.util.Arrays;
+import java.util.List;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.records.tokens.Threshold;
@@ -12,13 +14,11 @@ import nearjoin.results.segment.Manifest;
  * How a result is built, apart from its changes. Every part of an update starts with these.
  *
  * @param fromNothing whether nothing carries over from the base
- * @param newSince the generation of the night before, which decides what is new
- * @param segmentRecords the most records in a segment, unless one cluster has more. Once all are
- *     upgraded, a segment holds only what takes as much heap as so many usual records
+ * @param newSince without digests, the generation of the night before, which decides what is new
+ * @param segmentRecords a segment holds what takes as much heap as so many usual records, unless
+ *     one cluster takes more
  * @param compacts whether older segments may be rewritten too
  * @param amends whether it corrects a published result, in which no cluster is to become new
- * @param allUpgraded whether a cluster is new if it has other records in the old number, and
- *     segments are weighed by their heap. Voters of 0.4.0 only count records, and cannot read this
  */
 public record UpdateOptions(
     Threshold threshold,
@@ -27,14 +27,22 @@ public record UpdateOptions(
     int segmentRecords,
     boolean compacts,
     boolean amends,
-    boolean allUpgraded) {
+    Version version) {
   /** Building such a segment takes about 500 MB of heap. */
   public static final int SEGMENT_RECORDS = 2_000_000;
 
-  private static final int AMENDS = 1;
-  private static final int ALL_UPGRADED = 2;
+  /** The ways to build a result, one for each cluster version. They are sent by their places. */
+  public enum Version {
+    /** Segments are cut by the count of their records. {@link Births} tell what is new. */
+    COUNTED,
+    /**
+     * Segments are cut by their heap, and a cluster with other records in the old number is new.
+     */
+    WEIGHED,
+    /** The same, but the result has its records' digests, and marks what is new. */
+    DIGESTS
+  }
 
-  /** For a result whose base is that of the night before. */
   public static UpdateOptions of(Result base, ResultDelta delta, Threshold threshold) {
     return new UpdateOptions(
         threshold,
@@ -43,35 +51,42 @@ public record UpdateOptions(
         ResultHeap.OF_THIS_NODE.segmentRecords(SEGMENT_RECORDS),
         true,
         false,
-        true);
+        Version.DIGESTS);
   }
 
-  /** For a correction to a result, which leaves its other segments alone. */
+  /** For a correction to a result, which leaves its layout and its other segments alone. */
   static UpdateOptions amending(Manifest old) {
+    Version version = old.hasDigests() ? Version.DIGESTS : Version.COUNTED;
     return new UpdateOptions(
-        old.threshold(), false, old.newSince(), SEGMENT_RECORDS, false, true, false);
+        old.threshold(), false, old.newSince(), SEGMENT_RECORDS, false, true, version);
   }
 
-  public UpdateOptions newSince(Result nightBefore) {
+  /** For voters that cannot read digests yet. What was born after any of the nights is new. */
+  public UpdateOptions withoutDigests(Result... nights) {
     // Generations start again after a result was lost.
-    int generation = Math.min(newSince, nightBefore.segments().manifest().generation());
+    int generation =
+        Arrays.stream(nights)
+            .mapToInt(it -> it.segments().manifest().generation())
+            .reduce(newSince, Math::min);
     return new UpdateOptions(
-        threshold, fromNothing, generation, segmentRecords, compacts, amends, allUpgraded);
+        threshold, fromNothing, generation, segmentRecords, compacts, amends, Version.WEIGHED);
   }
 
   public UpdateOptions withSegmentsOf(int records) {
-    return new UpdateOptions(
-        threshold, fromNothing, newSince, records, compacts, amends, allUpgraded);
+    return new UpdateOptions(threshold, fromNothing, newSince, records, compacts, amends, version);
   }
 
   public UpdateOptions withoutCompaction() {
     return new UpdateOptions(
-        threshold, fromNothing, newSince, segmentRecords, false, amends, allUpgraded);
+        threshold, fromNothing, newSince, segmentRecords, false, amends, version);
   }
 
-  public UpdateOptions withAllUpgraded(boolean are) {
-    return new UpdateOptions(
-        threshold, fromNothing, newSince, segmentRecords, compacts, amends, are);
+  boolean weighsHeap() {
+    return version != Version.COUNTED;
+  }
+
+  boolean hasDigests() {
+    return version == Version.DIGESTS;
   }
 
   long segmentBytes() {
@@ -84,7 +99,7 @@ public record UpdateOptions(
         .number(newSince)
         .number(segmentRecords)
         .flag(compacts)
-        .number((amends ? AMENDS : 0) | (allUpgraded ? ALL_UPGRADED : 0));
+        .number(2L * List.of(Version.values()).indexOf(version) + (amends ? 1 : 0));
   }
 
   static UpdateOptions read(ByteReader in) {
@@ -93,14 +108,14 @@ public record UpdateOptions(
     int newSince = in.smallNumber();
     int segmentRecords = in.smallNumber();
     boolean compacts = in.flag();
-    int bits = in.below(2 * ALL_UPGRADED);
+    int bits = in.below(2 * Version.values().length);
     return new UpdateOptions(
         threshold,
         fromNothing,
         newSince,
         segmentRecords,
         compacts,
-        (bits & AMENDS) != 0,
-        (bits & ALL_UPGRADED) != 0);
+        bits % 2 == 1,
+        Version.values()[bits / 2]);
   }
 }

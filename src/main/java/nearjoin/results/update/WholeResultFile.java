@@ -50,9 +50,21 @@ public final class WholeResultFile {
     int[] births = IntStream.range(0, records.size()).map(it -> fresh.get(it) ? 1 : 0).toArray();
     Changes changes = new Changes(new int[0], records, pairs, blocks, births);
     UpdateOptions options =
-        new UpdateOptions(threshold, true, 0, UpdateOptions.SEGMENT_RECORDS, false, false, false);
+        new UpdateOptions(
+            threshold,
+            true,
+            0,
+            UpdateOptions.SEGMENT_RECORDS,
+            false,
+            false,
+            UpdateOptions.Version.COUNTED);
     return ResultUpdate.build(
-            Result.EMPTY, changes, new Footprint(Result.EMPTY, changes, true), options, files)
+            Result.EMPTY,
+            changes,
+            new Footprint(Result.EMPTY, changes, true),
+            options,
+            _ -> List.of(),
+            files)
         .result();
   }
 }

@@ -5,8 +5,8 @@
  * checks the manifest's digest. Compaction is part of the build, so it moves no bytes: a night
  * rewrites eight small segments of like size as one, or else those that are more than half dead.
  *
- * <p>What is new follows from births, which a result inherits from its base. If that is not the
- * night before, a {@link nearjoin.results.update.Redating} corrects them.
+ * <p>The leader compares the new result with the night before, by the records' digests, and sends
+ * along what it marks as new.
  *
  * <p>A block that changes is rewritten without any token that none of its live members has. So a
  * deleted record's words leave the disk with the last kept run that had the record.

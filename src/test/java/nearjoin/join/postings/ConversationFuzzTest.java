@@ -74,7 +74,7 @@ class ConversationFuzzTest {
         JoinRoutes.SUMS,
         JoinRoutes.REMAINDERS,
         JoinRoutes.TOKENS,
-        JoinRoutes.IDS);
+        JoinRoutes.DIGESTED_IDS);
   }
 
   private void runWith(Route route) throws InterruptedException {

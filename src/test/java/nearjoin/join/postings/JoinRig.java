@@ -111,7 +111,8 @@ final class JoinRig implements AutoCloseable {
   Result run(MatchSettings settings, Leader leader) throws InterruptedException {
     SortedMap<String, Position> cutoffs = new TreeMap<>();
     stores.forEach((office, store) -> cutoffs.put(office, store.position()));
-    RunInput input = new RunInput(++runs, settings, cutoffs, List.copyOf(stores.keySet()), base);
+    RunInput input =
+        new RunInput(++runs, settings, cutoffs, List.copyOf(stores.keySet()), base, true);
     Log log = new Log();
 
     Join.Outcome outcome = leader.lead(joins.get(stores.lastKey()), input, log);

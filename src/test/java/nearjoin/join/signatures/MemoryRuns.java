@@ -126,7 +126,8 @@ final class MemoryRuns implements OpenRuns {
     if (open.isEmpty()) {
       throw new NearjoinException(ErrorCode.NOT_LEADER, "No run is open.");
     }
-    return new Window(newest, settings, offices, owners, Duration.ofHours(6), List.copyOf(open));
+    return new Window(
+        newest, settings, offices, owners, Duration.ofHours(6), List.copyOf(open), true);
   }
 
   @Override

@@ -55,8 +55,8 @@ class RulesJoinTest {
     assertThat(changed.notes().get("mode"))
         .startsWith("same: nothing changed; whole: from nothing");
     assertThat(rig.bytes("signatures") - ofBoth).isBetween(1L, ofBoth / 2);
-    assertThat(changed.result().ofRule("same").segments().files().keySet())
-        .isEqualTo(first.ofRule("same").segments().files().keySet());
+    assertThat(changed.result().ofRule("same").segments().manifest().segments())
+        .isEqualTo(first.ofRule("same").segments().manifest().segments());
   }
 
   @Test

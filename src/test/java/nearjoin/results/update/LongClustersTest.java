@@ -30,18 +30,13 @@ class LongClustersTest {
   private static final ResultDelta NO_CHANGE = Deltas.adding(List.of(), List.of());
 
   @ParameterizedTest
-  @ValueSource(strings = {"rest", "restBeforeAllAreUpgraded", "touchAll", "touchAllTooEarly"})
+  @ValueSource(strings = {"rest", "touchAll", "touchAllTooEarly"})
   void noNightExhaustsTheHeap(String scenario, @TempDir Path folder) throws Exception {
     SmallHeap.run(64, getClass(), scenario, folder);
   }
 
   static void rest(Path unused) {
     assertThat(next(filed(), NO_CHANGE, it -> it).summary().pairs()).isEqualTo(BLOCKS);
-  }
-
-  static void restBeforeAllAreUpgraded(Path unused) {
-    assertThat(next(filed(), NO_CHANGE, it -> it.withAllUpgraded(false)).summary().pairs())
-        .isEqualTo(BLOCKS);
   }
 
   static void touchAll(Path unused) {
@@ -52,16 +47,15 @@ class LongClustersTest {
 
   static void touchAllTooEarly(Path unused) {
     Result base = filed();
-    assertThatThrownBy(() -> next(base, oneMoreCopyOfEach(base), it -> it.withAllUpgraded(false)))
+    assertThatThrownBy(() -> next(base, oneMoreCopyOfEach(base), LongClustersTest::counted))
         .hasMessageContaining("MB of heap on each voter");
   }
 
   /** Here a segment has room for the records of eight nights, but not for their ids. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void segmentsWithLongIdsAreNotCompactedLikeThoseWithShortOnes(boolean allUpgraded) {
-    assertThat(segmentsAfterNightsOfPairs("", allUpgraded)).isEqualTo(1);
-    assertThat(segmentsAfterNightsOfPairs("x".repeat(250), allUpgraded)).isEqualTo(NIGHTS);
+  @Test
+  void segmentsWithLongIdsAreNotCompactedLikeThoseWithShortOnes() {
+    assertThat(segmentsAfterNightsOfPairs("")).isEqualTo(1);
+    assertThat(segmentsAfterNightsOfPairs("x".repeat(250))).isEqualTo(NIGHTS);
   }
 
   @Test
@@ -71,9 +65,8 @@ class LongClustersTest {
     assertThat(next(Result.EMPTY, pairs(0, "x".repeat(250)), small).segments().all()).hasSize(5);
   }
 
-  private static int segmentsAfterNightsOfPairs(String idStart, boolean allUpgraded) {
-    UnaryOperator<UpdateOptions> options =
-        it -> it.withSegmentsOf(400).withAllUpgraded(allUpgraded);
+  private static int segmentsAfterNightsOfPairs(String idStart) {
+    UnaryOperator<UpdateOptions> options = it -> it.withSegmentsOf(400);
     Result result = Result.EMPTY;
     for (int night = 0; night < NIGHTS; night++) {
       result = next(result, pairs(night, idStart), options);
@@ -97,9 +90,9 @@ class LongClustersTest {
               .mapToObj(
                   it -> new BlockChange(List.of(), text(it), List.of(copy("a", it), copy("b", it))))
               .toList();
-      // Cut by their number, as 0.4.0 does, they are one segment.
+      // Cut by their number, they are one segment.
       ResultDelta delta = Deltas.adding(List.of(), blocks);
-      result = prepare(result, delta, it -> it.withAllUpgraded(false)).result();
+      result = prepare(result, delta, LongClustersTest::counted).result();
     }
     return result;
   }
@@ -131,6 +124,17 @@ class LongClustersTest {
     return new RecordRef(office, number + 1, idStart + number, "");
   }
 
+  private static UpdateOptions counted(UpdateOptions it) {
+    return new UpdateOptions(
+        it.threshold(),
+        it.fromNothing(),
+        it.newSince(),
+        it.segmentRecords(),
+        it.compacts(),
+        false,
+        UpdateOptions.Version.COUNTED);
+  }
+
   /** As another voter builds it. */
   private static Result next(Result base, ResultDelta delta, UnaryOperator<UpdateOptions> with) {
     return Deltas.received(base, prepare(base, delta, with));
@@ -139,6 +143,6 @@ class LongClustersTest {
   private static ResultUpdate prepare(
       Result base, ResultDelta delta, UnaryOperator<UpdateOptions> with) {
     UpdateOptions options = with.apply(UpdateOptions.of(base, delta, Threshold.DEFAULT));
-    return ResultUpdate.prepare(base, delta, options, Renaming.Judge.NONE, PagedFile::inMemory);
+    return ResultUpdate.prepare(base, delta, options, NightBefore.of(base), PagedFile::inMemory);
   }
 }

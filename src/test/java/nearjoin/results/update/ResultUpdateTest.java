@@ -3,7 +3,6 @@ package nearjoin.results.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +18,7 @@ import nearjoin.results.RecordRef;
 import nearjoin.results.ResultDelta;
 import nearjoin.results.ResultDelta.BlockChange;
 import nearjoin.results.ResultDelta.Member;
+import nearjoin.results.TokenDigest;
 import nearjoin.results.blocks.PairTotals;
 import nearjoin.results.format.PagedFile;
 import nearjoin.results.query.Result;
@@ -153,30 +153,50 @@ class ResultUpdateTest {
   }
 
   @Test
-  void aRenamedRecordWithItsOldTokensIsNotFresh() {
-    Result base = Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 4, 5)), List.of());
-    for (int overlap : List.of(4, 5)) {
-      ListedPair renamed = new ListedPair(BERN, new RecordRef("chur", 2, "7", ""), overlap, 5);
-      ResultDelta delta =
-          new ResultDelta(
-              false,
-              Set.of(),
-              Map.of("chur", new long[] {1}),
-              ListedPair.inColumns(List.of(renamed)),
-              List.of());
-      Set<Renaming> asked = new HashSet<>();
-      Renaming.Judge judge = all -> asked.addAll(all) ? all : Set.of();
-      ResultUpdate update =
-          ResultUpdate.prepare(
-              base,
-              delta,
-              UpdateOptions.of(base, delta, Threshold.DEFAULT),
-              judge,
-              PagedFile::inMemory);
-
-      assertThat(Deltas.received(base, update).clusters().isFresh(1)).isEqualTo(overlap == 5);
-      assertThat(asked).as("another score settles it unasked").hasSize(overlap == 5 ? 0 : 1);
+  void aRewrittenRecordIsFreshOnlyWithOtherTokens() {
+    Result base =
+        Deltas.resultOf(List.of(new ListedPair(BERN, CHUR.withDigest(77), 4, 5)), List.of());
+    for (int digest : List.of(77, 78, TokenDigest.UNKNOWN)) {
+      assertThat(isFreshAfterRewriting(base, digest, NightBefore.of(base))).isEqualTo(digest != 77);
     }
+  }
+
+  @Test
+  void theOfficeTellsADigestThatTheNightBeforeLacksOrMadeUnderOtherSettings() {
+    Result lacking = Deltas.resultOf(List.of(new ListedPair(BERN, CHUR, 4, 5)), List.of());
+    Result other =
+        Deltas.resultOf(List.of(new ListedPair(BERN, CHUR.withDigest(78), 4, 5)), List.of());
+    NightBefore.Offices offices =
+        ids -> {
+          assertThat(ids).isEqualTo(Map.of("chur", List.of("7")));
+          return Map.of("chur", Map.of("7", 77));
+        };
+    for (int digest : List.of(77, 78)) {
+      assertThat(
+              isFreshAfterRewriting(
+                  lacking, digest, new NightBefore(lacking, Map.of(), true, offices)))
+          .isEqualTo(digest != 77);
+      assertThat(
+              isFreshAfterRewriting(
+                  other, digest, new NightBefore(other, Map.of(), false, offices)))
+          .isEqualTo(digest != 77);
+    }
+    assertThat(isFreshAfterRewriting(lacking, TokenDigest.UNKNOWN, NightBefore.of(lacking)))
+        .isTrue();
+  }
+
+  private static boolean isFreshAfterRewriting(Result base, int digest, NightBefore night) {
+    ListedPair pair = new ListedPair(BERN, CHUR.withSequence(2).withDigest(digest), 4, 5);
+    ResultDelta delta =
+        new ResultDelta(
+            false,
+            Set.of(),
+            Map.of("chur", new long[] {1}),
+            ListedPair.inColumns(List.of(pair)),
+            List.of());
+    UpdateOptions options = UpdateOptions.of(base, delta, Threshold.DEFAULT);
+    ResultUpdate update = ResultUpdate.prepare(base, delta, options, night, PagedFile::inMemory);
+    return Deltas.received(base, update).clusters().isFresh(1);
   }
 
   @Test

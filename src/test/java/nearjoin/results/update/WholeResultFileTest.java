@@ -36,7 +36,7 @@ public class WholeResultFileTest {
 
   @Test
   void tellsANewerVersionFromDamage() {
-    byte[] newer = HexFormat.of().parseHex("04" + VERSION_1.substring(2));
-    Failures.assertFails(ErrorCode.UNSUPPORTED_VERSION, "found 4", () -> Manifest.decode(newer));
+    byte[] newer = HexFormat.of().parseHex("05" + VERSION_1.substring(2));
+    Failures.assertFails(ErrorCode.UNSUPPORTED_VERSION, "found 5", () -> Manifest.decode(newer));
   }
 }

@@ -76,7 +76,6 @@ class NewClustersTest extends ScheduledCluster {
     }
   }
 
-  @ExpectedToFail(bug = 406)
   @Test
   void alsoIfItsOfficeLeavesBeforeItIsAsked() throws Exception {
     try (TestCluster cluster = afterAnEditThatWasUndone()) {
@@ -88,7 +87,6 @@ class NewClustersTest extends ScheduledCluster {
     }
   }
 
-  @ExpectedToFail(bug = 406)
   @Test
   void andInAnInterimResult() throws Exception {
     try (TestCluster cluster = afterAnEditThatWasUndone()) {
@@ -101,7 +99,6 @@ class NewClustersTest extends ScheduledCluster {
     }
   }
 
-  @ExpectedToFail(bug = 407)
   @Test
   void norIsItsRecordNewInARerunThatAddsToItsCluster() throws Exception {
     try (TestCluster cluster = afterAnEditThatWasUndone()) {

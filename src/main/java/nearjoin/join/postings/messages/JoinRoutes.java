@@ -20,6 +20,7 @@ public final class JoinRoutes {
   public static final Route STATEMENT = new Route(77, "ledger");
   public static final Route WIDE = new Route(78, "sketches");
   public static final Route CANDIDATES = new Route(79, "candidates");
+  public static final Route DIGESTED_IDS = new Route(167, "ids");
 
   private JoinRoutes() {}
 }

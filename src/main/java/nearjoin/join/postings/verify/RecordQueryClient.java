@@ -13,6 +13,7 @@ import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.messages.RetryingOfficeClient;
 import nearjoin.join.postings.order.SettingsCode;
 import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.DigestedIds;
 import nearjoin.join.shared.Ids;
 import nearjoin.join.shared.Packing;
 import nearjoin.join.shared.PlainRecordQuery;
@@ -34,14 +35,15 @@ public record RecordQueryClient(
    * Answers go straight into columns, since there may be tens of millions. {@code admit} hears of
    * the heap that each id takes beyond a usual one's, on any thread, and may throw.
    */
-  public RecordTable ids(long[] names, LongConsumer admit) throws InterruptedException {
+  public RecordTable ids(long[] names, boolean withDigests, LongConsumer admit)
+      throws InterruptedException {
     return RecordTable.of(
         Parallel.map(
             plans.size(),
             office -> {
               OfficeRecords.Builder records = new OfficeRecords.Builder(plans.get(office).name());
               askOffice(
-                  new Ids(),
+                  withDigests ? new DigestedIds() : new Ids(),
                   office,
                   names,
                   PlainRecordQuery.questions(names.length),

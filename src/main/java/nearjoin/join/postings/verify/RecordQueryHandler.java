@@ -10,6 +10,7 @@ import nearjoin.join.postings.messages.JoinRoutes;
 import nearjoin.join.postings.messages.OfficePlan;
 import nearjoin.join.postings.order.SettingsCode;
 import nearjoin.join.shared.Differences;
+import nearjoin.join.shared.DigestedIds;
 import nearjoin.join.shared.Ids;
 import nearjoin.join.shared.Packing;
 import nearjoin.join.shared.RecordQuery;
@@ -27,7 +28,7 @@ public final class RecordQueryHandler {
 
   public static void serve(JoinContext node) {
     for (RecordQuery<?, ?> query :
-        List.of(new Sums(), new Remainders(), new Ids(), new Differences())) {
+        List.of(new Sums(), new Remainders(), new Ids(), new DigestedIds(), new Differences())) {
       node.transport()
           .serve(
               routeOf(query),
@@ -40,6 +41,7 @@ public final class RecordQueryHandler {
       case Sums _ -> JoinRoutes.SUMS;
       case Remainders _ -> JoinRoutes.REMAINDERS;
       case Ids _ -> JoinRoutes.IDS;
+      case DigestedIds _ -> JoinRoutes.DIGESTED_IDS;
       default -> JoinRoutes.TOKENS;
     };
   }

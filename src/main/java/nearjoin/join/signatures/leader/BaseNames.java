@@ -97,9 +97,7 @@ final class BaseNames {
   }
 
   RecordRef inResult(long version, RecordRef record) {
-    return isRenamed(version)
-        ? new RecordRef(record.office(), nameInResult(version), record.id(), record.kind())
-        : record;
+    return isRenamed(version) ? record.withSequence(nameInResult(version)) : record;
   }
 
   private int recordOf(long version) {

@@ -35,7 +35,8 @@ final class BasePairs {
   /** Keeps the pairs that the base has for one of its records, with the partners that pass. */
   void keep(int record, LongPredicate partnerPasses) {
     ResultRecords all = base.records();
-    RecordRef own = all.ref(record);
+    // It may leave its block, which tells its digest.
+    RecordRef own = all.ref(record).withDigest(all.digest(record));
     long version = names.versionOf(own);
     // One that joins its block again is paired with the other members by its tokens.
     boolean listedOnly = arrivals.rejoins(own) || fromBlocks > MOST_FROM_BLOCKS;

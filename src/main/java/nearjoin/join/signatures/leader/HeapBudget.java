@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class HeapBudget {
   private static final String WHAT = "The pairs and clusters found so far";
 
-  /** The sizes of {@link ResultHeap} include an id that codes to this, as a UUID does. */
-  private static final int USUAL_ID_BYTES = 24;
+  /** The sizes of {@link ResultHeap} include an id and digest that code to this, as with a UUID. */
+  private static final int USUAL_ID_BYTES = 28;
 
   /** An id is coded as it arrived and for the voters. Its text counts once it is decoded. */
   private static final int HEAP_BYTES_FOR_A_CODED_BYTE = 2;

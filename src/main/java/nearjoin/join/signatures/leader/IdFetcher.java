@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.join.OpenRuns;
 import nearjoin.join.signatures.messages.IdAnswers;
 import nearjoin.join.signatures.messages.IdRequest;
 import nearjoin.join.signatures.messages.LoggedCutoff;
@@ -15,7 +16,10 @@ import nearjoin.join.signatures.runtime.PeerCalls;
 import nearjoin.join.signatures.runtime.SignatureContext;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the offices for the ids of matched records, and for the tokens of new block members. */
+/**
+ * Asks the offices for the ids and digests of matched records, and for the tokens of new block
+ * members.
+ */
 final class IdFetcher implements AutoCloseable {
   private static final int IDS_PER_REQUEST = 1 << 16;
 
@@ -40,7 +44,7 @@ final class IdFetcher implements AutoCloseable {
   }
 
   /** Works in waves, since finding out what is needed reads all the findings. */
-  void ask(long firstOpenRun, List<List<LoggedCutoff>> covered) {
+  void ask(OpenRuns.Window window, List<List<LoggedCutoff>> covered) {
     if (!calls.isQuiet()) {
       return;
     }
@@ -49,7 +53,7 @@ final class IdFetcher implements AutoCloseable {
           new MissingRecords(
               accounts,
               base,
-              firstOpenRun,
+              window.runs().getFirst().number(),
               office ->
                   covered.get(office).isEmpty()
                       || calls.isAway(accounts.offices.get(office).office));
@@ -58,7 +62,7 @@ final class IdFetcher implements AutoCloseable {
     for (int office = 0; office < covered.size(); office++) {
       OfficeAccount account = accounts.offices.get(office);
       if (!covered.get(office).isEmpty() && calls.isFree(account.office)) {
-        ask(account, needs.byOffice.get(office));
+        ask(account, needs.byOffice.get(office), window.atThirdVersion());
       }
     }
   }
@@ -88,7 +92,7 @@ final class IdFetcher implements AutoCloseable {
     calls.close();
   }
 
-  private void ask(OfficeAccount account, MissingRecords.OfOffice owed) {
+  private void ask(OfficeAccount account, MissingRecords.OfOffice owed, boolean withDigests) {
     long cutHash = account.last().orElseThrow().hash();
     List<MissingRecords.Member> members =
         owed.members().stream().filter(it -> !it.waitsForPivot()).toList();
@@ -101,7 +105,8 @@ final class IdFetcher implements AutoCloseable {
         () -> {
           List<Consumer<NamedVersions>> answers = new ArrayList<>();
           try (HeapBudget.Arrival arrival = budget.arrival()) {
-            fetchIds(account.office, cutHash, owed.ids(), answers, arrival);
+            fetchIds(
+                account.office, new IdRequest(cutHash, owed.ids(), withDigests), answers, arrival);
             List<NamedVersions.Tokens> tokens =
                 new MemberFetch(account.office, cutHash, members)
                     .all(
@@ -124,17 +129,14 @@ final class IdFetcher implements AutoCloseable {
   }
 
   private void fetchIds(
-      String office,
-      long cutHash,
-      long[] names,
-      List<Consumer<NamedVersions>> into,
-      HeapBudget.Arrival arrival)
+      String office, IdRequest all, List<Consumer<NamedVersions>> into, HeapBudget.Arrival arrival)
       throws InterruptedException {
+    long[] names = all.names();
     for (int from = 0; from < names.length; ) {
       long[] some = Arrays.copyOfRange(names, from, Math.min(names.length, from + IDS_PER_REQUEST));
+      IdRequest request = new IdRequest(all.cutHash(), some, all.withDigests());
       IdAnswers answers =
-          IdAnswers.decode(
-              calls.exchange(office, SignatureRoutes.IDS, new IdRequest(cutHash, some).encode()));
+          IdAnswers.decode(calls.exchange(office, SignatureRoutes.IDS, request.encode()));
       answers.requireSomeOf(some.length);
       arrival.add(HeapBudget.bytesFor(answers));
       into.add(named -> named.addIds(Arrays.copyOf(some, answers.count()), answers));

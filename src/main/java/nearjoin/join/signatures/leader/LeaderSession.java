@@ -64,7 +64,7 @@ final class LeaderSession implements AutoCloseable {
       }
       boolean ownersRest = !more && all(rule -> rule.cells.areAtRest());
       if (ownersRest) {
-        rules.forEach(rule -> rule.idFetcher.ask(window.runs().getFirst().number(), rule.covered));
+        rules.forEach(rule -> rule.idFetcher.ask(window, rule.covered));
       }
       OptionalInt complete = completeRun();
       if (complete.isPresent()) {

@@ -61,7 +61,8 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
         window.offices(),
         window.owners(),
         window.deadline(),
-        window.runs());
+        window.runs(),
+        window.atThirdVersion());
   }
 
   @Override

@@ -6,31 +6,40 @@ import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.MixingCoder;
 import nearjoin.results.RecordRef;
 import nearjoin.results.StoredIds;
+import nearjoin.results.TokenDigest;
 import nearjoin.results.coding.IdModel;
 
 /**
  * The ids and kinds of the first {@code count} versions of a request. An office stops at a megabyte
  * or so, and is asked again for the rest.
+ *
+ * @param withDigests whether each has the digest of its tokens too, which is version 2
  */
-public record IdAnswers(int count, byte[] code) {
-  public static IdAnswers of(List<RecordRef> records) {
+public record IdAnswers(int count, byte[] code, boolean withDigests) {
+  public static IdAnswers of(List<RecordRef> records, boolean withDigests) {
     MixingCoder out = MixingCoder.writer(records.size());
     IdModel model = new IdModel(out);
     for (RecordRef record : records) {
       model.codeId(StoredIds.of(record.id()), IdModel.NO_ID);
       model.codeKind(record.kind(), "");
+      if (withDigests) {
+        out.raw(Integer.toUnsignedLong(record.digest()), Integer.SIZE);
+      }
     }
-    return new IdAnswers(records.size(), out.finish());
+    return new IdAnswers(records.size(), out.finish(), withDigests);
   }
 
   /** The names are those that were asked about. */
   public List<RecordRef> read(String office, long[] names) {
     requireSomeOf(names.length);
-    IdModel model = new IdModel(MixingCoder.reader(code));
+    MixingCoder in = MixingCoder.reader(code);
+    IdModel model = new IdModel(in);
     List<RecordRef> records = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       String id = StoredIds.text(model.codeId(IdModel.NO_ID, IdModel.NO_ID));
-      records.add(new RecordRef(office, names[i], id, model.codeKind("", "")));
+      String kind = model.codeKind("", "");
+      int digest = withDigests ? (int) in.raw(0, Integer.SIZE) : TokenDigest.UNKNOWN;
+      records.add(new RecordRef(office, names[i], id, kind, digest));
     }
     return records;
   }
@@ -42,11 +51,12 @@ public record IdAnswers(int count, byte[] code) {
   }
 
   public byte[] encode() {
-    return Versioned.writer(1).number(count).raw(code).toBytes();
+    return Versioned.writer(withDigests ? 2 : 1).number(count).raw(code).toBytes();
   }
 
   public static IdAnswers decode(byte[] message) {
-    ByteReader in = Versioned.reader(message, 1, IdAnswers.class);
-    return new IdAnswers(in.smallNumber(), in.raw(in.remaining()));
+    boolean withDigests = Versioned.is(message, 2);
+    ByteReader in = Versioned.reader(message, withDigests ? 2 : 1, IdAnswers.class);
+    return new IdAnswers(in.smallNumber(), in.raw(in.remaining()), withDigests);
   }
 }

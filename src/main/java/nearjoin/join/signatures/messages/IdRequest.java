@@ -7,14 +7,21 @@ import nearjoin.common.codec.ByteReader;
  *
  * @param cutHash a {@link CutStatement#hash}, since a name in another lineage is another version
  * @param names ascending
+ * @param withDigests whether it asks for the digests of their tokens too, which is version 2
  */
-public record IdRequest(long cutHash, long[] names) {
+public record IdRequest(long cutHash, long[] names, boolean withDigests) {
+  public IdRequest(long cutHash, long[] names) {
+    this(cutHash, names, false);
+  }
+
   public byte[] encode() {
-    return Gaps.write(Versioned.writer(1).fixed(cutHash, Long.BYTES), names).toBytes();
+    return Gaps.write(Versioned.writer(withDigests ? 2 : 1).fixed(cutHash, Long.BYTES), names)
+        .toBytes();
   }
 
   public static IdRequest decode(byte[] message) {
-    ByteReader in = Versioned.reader(message, 1, IdRequest.class);
-    return new IdRequest(in.fixed(Long.BYTES), Gaps.read(in));
+    boolean withDigests = Versioned.is(message, 2);
+    ByteReader in = Versioned.reader(message, withDigests ? 2 : 1, IdRequest.class);
+    return new IdRequest(in.fixed(Long.BYTES), Gaps.read(in), withDigests);
   }
 }

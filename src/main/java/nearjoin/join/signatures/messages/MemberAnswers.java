@@ -52,7 +52,7 @@ public record MemberAnswers(IdAnswers ids, byte[] code) {
         }
       }
     }
-    return new MemberAnswers(IdAnswers.of(records), out.finish());
+    return new MemberAnswers(IdAnswers.of(records, false), out.finish());
   }
 
   /**

@@ -13,6 +13,11 @@ final class Versioned {
     return new ByteWriter().oneByte(version);
   }
 
+  /** For a message that has two versions in use. {@link #reader} then checks the older one. */
+  static boolean is(byte[] message, int version) {
+    return message.length > 0 && message[0] == version;
+  }
+
   static ByteReader reader(byte[] message, int version, Class<?> type) {
     ByteReader in = new ByteReader(message);
     int found = in.oneByte();

@@ -11,6 +11,7 @@ import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.TokenSet;
 import nearjoin.records.tokens.Tokeniser;
 import nearjoin.results.RecordRef;
+import nearjoin.results.TokenDigest;
 
 /** Answers the leader's questions about versions, or about as many as a small heap holds. */
 record NamedRecords(VersionReader versions, MatchSettings settings) {
@@ -22,15 +23,20 @@ record NamedRecords(VersionReader versions, MatchSettings settings) {
   private record Member(RecordRef record, TokenSet tokens) {}
 
   IdAnswers ids(IdRequest request) {
+    Tokeniser tokeniser = new Tokeniser(settings);
     FittingPrefix<RecordRef> records = new FittingPrefix<>(MOST_ID_CHARACTERS);
     versions.read(
         request.names(),
         records::mayTake,
         (version, at) -> {
           RecordRef record = refOf(version);
+          if (request.withDigests() && records.mayTake(at)) {
+            record =
+                record.withDigest(TokenDigest.of(tokeniser.tokenise(version.fields()).tokens()));
+          }
           records.add(at, record, record.id().length() + record.kind().length());
         });
-    return IdAnswers.of(records.list());
+    return IdAnswers.of(records.list(), request.withDigests());
   }
 
   MemberAnswers members(MemberRequest request) {

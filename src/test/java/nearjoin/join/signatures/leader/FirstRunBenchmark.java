@@ -88,7 +88,7 @@ final class FirstRunBenchmark {
         new Accounts(
             new Layout(one.learn(owners), owners, 0, 0),
             new OpenRuns.Window(
-                1, MatchSettings.DEFAULT, offices, List.of(), Duration.ZERO, List.of()),
+                1, MatchSettings.DEFAULT, offices, List.of(), Duration.ZERO, List.of(), true),
             0);
     Random random = new Random(seed);
     long[] positions = new long[offices.size()];
@@ -133,9 +133,11 @@ final class FirstRunBenchmark {
       List<RecordRef> answers = new ArrayList<>();
       for (long name : some) {
         long hash = Hashes.mix(Hashes.mix(name) + account.office.hashCode());
-        answers.add(new RecordRef("", name, new UUID(hash, Hashes.mix(hash)).toString(), "deed"));
+        answers.add(
+            new RecordRef(
+                "", name, new UUID(hash, Hashes.mix(hash)).toString(), "deed", (int) hash));
       }
-      account.named.addIds(some, IdAnswers.of(answers));
+      account.named.addIds(some, IdAnswers.of(answers, true));
     }
   }
 

@@ -111,7 +111,13 @@ class MessageFuzzTest {
         Message.of(page, FindingsPage::encode, FindingsPage::decode),
         Message.of(new IdRequest(-3, new long[] {4, 9}), IdRequest::encode, IdRequest::decode),
         Message.of(
-            IdAnswers.of(List.of(new RecordRef("a", 4, "007", "deed"))),
+            new IdRequest(-3, new long[] {4, 9}, true), IdRequest::encode, IdRequest::decode),
+        Message.of(
+            IdAnswers.of(List.of(new RecordRef("a", 4, "007", "deed", -5)), true),
+            IdAnswers::encode,
+            IdAnswers::decode),
+        Message.of(
+            IdAnswers.of(List.of(new RecordRef("a", 4, "007", "deed")), false),
             IdAnswers::encode,
             IdAnswers::decode),
         Message.of(
@@ -143,7 +149,8 @@ class MessageFuzzTest {
   @MethodSource("messages")
   void aLaterVersionIsRefusedAsSuch(Message message) {
     byte[] later = message.valid().clone();
-    later[0]++;
+    // Some messages have two versions in use.
+    later[0] = (byte) (later[0] + 2);
     assertThatThrownBy(() -> message.decoder().accept(later)).hasMessageContaining("reads version");
   }
 }

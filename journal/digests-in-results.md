@@ -1,0 +1,29 @@
+# Digests in results
+
+**Problem.** A result knew a record only by its sequence number. "New" was inherited from run to run as a *birth*, and then repaired twice: by asking offices whether a renamed record had kept its tokens, and by rewriting clusters that a rerun had seen changed.
+That marked too much in interim results, when an office was away, and in some reruns ([406](bugs/406.md), [407](bugs/407.md)).
+
+**Decision.** An office sends 32 bits of a digest of the record's tokens with its id. The leader compares the new result with the night before, and stores the outcome as two bitmaps for each segment. A result with these has a manifest of version 4, and is written from cluster version 3 on.
+
+## The choices within it
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where digests lie | In a file beside each segment | In the segment, as first planned. A digest confirms a guess at a record's words, and a segment keeps its dead records. An erasure would have rewritten up to two million records in every kept result, and changed the segment's name, by which comparisons and the verdicts' indexes skip it |
+| Members of blocks | No digest is sent or stored. The block has their tokens, so it is computed for those whose sequence number changed | Sending them would add 12 bytes to each member of a storm |
+| Exact copies | On the way to the voters, one bit says "as its partner's" | |
+| Who compares | The leader. The bitmaps ride in the update's last part | Each voter: no bytes, but a publication would rest on two results. Each reader: clusters are numbered with the new ones first, so a voter that had lost the night before would number them otherwise |
+| Digests that the night before lacks, or made under another tokeniser or other fields | The office is asked for the old version's digest under the new settings, for records whose sequence number changed. No answer means new | Comparing only sequence numbers. It would mark every record that was ever saved again unchanged, in the night after an upgrade or a change of fields |
+| Length | 32 bits | 64 would double the cost. A collision leaves one edit unmarked, and changes no pair |
+
+## What stays of births
+
+Voters of 0.5.0 rebuild each result from its update, and check the digest. So until the cluster version is 3, every release must compute the same births, and an erasure must keep an old result's layout. `Births` is what is left, and `FormerLayoutTest` holds its output to digests that 0.5.0 computed.
+
+The two repairs are gone. A leader of the new release therefore marks a rewritten record as new while the cluster is still being upgraded, which is too much and never too little.
+A follower that is told of a repair by a leader of 0.5.0 builds the rest, and copies the few repaired files.
+
+## What was missed at first
+
+- An erasure changed only results in which the record was alive. A later result has it as a dead part of an older segment, digest included. So the eraser now blanks it there too (`ErasedDigestsTest`).
+- Without births, a night after an accepted loss can write a segment with the very bytes of an older one, for other tokens. So a segment names its generation, and after a loss the comparison skips nothing.
