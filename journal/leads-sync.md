@@ -9,7 +9,7 @@
 | `--replaces` with a broken pass | The register remembers what was replaced, so the next pass finishes without the option. For records of 0.4.0 it was [a bug](bugs/254.md) |
 | Two passes of one source overlap | [A bug](bugs/255.md) |
 | PostgreSQL's array of a domain over `bytea` is not refused | Left. It is saved as the database's own text, in hexadecimal, and nothing is garbled |
-| `--table order`, or `--table Deeds` in PostgreSQL, fails | Left, since quoting every name would break `--table DEEDS`. The pass changes nothing, and the manual names `--query` |
+| `--table order`, or `--table Deeds` in PostgreSQL, fails | `order` is mended with [474](bugs/474.md). `Deeds` is `deeds`, as in SQL, and the message shows the quotes |
 | "Every call is safe to repeat", yet a late attempt can land after the next write | It no longer does under a token or a later attempt, nor once its client has left or a later write has overtaken it. What remains has [no fix](bugs/16.md) |
 | A repeat of a write that was saved, but not answered, lands on another client's | Left. The two calls overlap, so either may count as the later. Dropping a repeat by its key would lose the writes of a program that reuses keys. `after` guards it |
 | Revoking `pg_control_system()` changes the origin | Left. The pass changes nothing, and one with `--replaces` goes on |

@@ -9,10 +9,11 @@ That needed the change to come during the last trial of zones. In an earlier tri
 
 **Fix.** `PostgresCatalog` compares the name of each schema that was read. Nothing shows which functions a query has called, so it compares all of them, and the pass reads again if any has changed.
 
-**Limit.** The third reading counts even if a function changed, or a job that keeps replacing some other function would stop every pass. Functions are not compared for a user who may not read `pg_proc`.
+**The narrow cases of 0.5.0.** Its third reading counted even if a function had changed, and nothing was compared for a user who may not read `pg_proc`. Both are now refused, unless the source has `--trust-functions`.
+Plain tables call no function, and are no longer checked. Functions are compared by name and `xmin`, which also shows a new overload, and one that was replaced and put back.
 
-**Cost.** Two readings of the functions' digests. Replacing any function costs the pass under way a reading. A job that swaps schemas more often than a pass takes fails it, with nothing changed.
+**Cost.** Two readings of the functions' digests. Replacing any function costs the pass under way a reading. A job that swaps schemas or replaces functions more often than a pass takes fails it, with nothing changed.
 
-**Test.** `SyncPostgresTest.aNameThatMovesToATable...`, whose two cases fail without the fix, and `aJobThatKeepsReplacingAFunctionStopsNoPass`. Both finders' scripts exit 0, as do their controls.
+**Test.** `SyncPostgresTest.aNameThatMovesToATable...`, whose two cases fail without the fix, and `aFunctionThatMovesDuringEachReading...`, `anOverloadThatTakes...` and `aServerThatHides...`.
 
 Status: fixed

@@ -58,6 +58,22 @@ final class SourceOptions {
   boolean rowSecurity;
 
   @Option(
+      names = "--remote-tables",
+      description = "PostgreSQL: allow foreign tables and dblink; none is refilled during a pass.")
+  boolean remoteTables;
+
+  @Option(
+      names = "--trust-functions",
+      description = "PostgreSQL: no function that the source calls is replaced during a pass.")
+  boolean trustFunctions;
+
+  @Option(
+      names = "--ignore-warning",
+      paramLabel = "CODE",
+      description = "Take the rows for whole, though the database gives this warning.")
+  List<String> ignoredWarnings = List.of();
+
+  @Option(
       names = "--replaces",
       paramLabel = "SOURCE",
       description = "Take over this source's records, as after an edit of the query, URL or user.")
@@ -75,9 +91,13 @@ final class SourceOptions {
     if (url == null) {
       throw new NearjoinException(ErrorCode.BAD_INPUT, "A source needs a database.");
     }
+    var postgres = new Database.PostgresOptions(zone, rowSecurity, remoteTables, trustFunctions);
     return new SourceTable(
         new Database(
-            url, user, passwordFile, new Database.Options(drivers, zone, rowSecurity, origin)),
+            url,
+            user,
+            passwordFile,
+            new Database.Options(drivers, origin, ignoredWarnings, postgres)),
         relation(),
         rows.options(false),
         maxAge == null && pause != null ? pause.multipliedBy(3).plusHours(1) : maxAge,

@@ -25,18 +25,34 @@ public final class Database {
    * How to read it.
    *
    * @param drivers jars, for a kind of database that is not built in
-   * @param zone PostgreSQL only: in which instants are written, or null for the database's own
-   * @param rowSecurity PostgreSQL only: whether rows that a policy hides may be taken for deleted
    * @param origin the operator's name for it, in place of what it says of itself
+   * @param ignoredWarnings the codes of those that the operator has found to be harmless
    */
   public record Options(
-      List<Path> drivers, @Nullable String zone, boolean rowSecurity, @Nullable String origin) {}
+      List<Path> drivers,
+      @Nullable String origin,
+      List<String> ignoredWarnings,
+      PostgresOptions postgres) {}
+
+  /**
+   * What only PostgreSQL takes.
+   *
+   * @param zone in which instants are written, or null for the database's own
+   * @param rowSecurity whether rows that a policy hides may be taken for deleted
+   * @param remoteTables whether other servers' tables may be read, though a refill may go unseen
+   * @param trustFunctions whether no function that the source calls is replaced during a pass
+   */
+  public record PostgresOptions(
+      @Nullable String zone, boolean rowSecurity, boolean remoteTables, boolean trustFunctions) {
+    static final PostgresOptions NONE = new PostgresOptions(null, false, false, false);
+  }
 
   private final Dialect dialect;
   private final @Nullable String user;
   private final String userInEffect;
   private final @Nullable Path passwordFile;
   private final @Nullable String statedOrigin;
+  private final List<String> ignoredWarnings;
   private @Nullable String password;
 
   /** It touches neither the database nor any file, so every failure of those is a pass's. */
@@ -48,10 +64,11 @@ public final class Database {
     }
     ServerUrl server = new ServerUrl(url);
     if (url.startsWith(PostgresDialect.SCHEME)) {
-      dialect = new PostgresDialect(server, new PostgresZone(options.zone), options.rowSecurity);
-    } else if (options.zone != null || options.rowSecurity) {
+      dialect = new PostgresDialect(server, options.postgres);
+    } else if (!options.postgres.equals(PostgresOptions.NONE)) {
       throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "--zone and --row-security are for PostgreSQL.");
+          ErrorCode.BAD_INPUT,
+          "--zone, --row-security, --remote-tables and --trust-functions are for PostgreSQL.");
     } else if (url.startsWith(SqliteDialect.SCHEME)) {
       dialect = new SqliteDialect(url);
     } else if (url.matches(MariaDbDialect.SCHEMES)) {
@@ -62,11 +79,16 @@ public final class Database {
     this.user = user;
     this.passwordFile = passwordFile;
     statedOrigin = options.origin;
+    ignoredWarnings = options.ignoredWarnings;
     userInEffect = server.option("user").orElse(Objects.requireNonNullElse(user, ""));
   }
 
   Dialect dialect() {
     return dialect;
+  }
+
+  Warnings newWarnings() {
+    return new Warnings(ignoredWarnings);
   }
 
   /** The user is part of it, since one name can be another table, or other rows, for each user. */

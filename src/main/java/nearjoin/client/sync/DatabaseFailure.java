@@ -69,6 +69,8 @@ final class DatabaseFailure {
     String message = String.valueOf(failure.getMessage());
     if (message.contains("row-level security")) {
       return "\nHidden rows would be taken for deleted. If the policy is meant to choose the rows, add --row-security.";
+    } else if ("42P01".equals(failure.getSQLState())) {
+      return "\nA name that was created in quotes, with capitals, needs them here too, as in --table '\"Deeds\"'.";
     }
     return message.matches("(?s).*(SSL|TLS).*")
         ? "\nA server on another machine must show a trusted certificate; docs/sync.md says how to name its authority."

@@ -2,20 +2,18 @@ package nearjoin.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.Closeable;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.StringJoiner;
-import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import nearjoin.client.ingest.rows.Columns.Numbers;
-import nearjoin.client.sync.SourceTable.Relation;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between kinds of database. The defaults rest on JDBC alone. */
@@ -37,39 +35,58 @@ interface Dialect {
     BAD_TEXT
   }
 
-  /**
-   * An open connection.
-   *
-   * @param unchanged whether all that was read so far is of one state of the database
-   * @param lock what is held for the connection's sake
-   */
-  record Session(Connection connection, BooleanSupplier unchanged, Closeable lock)
-      implements AutoCloseable {
-    Session(Connection connection) {
-      this(connection, () -> true, () -> {});
+  /** An open connection. */
+  interface Session extends AutoCloseable {
+    Connection connection();
+
+    /** False if what was read so far is known to be of more than one state of the database. */
+    default boolean unchanged() {
+      return true;
+    }
+
+    default void beforeRows(Statement statement, From from) throws SQLException {}
+
+    /** Whether the rows were of one state of the database. It may end the transaction. */
+    default boolean afterRows(Statement statement, SecondRun secondRun) throws SQLException {
+      return true;
     }
 
     @Override
-    public void close() throws SQLException {
-      try (lock) {
-        connection.close();
-      } catch (IOException e) {
-        throw new SQLException(e);
-      }
+    default void close() throws SQLException {
+      connection().close();
     }
   }
 
-  /** A query whose first columns are the wanted ones, and a getter for each of those. */
-  record Selection(String sql, List<Getter> getters) {}
+  /** Runs the source's query again in the same transaction. */
+  interface SecondRun {
+    boolean givesTheSameRows() throws SQLException;
+  }
+
+  static Session sessionOf(Connection connection) {
+    return () -> connection;
+  }
+
+  /**
+   * A query whose first columns are the wanted ones.
+   *
+   * @param adapter what each column's getter needs for this query
+   */
+  record Selection(String sql, UnaryOperator<Getter> adapter) {
+    Selection(String sql) {
+      this(sql, getter -> getter);
+    }
+  }
 
   /**
    * What is known of a reading once it is over.
    *
-   * @param ofOneState false if its snapshot may have shown what never was
-   * @param doubtful whether something changed that it may or may not have used
-   * @param foreign whether it read another server's table, whose changes cannot be seen
+   * @param flaw why its snapshot may have shown what never was, or null if it is of one state
+   * @param remote whether it may have read another server's table, whose changes cannot be seen
    */
-  record Reading(boolean ofOneState, boolean doubtful, boolean foreign) {}
+  record Reading(@Nullable String flaw, boolean remote) {
+    static final String CHANGED =
+        "The database's file, or a table's definition, changed each time that it was read.";
+  }
 
   /** {@code again} says that the database changed under the last session. */
   Session connect(Properties login, boolean again) throws SQLException, InterruptedException;
@@ -98,35 +115,55 @@ interface Dialect {
   /** Runs first in the transaction. */
   default void prepare(Statement statement) throws SQLException {}
 
+  /** The SQL for a name that was given without quotes. Quotes let it be a reserved word. */
+  default String word(Statement statement, String name) throws SQLException {
+    return quoted(statement, name);
+  }
+
+  /** Which table is meant, where a name reads in one way with quotes and in another without. */
+  default String chooseTable(Statement statement, String asSpelt, String unquoted)
+      throws SQLException {
+    return asSpelt;
+  }
+
   /** Runs before the snapshot is taken, and may begin the transaction anew. */
-  default void awaitTables(Statement statement, Relation relation) throws SQLException {}
+  default void awaitTables(Statement statement, From from) throws SQLException {}
 
   /** Runs last in the transaction. */
-  default Reading judge(Statement statement) throws SQLException {
-    return new Reading(true, false, false);
+  default Reading judge(Statement statement, From from) throws SQLException {
+    return new Reading(null, false);
+  }
+
+  /** Runs on each row, since JDBC drops a result's warnings with the next. */
+  default void heedRow(ResultSet rows, Warnings warnings) throws SQLException {
+    if (warnings.heed(rows::getWarnings)) {
+      rows.clearWarnings();
+    }
+  }
+
+  /** Runs after the last row, before the result is closed. */
+  default void heedQuery(Statement statement, ResultSet rows, Warnings warnings)
+      throws SQLException {
+    warnings.heed(() -> rows.isClosed() ? null : rows.getWarnings());
+    warnings.heed(statement::getWarnings);
   }
 
   /** Reads no row. */
-  default List<Column> describe(Statement statement, Relation relation) throws SQLException {
-    String nothing = "SELECT * FROM " + relation.toFrom(statement) + " source WHERE 1 = 0";
+  default List<Column> describe(Statement statement, From from) throws SQLException {
+    String nothing = "SELECT * FROM " + from.sql() + " source WHERE 1 = 0";
     try (ResultSet none = statement.executeQuery(nothing)) {
       return Column.allOf(none.getMetaData());
     }
   }
 
   /** Only the wanted columns leave the database, since the others may be scans or secrets. */
-  default Selection select(
-      Statement statement, Relation relation, List<Column> all, List<Column> wanted)
+  default Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {
-    String quote = statement.getConnection().getMetaData().getIdentifierQuoteString().strip();
     StringJoiner list = new StringJoiner(", ");
     for (Column column : wanted) {
-      String name = quote + column.name().replace(quote, quote + quote) + quote;
-      list.add(expression(column, "source." + name));
+      list.add(expression(column, "source." + quoted(statement, column.name())));
     }
-    return new Selection(
-        "SELECT " + list + " FROM " + relation.toFrom(statement) + " source",
-        wanted.stream().map(this::getter).toList());
+    return new Selection("SELECT " + list + " FROM " + from.sql() + " source");
   }
 
   /** What to select for a column, given the SQL that names it. */
@@ -154,6 +191,20 @@ interface Dialect {
           ? text.stripTrailing()
           : text;
     };
+  }
+
+  /** For a column that is part of the id, where bytes are written in hexadecimal. */
+  default Getter keyGetter(Column column) {
+    return column.holdsBytes() ? (row, at) -> hex(row.getBytes(at)) : getter(column);
+  }
+
+  static @Nullable String hex(byte @Nullable [] bytes) {
+    return bytes == null ? null : HexFormat.of().formatHex(bytes);
+  }
+
+  static String quoted(Statement statement, String name) throws SQLException {
+    String quote = statement.getConnection().getMetaData().getIdentifierQuoteString().strip();
+    return quote + name.replace(quote, quote + quote) + quote;
   }
 
   /** For drivers that get UTF-8, and silently put U+FFFD for what is not valid. */

@@ -29,9 +29,13 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
     }
     // Version 3.4 of MariaDB's driver would have timestamps written in this machine's zone.
     login.setProperty("forceConnectionTimeZoneToSession", "false");
+    // Every driver would add to the server's sql_mode.
+    login.setProperty("jdbcCompliantTruncation", "false");
+    // MySQL's driver would decode each column itself, with Java's nearest character set.
+    login.setProperty("characterSetResults", "UTF-8");
     login.setProperty("connectTimeout", Integer.toString(CONNECT_SECONDS * 1000));
     login.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS * 1000));
-    return new Session(driver.get().connect(url.text(), login));
+    return Dialect.sessionOf(driver.get().connect(url.text(), login));
   }
 
   @Override
@@ -61,19 +65,29 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
 
   @Override
   public void prepare(Statement statement) throws SQLException {
+    MariaDbWarnings.prepare(statement);
     // The server's default might show the rows of a transaction that is halfway through.
     statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     // MariaDB's driver takes Connection.setReadOnly only as a hint for choosing a replica.
     statement.execute("START TRANSACTION READ ONLY");
   }
 
+  /** Asked before the last row, a driver would read the rest into memory. */
+  @Override
+  public void heedRow(ResultSet rows, Warnings warnings) {}
+
+  @Override
+  public void heedQuery(Statement statement, ResultSet rows, Warnings warnings)
+      throws SQLException {
+    MariaDbWarnings.heed(statement.getConnection(), warnings);
+  }
+
   /** Without a limit of its own, the server's {@code sql_select_limit} cuts it short in silence. */
   @Override
-  public Selection select(
-      Statement statement, SourceTable.Relation relation, List<Column> all, List<Column> wanted)
+  public Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {
-    Selection plain = Dialect.super.select(statement, relation, all, wanted);
-    return new Selection(plain.sql() + " LIMIT " + Long.MAX_VALUE, plain.getters());
+    Selection plain = Dialect.super.select(statement, from, all, wanted);
+    return new Selection(plain.sql() + " LIMIT " + Long.MAX_VALUE);
   }
 
   /**
@@ -81,7 +95,9 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
    */
   @Override
   public String expression(Column column, String reference) {
-    if (column.holdsText() || column.holdsBytes()) {
+    if (holdsShapes(column)) {
+      return "ST_AsText(" + reference + ")";
+    } else if (column.holdsText() || column.holdsBytes()) {
       return reference;
     }
     return "CAST(" + reference + (column.holdsBits() ? " + 0" : "") + " AS CHAR)";
@@ -95,10 +111,17 @@ record MariaDbDialect(ServerUrl url, SuppliedDriver driver) implements Dialect {
 
   @Override
   public Getter getter(Column column) {
+    if (holdsShapes(column)) {
+      return ResultSet::getString;
+    }
     Getter plain = Dialect.super.getter(column);
     return column.holdsText()
         ? (row, at) -> Dialect.wasMended(row, at) ? Unreadable.BAD_TEXT : plain.get(row, at)
         : plain;
+  }
+
+  private static boolean holdsShapes(Column column) {
+    return column.typeName().matches("GEOM(ETRY)?(COLLECTION)?|(MULTI)?(POINT|LINESTRING|POLYGON)");
   }
 
   /** Says what the URL asks for in the words of every driver. */

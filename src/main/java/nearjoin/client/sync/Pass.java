@@ -69,11 +69,6 @@ public final class Pass {
 
   /** The office hears of the pass before the database does, so even one that hangs shows. */
   public Outcome run(Mode mode) throws InterruptedException {
-    if (office.size().mark() == null) {
-      throw new NearjoinException(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "The office's node is of an older release, which cannot guard a pass. Upgrade it first.");
-    }
     if (mode.dryRun) {
       return readAndSend(mode);
     }
@@ -87,7 +82,7 @@ public final class Pass {
   }
 
   private Outcome readAndSend(Mode mode) throws InterruptedException {
-    boolean spoilt = false;
+    String flaw = null;
     for (int reading = 1; reading <= MAX_READINGS; reading++) {
       startNanos = System.nanoTime();
       rowsRead.reset();
@@ -97,16 +92,17 @@ public final class Pass {
         OfficeClient.Size seen = office.size();
         listOffice(ownership, differences);
         SourceReader reader = new SourceReader(source, differences, rowsRead);
-        spoilt = !reader.read(spoilt);
-        if (spoilt) {
+        if (!reader.read(flaw != null)) {
+          flaw = reader.flaw();
           continue;
         }
         List<String> replaced = ownership.takeOver(differences, mode.adopt);
         // A doubt can arise at every reading of a sound source, so it must not fail the pass.
-        spoilt = !reader.confirm() || (reader.isDoubtful() && reading < MAX_READINGS);
-        if (spoilt) {
+        if (!reader.confirm() || (reader.isDoubtful() && reading < MAX_READINGS)) {
+          flaw = reader.flaw();
           continue;
         }
+        flaw = null;
         messages.addAll(reader.finish());
         Guard guard = Guard.forSource(differences.self(), seen);
         Optional<SyncPlan> plan = carryOut(differences, ownership, replaced, guard, mode);
@@ -121,8 +117,8 @@ public final class Pass {
     }
     throw new NearjoinException(
         ErrorCode.NOT_READY,
-        spoilt
-            ? "The database's file, or a table's definition, changed each time that it was read."
+        flaw != null
+            ? flaw
             : "Other passes of this source keep ending during this one. Run only one at a time.");
   }
 

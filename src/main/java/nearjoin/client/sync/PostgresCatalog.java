@@ -9,6 +9,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL reads rows as of the transaction's snapshot, but always under the newest definitions.
@@ -39,18 +42,30 @@ final class PostgresCatalog {
   private static final String FOREIGN =
       "SELECT oid FROM pg_catalog.pg_class WHERE oid = ANY (?::text::oid[]) AND relkind = 'f'";
 
+  private static final String DBLINK =
+      "SELECT 1 FROM pg_catalog.pg_extension WHERE extname = 'dblink'";
+
+  private static final String PLAIN_TABLE =
+      "SELECT 1 FROM pg_catalog.pg_class WHERE oid = to_regclass(?) AND relkind IN ('r', 'p', 'm')";
+
   private static final String MAY_SEE_FUNCTIONS =
       "SELECT 1 WHERE has_table_privilege('pg_catalog.pg_proc', 'SELECT')";
 
   /**
-   * All but the server's own, by signature, since nothing shows which a query has called. Names are
-   * hashed, since one that cannot be sent as UTF-8 would end the query.
+   * All but the server's own, since nothing shows which a query has called. They go by name alone,
+   * as another schema or signature may take a call over. The xmin also shows one that was replaced
+   * and put back. A name that cannot be sent as UTF-8 would end the query.
    */
   private static final String FUNCTIONS =
       """
-      SELECT ROW(hashtext(nspname), hashtext(proname), proargtypes)::text, hashtext(routine::text)
+      SELECT CASE WHEN getdatabaseencoding() = 'UTF8' THEN proname::text
+          ELSE encode(convert_to(proname, getdatabaseencoding()), 'escape') END,
+        sum(hashtext(ROW(nspname, routine.oid, routine.xmin)::text))
       FROM pg_catalog.pg_proc routine JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-      WHERE nspname !~ '^pg_'""";
+      WHERE nspname !~ '^pg_' GROUP BY proname""";
+
+  private static final String IF_FUNCTIONS_STAY =
+      "If no function that this source calls is replaced during a pass, add --trust-functions.";
 
   /**
    * The schema, columns, query, constraints, policies and partitions of each. A partition gets
@@ -75,44 +90,78 @@ final class PostgresCatalog {
 
   private PostgresCatalog() {}
 
-  /** Compares the snapshot's definitions with the present ones. Ends the transaction. */
-  static Dialect.Reading judge(Statement statement) throws SQLException {
+  static boolean isPlainTable(Statement statement, From from) throws SQLException {
+    return !from.isQuery() && !ask(statement.getConnection(), PLAIN_TABLE, from.sql()).isEmpty();
+  }
+
+  /**
+   * Compares the snapshot's definitions with the present ones. Ends the transaction.
+   *
+   * @param computed whether the rows may come from functions
+   */
+  static Dialect.Reading judge(
+      Statement statement, boolean computed, Database.PostgresOptions options) throws SQLException {
     Connection connection = statement.getConnection();
     String relations = texts(statement.executeQuery(RELATIONS_READ)).iterator().next();
+    boolean foreign = !ask(connection, FOREIGN, relations).isEmpty();
+    boolean remote = foreign || (computed && !texts(statement.executeQuery(DBLINK)).isEmpty());
+    if (remote && !options.remoteTables()) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          """
+          This source %s, so nothing was changed. A remote table can look empty while it is refilled, \
+          and nothing shows that here. Follow the remote database itself, or if it reads no table that \
+          is truncated or replaced during a pass, add --remote-tables."""
+              .formatted(
+                  foreign ? "reads a foreign table" : "may read another database through dblink"));
+    }
     Set<String> replaced = ask(connection, REPLACED, relations);
     Set<String> then = ask(connection, DEFINITIONS, relations);
-    boolean foreign = !ask(connection, FOREIGN, relations).isEmpty();
-    Map<String, String> functionsThen = functions(statement);
+    Map<String, String> functionsThen =
+        computed && !options.trustFunctions() ? functions(statement) : Map.of();
     connection.commit();
     // One that has gone was dropped only once its lock was released.
     boolean ofOneState =
         replaced.contains("0") && then.containsAll(ask(connection, DEFINITIONS, relations));
-    boolean functionChanged =
-        functions(statement).entrySet().stream()
-            .anyMatch(
-                now ->
-                    !now.getValue()
-                        .equals(functionsThen.getOrDefault(now.getKey(), now.getValue())));
-    return new Dialect.Reading(ofOneState, functionChanged, foreign);
+    return new Dialect.Reading(
+        ofOneState ? replacedFunction(statement, functionsThen) : Dialect.Reading.CHANGED, remote);
   }
 
-  /** Some servers hide their functions' text, and must still be followed. */
+  private static @Nullable String replacedFunction(Statement statement, Map<String, String> then)
+      throws SQLException {
+    if (then.isEmpty()) {
+      return null;
+    }
+    return functions(statement).entrySet().stream()
+        .filter(now -> !now.getValue().equals(then.getOrDefault(now.getKey(), now.getValue())))
+        .findAny()
+        .map(
+            now ->
+                "The database changed each time that it was read, last in its function %s. %s"
+                    .formatted(now.getKey(), IF_FUNCTIONS_STAY))
+        .orElse(null);
+  }
+
   private static Map<String, String> functions(Statement statement) throws SQLException {
+    if (texts(statement.executeQuery(MAY_SEE_FUNCTIONS)).isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "This user may not read pg_proc, so a function that is replaced during a pass would go unseen. Nothing was changed. "
+              + IF_FUNCTIONS_STAY);
+    }
     Map<String, String> digests = new HashMap<>();
-    if (!texts(statement.executeQuery(MAY_SEE_FUNCTIONS)).isEmpty()) {
-      try (ResultSet each = statement.executeQuery(FUNCTIONS)) {
-        while (each.next()) {
-          digests.put(each.getString(1), each.getString(2));
-        }
+    try (ResultSet each = statement.executeQuery(FUNCTIONS)) {
+      while (each.next()) {
+        digests.put(each.getString(1), each.getString(2));
       }
     }
     return digests;
   }
 
-  private static Set<String> ask(Connection connection, String query, String relations)
+  private static Set<String> ask(Connection connection, String query, String parameter)
       throws SQLException {
     try (PreparedStatement prepared = connection.prepareStatement(query)) {
-      prepared.setString(1, relations);
+      prepared.setString(1, parameter);
       return texts(prepared.executeQuery());
     }
   }

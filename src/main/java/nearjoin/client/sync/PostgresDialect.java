@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
@@ -20,28 +21,38 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import nearjoin.client.ingest.rows.Columns.Numbers;
-import nearjoin.client.sync.SourceTable.Relation;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * PostgreSQL.
- *
- * @param rowSecurity whether rows that a policy hides may be taken for deleted
- */
-record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) implements Dialect {
+/** PostgreSQL. */
+final class PostgresDialect implements Dialect {
   static final String SCHEME = "jdbc:postgresql:";
 
   /** Settings with a dot are an application's own, on which its policies and views may rest. */
   private static final Pattern CHOOSING_SETTING =
       Pattern.compile("(?i)(search[_-]path|role|\\w+\\.\\w+)=(\\\\.|\\S)*");
 
+  private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
+
   /** Otherwise the driver has no cursors, or makes its own text of values. The last one counts. */
   private static final String FIXED_OPTIONS = "preferQueryMode=extended&binaryTransfer=false";
 
   /** The classes of SQLSTATE for a function that is forbidden, missing or not supported. */
   private static final String DENIED_OR_UNKNOWN = "(42|0A).*";
+
+  private final ServerUrl url;
+  private final Database.PostgresOptions options;
+  private final PostgresZone zone;
+  private final PostgresDateStyle dateStyle;
+
+  PostgresDialect(ServerUrl url, Database.PostgresOptions options) {
+    this.url = url;
+    this.options = options;
+    PostgresSettings settings = new PostgresSettings(url);
+    zone = new PostgresZone(settings, options.zone());
+    dateStyle = new PostgresDateStyle(settings);
+  }
 
   /** The URL's options override these properties. */
   @Override
@@ -65,7 +76,7 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
       }
     }
     String fixed = url.text() + (url.text().contains("?") ? "&" : "?") + FIXED_OPTIONS;
-    return new Session(DriverManager.getConnection(fixed, login));
+    return Dialect.sessionOf(DriverManager.getConnection(fixed, login));
   }
 
   @Override
@@ -106,33 +117,67 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
   public void prepare(Statement statement) throws SQLException {
     // One snapshot for the checks of the zone and the encoding, and for each query of a function.
     statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-    if (!rowSecurity) {
+    if (!options.rowSecurity()) {
       // As pg_dump does: a query then fails where a policy would hide rows from it.
       statement.execute("SET LOCAL row_security = off");
     }
+    // One setting could hide warnings, and the other have an index give a random part of its rows.
+    statement.execute(
+        "SET LOCAL client_min_messages = warning; SET LOCAL gin_fuzzy_search_limit = 0");
+    dateStyle.restoreOrder(statement);
+  }
+
+  /** The server folds only the letters of ASCII. */
+  @Override
+  public String word(Statement statement, String name) throws SQLException {
+    return Dialect.quoted(
+        statement,
+        CAPITALS.matcher(name).replaceAll(found -> found.group().toLowerCase(Locale.ROOT)));
+  }
+
+  @Override
+  public String chooseTable(Statement statement, String asSpelt, String unquoted)
+      throws SQLException {
+    String find = "SELECT to_regclass(?)";
+    if (PostgresSettings.value(statement, find, asSpelt).isEmpty()) {
+      return unquoted;
+    } else if (PostgresSettings.value(statement, find, unquoted).isEmpty()) {
+      return asSpelt;
+    }
+    throw new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        "Both %s and %s exist, so nothing was changed. Give --table one of them, with its quotes."
+            .formatted(asSpelt, unquoted));
   }
 
   /** A refill that is under way would spoil the reading. Planning the query waits for its locks. */
   @Override
-  public void awaitTables(Statement statement, Relation relation) throws SQLException {
-    statement.execute("SELECT FROM " + relation.toFrom(statement) + " source LIMIT 0");
+  public void awaitTables(Statement statement, From from) throws SQLException {
+    statement.execute("SELECT FROM " + from.sql() + " source LIMIT 0");
     statement.getConnection().rollback();
     prepare(statement);
   }
 
   @Override
-  public Reading judge(Statement statement) throws SQLException {
-    return PostgresCatalog.judge(statement);
+  public Reading judge(Statement statement, From from) throws SQLException {
+    return PostgresCatalog.judge(statement, isComputed(statement, from), options);
+  }
+
+  /**
+   * Whether a query, a view or a policy makes the rows, and so may rest on settings or functions.
+   */
+  private boolean isComputed(Statement statement, From from) throws SQLException {
+    return options.rowSecurity() || !PostgresCatalog.isPlainTable(statement, from);
   }
 
   /** A statement that is only prepared needs no right to the columns that will be left out. */
   @Override
-  public List<Column> describe(Statement statement, Relation relation) throws SQLException {
-    if (relation instanceof SourceTable.Query) {
+  public List<Column> describe(Statement statement, From from) throws SQLException {
+    if (from.isQuery()) {
       // Prepared, its question marks would be parameters instead of operators.
-      return Dialect.super.describe(statement, relation);
+      return Dialect.super.describe(statement, from);
     }
-    String all = "SELECT * FROM " + relation.toFrom(statement);
+    String all = "SELECT * FROM " + from.sql();
     try (PreparedStatement prepared = statement.getConnection().prepareStatement(all)) {
       return Column.allOf(prepared.getMetaData());
     }
@@ -140,18 +185,19 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
 
   /** Columns go by their places, since a query may give two of them one name. */
   @Override
-  public Selection select(
-      Statement statement, Relation relation, List<Column> all, List<Column> wanted)
+  public Selection select(Statement statement, From from, List<Column> all, List<Column> wanted)
       throws SQLException {
-    String from =
-        " FROM %s source (%s)"
-            .formatted(relation.toFrom(statement), list(all, PostgresDialect::alias));
-    String plain = "SELECT " + list(wanted, PostgresDialect::alias) + from;
-    zone.set(statement, rowSecurity ? null : relation, wanted, plain);
+    String tail = " FROM %s source (%s)".formatted(from.sql(), list(all, PostgresDialect::alias));
+    String plain = "SELECT " + list(wanted, PostgresDialect::alias) + tail;
+    boolean computed = isComputed(statement, from);
+    zone.set(statement, computed, wanted, plain);
+    if (computed) {
+      dateStyle.requireSameRowsInIso(statement, plain);
+    }
 
     Optional<UnaryOperator<String>> valid = PostgresEncoding.test(statement, plain);
     if (valid.isEmpty()) {
-      return new Selection(plain, wanted.stream().map(this::getter).toList());
+      return new Selection(plain);
     }
     // One value that the server cannot turn into UTF-8 would end the query. So it stays there, and
     // a last column has a 0 in its place.
@@ -166,9 +212,8 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
                     wanted,
                     it -> "CASE WHEN %s THEN %s END".formatted(isValid.apply(it), alias(it))),
                 list(wanted, isValid),
-                from);
-    return new Selection(
-        sql, wanted.stream().map(it -> unlessInvalid(getter(it), wanted.size() + 1)).toList());
+                tail);
+    return new Selection(sql, getter -> unlessInvalid(getter, wanted.size() + 1));
   }
 
   @Override
@@ -178,6 +223,8 @@ record PostgresDialect(ServerUrl url, PostgresZone zone, boolean rowSecurity) im
       case "json", "jsonb" -> fromText(RawValue::new);
       case "bool" -> fromText("t"::equals);
       case "_bytea" -> (_, _) -> Unreadable.BYTES;
+      case String type when PostgresShapes.TYPES.contains(type) ->
+          fromText(text -> PostgresShapes.toWkt(type, text));
       default -> column.type() == Types.ARRAY ? this::array : Dialect.super.getter(column);
     };
   }

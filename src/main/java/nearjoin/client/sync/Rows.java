@@ -7,6 +7,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.sync.Dialect.Getter;
 import nearjoin.client.sync.Dialect.Unreadable;
@@ -22,7 +23,10 @@ final class Rows implements AutoCloseable {
 
   private static final int MAX_FETCH_ROWS = 128;
   private static final int FETCH_CHARS = 4 << 20;
+  private static final long DIGEST_FACTOR = 0x9e3779b97f4a7c15L;
 
+  private final Statement statement;
+  private final Warnings warnings;
   private final Dialect dialect;
   private final List<String> names;
   private final Columns columns;
@@ -30,12 +34,15 @@ final class Rows implements AutoCloseable {
   private final List<Getter> getters;
   private final ResultSet results;
   private final List<@Nullable Object> row;
+  private long digest;
   private int fetchSize;
   private long largestRowChars = 1;
 
-  Rows(Statement statement, SourceTable source) throws SQLException {
+  Rows(Statement statement, SourceTable source, From from) throws SQLException {
+    this.statement = statement;
+    warnings = source.database().newWarnings();
     dialect = source.database().dialect();
-    List<Column> all = dialect.describe(statement, source.relation());
+    List<Column> all = dialect.describe(statement, from);
     names = all.stream().map(Column::name).toList();
     columns = new Columns(names, source.rows());
     if (!columns.lacking().isEmpty()) {
@@ -43,25 +50,40 @@ final class Rows implements AutoCloseable {
           "There is no column %s. The columns are %s.".formatted(columns.lacking(), names));
     }
     wanted = all.stream().filter(column -> columns.uses(column.place())).toList();
-    Dialect.Selection selection = dialect.select(statement, source.relation(), all, wanted);
-    getters = selection.getters();
+    Dialect.Selection selection = dialect.select(statement, from, all, wanted);
+    getters =
+        wanted.stream()
+            .map(
+                it ->
+                    columns.key().contains(it.place()) ? dialect.keyGetter(it) : dialect.getter(it))
+            .map(selection.adapter())
+            .toList();
     row = Arrays.asList(new @Nullable Object[all.size()]);
     fetchSize = dialect.fetchSize(FIRST_FETCH_ROWS);
     statement.setFetchSize(fetchSize);
     results = statement.executeQuery(selection.sql());
   }
 
+  /** Ask after the last row. */
   List<String> notes() {
-    return columns.notes();
+    return Stream.concat(columns.notes().stream(), warnings.notes().stream()).toList();
+  }
+
+  /** Of the rows so far, in their order. It means nothing to another process. */
+  long digest() {
+    return digest;
   }
 
   boolean next() throws SQLException {
     if (!results.next()) {
+      dialect.heedQuery(statement, results, warnings);
       return false;
     }
     for (int at = 0; at < wanted.size(); at++) {
       row.set(wanted.get(at).place(), getters.get(at).get(results, at + 1));
     }
+    dialect.heedRow(results, warnings);
+    digest = (digest + 1) * DIGEST_FACTOR + row.hashCode();
     int bytes = row.indexOf(Unreadable.BYTES);
     if (bytes >= 0) {
       throw badInput(

@@ -1,11 +1,11 @@
 package nearjoin.client.sync;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,7 +34,8 @@ final class SourceReader {
   private final Watchdog watchdog = new Watchdog(Duration.ofSeconds(Dialect.SILENCE_SECONDS));
   private final Findings badRows = new Findings();
   private List<String> notes = List.of();
-  private boolean foreign;
+  private String flaw = Dialect.Reading.CHANGED;
+  private boolean remote;
   private boolean doubtful;
   private boolean confirming;
 
@@ -70,16 +71,21 @@ final class SourceReader {
   }
 
   /**
-   * A foreign table looks empty if it is refilled as it is read, and only another reading can show
+   * A remote table looks empty if it is refilled as it is read, and only another reading can show
    * that. The rows that it finds for records that would be deleted then count, and if the first
    * found no row at all, any row spoils it. False as for {@link #read}.
    */
   boolean confirm() throws InterruptedException {
-    confirming = foreign && (differences.plan().deleted() > 0 || rowsRead.sum() == 0);
+    confirming = remote && (differences.plan().deleted() > 0 || rowsRead.sum() == 0);
     return !confirming || read(false);
   }
 
-  /** Whether there is a sign, but no proof, that the reading missed rows. */
+  /** Why the reading was worthless, in words for a pass whose readings all were. */
+  String flaw() {
+    return flaw;
+  }
+
+  /** Whether the second reading found rows that the first lacked, as it may in a busy view. */
   boolean isDoubtful() {
     return doubtful;
   }
@@ -102,9 +108,9 @@ final class SourceReader {
     try (Dialect.Session session = source.database().connect(again)) {
       watchdog.guard(session.connection());
       try {
-        return readRows(session.connection()) && session.unchanged().getAsBoolean();
+        return readRows(session) && session.unchanged();
       } catch (SQLException | NearjoinException e) {
-        if (session.unchanged().getAsBoolean()) {
+        if (session.unchanged()) {
           throw e;
         }
         return false;
@@ -112,31 +118,45 @@ final class SourceReader {
     }
   }
 
-  private boolean readRows(Connection connection) throws SQLException {
-    try (Statement statement = source.database().beginReading(connection)) {
-      source.database().dialect().awaitTables(statement, source.relation());
+  private boolean readRows(Dialect.Session session) throws SQLException {
+    try (Statement statement = source.database().beginReading(session.connection())) {
+      From from = source.from(statement);
+      source.database().dialect().awaitTables(statement, from);
+      session.beforeRows(statement, from);
       String owner = SourceTag.text(source.name(), source.database().origin(statement));
       if (confirming && !owner.equals(differences.self())) {
         return false;
       }
       differences.rowsAreOf(owner);
-      try (Rows rows = new Rows(statement, source)) {
-        notes = rows.notes();
-        if (confirming && rowsRead.sum() == 0 && rows.next()) {
-          return false;
-        }
+      long digest;
+      try (Rows rows = new Rows(statement, source, from)) {
         while (rows.next()) {
+          if (confirming && rowsRead.sum() == 0) {
+            return false;
+          }
           if (!confirming || wasMissed(rows)) {
             doubtful |= confirming;
             rowsRead.increment();
             compare(rows);
           }
         }
+        notes = rows.notes();
+        digest = rows.digest();
       }
-      Dialect.Reading reading = source.database().dialect().judge(statement);
-      foreign = reading.foreign();
-      doubtful |= reading.doubtful();
-      return reading.ofOneState();
+      if (!session.afterRows(statement, () -> digestOf(statement, from) == digest)) {
+        return false;
+      }
+      Dialect.Reading reading = source.database().dialect().judge(statement, from);
+      remote = reading.remote();
+      flaw = Objects.requireNonNullElse(reading.flaw(), flaw);
+      return reading.flaw() == null;
+    }
+  }
+
+  private long digestOf(Statement statement, From from) throws SQLException {
+    try (Rows rows = new Rows(statement, source, from)) {
+      while (rows.next()) {}
+      return rows.digest();
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
@@ -97,6 +96,15 @@ public record SourceTable(
         .collect(Collectors.joining());
   }
 
+  /** As a subquery, a query is a single statement, which one snapshot and one cursor can serve. */
+  From from(Statement statement) throws SQLException {
+    return switch (relation) {
+      case Table(String name) ->
+          new From(TableName.toSql(name, database.dialect(), statement), false);
+      case Query(String text) -> new From("(" + text.replaceFirst(";\\s*$", "") + "\n)", true);
+    };
+  }
+
   String idPrefix() {
     return rows.id().prefix();
   }
@@ -104,28 +112,11 @@ public record SourceTable(
   /** A table or a query. */
   public sealed interface Relation {
     String text();
-
-    /** What stands for it after {@code FROM}, before an alias. */
-    String toFrom(Statement statement) throws SQLException;
   }
 
-  /** A table or view, as {@code name} or {@code schema.name}. */
-  public record Table(String text) implements Relation {
-    @Override
-    public String toFrom(Statement statement) throws SQLException {
-      StringJoiner quoted = new StringJoiner(".");
-      for (String part : text.split("\\.", -1)) {
-        quoted.add(statement.enquoteIdentifier(part, false));
-      }
-      return quoted.toString();
-    }
-  }
+  /** A table or view, as {@code name} or {@code schema.name}, with or without quotes. */
+  public record Table(String text) implements Relation {}
 
-  /** As a subquery it is a single statement, which one snapshot and one cursor can serve. */
-  public record Query(String text) implements Relation {
-    @Override
-    public String toFrom(Statement statement) {
-      return "(" + text.replaceFirst(";\\s*$", "") + "\n)";
-    }
-  }
+  /** One SELECT. */
+  public record Query(String text) implements Relation {}
 }

@@ -2,6 +2,7 @@ package nearjoin.client.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
@@ -32,7 +33,7 @@ record SqliteDialect(String url) implements Dialect {
   private static final int WRITE_VERSION_OFFSET = 18;
 
   /** How long a pass waits for the application to make its files, or to let go of the database. */
-  private static final Duration WAIT = Duration.ofSeconds(30);
+  private static final int WAIT_MILLIS = 30_000;
 
   @Override
   public Session connect(Properties login, boolean again)
@@ -40,7 +41,7 @@ record SqliteDialect(String url) implements Dialect {
     if (!isInWalMode()) {
       return connectWithoutWal();
     } else if (again && makesFilesAsOwner()) {
-      return new Session(locking(/* inTransaction= */ false));
+      return inWalMode(() -> {});
     }
     try {
       SqliteSharedLock lock = new SqliteSharedLock(file());
@@ -63,7 +64,7 @@ record SqliteDialect(String url) implements Dialect {
     Connection connection = locking(/* inTransaction= */ true);
     Optional<FileStamp> before = FileStamp.of(file());
     Optional<Object> inode = inode();
-    return new Session(
+    return SqliteSession.ofStillFile(
         connection, () -> FileStamp.of(file()).equals(before) || !inode().equals(inode), () -> {});
   }
 
@@ -76,7 +77,7 @@ record SqliteDialect(String url) implements Dialect {
    */
   private Session connectUnder(SqliteSharedLock lock, boolean again)
       throws IOException, SQLException, InterruptedException {
-    long deadline = System.nanoTime() + WAIT.toNanos();
+    long deadline = System.nanoTime() + Duration.ofMillis(waitMillis()).toNanos();
     while (true) {
       boolean late = System.nanoTime() - deadline > 0;
       if (lock.tryToHold()) {
@@ -84,10 +85,11 @@ record SqliteDialect(String url) implements Dialect {
         if (!exists("-wal")) {
           if (!again || late) {
             Connection plain = open(SCHEME + file().toUri() + "?immutable=1");
-            return new Session(plain, () -> FileStamp.of(file()).equals(before), lock);
+            return SqliteSession.ofStillFile(
+                plain, () -> FileStamp.of(file()).equals(before), lock);
           }
         } else if (exists("-shm") || makesFilesAsOwner()) {
-          return new Session(locking(/* inTransaction= */ false), () -> true, lock);
+          return inWalMode(lock);
         }
       }
       if (late) {
@@ -97,6 +99,11 @@ record SqliteDialect(String url) implements Dialect {
       }
       Thread.sleep(1);
     }
+  }
+
+  private Session inWalMode(Closeable lock) throws SQLException {
+    var before = new SqliteSession.Checkpointed(file());
+    return SqliteSession.inWalMode(before, locking(/* inTransaction= */ false), lock);
   }
 
   /** From its first read on, a connection keeps the -wal file from being removed. */
@@ -113,10 +120,22 @@ record SqliteDialect(String url) implements Dialect {
   }
 
   /** Read-only, or a mistyped path would make a new, empty database. */
-  private static Connection open(String url) throws SQLException {
+  private Connection open(String address) throws SQLException {
     SQLiteConfig readOnly = new SQLiteConfig();
     readOnly.setReadOnly(true);
-    return DriverManager.getConnection(url, readOnly.toProperties());
+    readOnly.setBusyTimeout(waitMillis());
+    return DriverManager.getConnection(address, readOnly.toProperties());
+  }
+
+  /** The driver lets its own default override the URL's. */
+  private int waitMillis() {
+    Optional<String> given = new ServerUrl(url).option("busy_timeout");
+    if (given.isPresent() && !given.get().matches("[0-9]{1,9}")) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "busy_timeout is a number of milliseconds; found '" + given.get() + "'.");
+    }
+    return given.map(Integer::parseInt).orElse(WAIT_MILLIS);
   }
 
   /** A source's name follows from it, so it stays as written, escapes included. */
@@ -145,6 +164,12 @@ record SqliteDialect(String url) implements Dialect {
   @Override
   public Getter getter(Column column) {
     return column.typeName().equals("BLOB") ? (_, _) -> Unreadable.BYTES : SqliteDialect::value;
+  }
+
+  @Override
+  public Getter keyGetter(Column column) {
+    return (row, at) ->
+        row.getObject(at) instanceof byte[] bytes ? Dialect.hex(bytes) : value(row, at);
   }
 
   private static @Nullable Object value(ResultSet row, int column) throws SQLException {

@@ -1,6 +1,7 @@
 package nearjoin.client.sync;
 
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
@@ -22,7 +23,7 @@ record SuppliedDialect(ServerUrl url, SuppliedDriver driver) implements Dialect 
           This driver might send the records in clear text to another machine. Say in the URL how \
           it is to connect, with its option ssl, sslMode or encrypt, spelt as the driver spells it.""");
     }
-    return new Session(driver.get().connect(url.text(), login));
+    return Dialect.sessionOf(driver.get().connect(url.text(), login));
   }
 
   @Override
@@ -35,6 +36,27 @@ record SuppliedDialect(ServerUrl url, SuppliedDriver driver) implements Dialect 
   public List<String> identity() {
     return url.keeping(
         "(?!user$|.*(ssl|tls|crypt|trust|cert|keystore|timeout|keepalive|fetch|retry|application)).*");
+  }
+
+  /** Only the server knows in which case it stores names. */
+  @Override
+  public String word(Statement statement, String name) {
+    return name;
+  }
+
+  @Override
+  public String chooseTable(Statement statement, String asSpelt, String unquoted)
+      throws SQLException {
+    try {
+      statement.executeQuery("SELECT 1 FROM " + asSpelt + " WHERE 1 = 0").close();
+      return asSpelt;
+    } catch (SQLException e) {
+      if (DatabaseFailure.of(e).code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      statement.getConnection().rollback();
+      return unquoted;
+    }
   }
 
   @Override

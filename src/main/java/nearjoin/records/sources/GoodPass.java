@@ -1,6 +1,5 @@
 package nearjoin.records.sources;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param followsMillis the pass counts only if the source's last good pass is still the one that
  *     began then, or with 0 if it has had none; null asks for no check
  */
-@JsonIgnoreProperties("owned")
 public record GoodPass(
     String idPrefix,
     long durationMillis,

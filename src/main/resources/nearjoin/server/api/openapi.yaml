@@ -160,7 +160,6 @@ paths:
                 duration_millis: {type: integer, description: Since the pass began to read.}
                 max_age_seconds: {type: [integer, "null"], description: "Once the pass is older, runs wait for the office. Null keeps the source's limit."}
                 mark: {type: string, description: "The position after the pass's last write. If the office has lost it, the pass does not count."}
-                owned: {type: array, deprecated: true, description: "Ignored: a write names its source."}
                 replaces: {type: array, items: {type: string}, description: Sources to forget.}
                 follows_millis: {type: [integer, "null"], description: "The source's `read_at_millis` before this pass, or 0 if it had no good pass. If another has been noted since, this one does not count."}
       responses:

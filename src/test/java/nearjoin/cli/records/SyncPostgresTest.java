@@ -18,17 +18,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import nearjoin.cli.Cli;
-import nearjoin.cli.PostgresServer;
-import nearjoin.cli.SyncContract;
 import nearjoin.cli.command.ExitCode;
-import nearjoin.issues.ExpectedToFail;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SyncPostgresTest extends SyncContract {
   private static final String PASSWORD = "correct horse";
@@ -37,6 +36,7 @@ class SyncPostgresTest extends SyncContract {
   private String givenUser = "clerk";
   private String ownUrl = server.url();
   private String givenUrl = server.url();
+  private List<Object> everyPassHas = List.of();
 
   @BeforeAll
   static void startServer(@TempDir Path folder) throws Exception {
@@ -51,14 +51,143 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Override
-  public Connection connect() throws SQLException {
+  Connection connect() throws SQLException {
     return DriverManager.getConnection(ownUrl, "clerk", PASSWORD);
   }
 
   @Override
-  public List<Object> databaseOptions() throws IOException {
+  List<Object> databaseOptions() throws IOException {
     Path file = Files.writeString(home.resolve("password"), givenPassword + "\n");
-    return List.of("--database", givenUrl, "--user", givenUser, "--password-file", file);
+    List<Object> login =
+        List.of("--database", givenUrl, "--user", givenUser, "--password-file", file);
+    return Stream.concat(login.stream(), everyPassHas.stream()).toList();
+  }
+
+  @Override
+  String bytes() {
+    return "bytea";
+  }
+
+  @Override
+  String bytesOf(String hex) {
+    return "'\\x" + hex + "'";
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          day_first  | DATABASE day_first SET datestyle = 'ISO, DMY'               | ""  | 2005-04-03
+          german     | DATABASE german SET datestyle = German                      | ""  | 2005-04-03
+          european   | DATABASE european SET datestyle = sql, european             | ""  | 2005-04-03
+          by_role    | ROLE clerk IN DATABASE by_role SET datestyle = YMD          | ""  | 2003-04-05
+          overridden | DATABASE overridden SET datestyle = DMY | ?options=-c%20datestyle=MDY | 2005-03-04
+          iso_by_url | DATABASE iso_by_url SET datestyle = DMY | ?options=-c%20datestyle=ISO | 2005-04-03
+          """)
+  void textIsReadAsADateInTheDatabasesOrder(String database, String setting, String url, String day)
+      throws Exception {
+    useNewDatabase(database, "UTF8");
+    execute(
+        "ALTER " + setting, "CREATE VIEW typed AS SELECT 1 AS id, '03/04/05'::text::date AS filed");
+    givenUrl += url;
+    sync("--table", "typed").succeeded();
+    assertThat(office.records()).containsEntry("1", "{\"filed\":\"" + day + "\"}");
+  }
+
+  @Test
+  void rowsThatDependOnHowTheDatabaseWritesDatesAreRefused() throws Exception {
+    useNewDatabase("slashed", "UTF8");
+    execute(
+        "ALTER DATABASE slashed SET datestyle = 'SQL, DMY'",
+        "CREATE TABLE deeds AS SELECT n AS id, date '2019-01-01' + n AS filed FROM generate_series(1, 200) n");
+    sync("--query", "SELECT * FROM deeds WHERE filed < '01/04/2019' AND filed <> '13/01/2018'")
+        .succeeded();
+    assertThat(office.records()).hasSize(89);
+
+    Object[] asText = {
+      "--query", "SELECT id, right(filed::text, 4) FROM deeds", "--id-prefix", "t/"
+    };
+    assertThat(sync(asText).err()).contains("DateStyle, SQL", "?options=-c%20datestyle=ISO");
+    assertThat(office.records()).hasSize(89);
+    givenUrl += "?options=-c%20datestyle=ISO";
+    sync(asText).succeeded();
+  }
+
+  @Test
+  void aZoneInTheUrlCounts() throws Exception {
+    givenUrl += "?options=-c%20TimeZone=Asia/Tokyo";
+    sync("--query", "SELECT 1 AS id, '2021-07-08 15:00Z'::timestamptz AS filed").succeeded();
+    assertThat(office.records().get("1")).contains("2021-07-09 00:00:00+09");
+  }
+
+  @Test
+  void aZoneThatOnlyAFunctionsLiteralDependsOnIsAskedFor() throws Exception {
+    useNewDatabase("planned", "UTF8");
+    execute("CREATE USER planner PASSWORD '" + PASSWORD + "'");
+    execute(
+        """
+        CREATE FUNCTION opening() RETURNS bigint LANGUAGE plpgsql AS
+        $$BEGIN RETURN extract(epoch FROM timestamptz '2019-01-01'); END$$""");
+    givenUser = "planner";
+    assertThat(sync("--query", "SELECT opening() AS id").err()).contains("--zone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 200})
+  void aWarningChangesNothingUntilItIsSaidToBeHarmless(int row) throws Exception {
+    useNewDatabase("warned_" + row, "UTF8");
+    execute(
+        "ALTER DATABASE warned_" + row + " SET client_min_messages = error",
+        """
+        CREATE FUNCTION readable(n int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+          RAISE NOTICE 'Reading'; IF n = %d THEN RAISE WARNING 'A row is lost'; END IF; RETURN n <> %1$d; END$$"""
+            .formatted(row));
+    String query = "SELECT id FROM generate_series(1, 200) id WHERE readable(id)";
+    assertThat(sync("--query", query).err()).contains("A row is lost", "--ignore-warning 01000");
+    assertThat(office.records()).isEmpty();
+    sync("--query", query, "--ignore-warning", "01000").succeeded();
+    assertThat(office.records()).hasSize(199);
+  }
+
+  @Test
+  void anIndexThatMayGivePartOfItsRowsGivesAll() throws Exception {
+    useNewDatabase("fuzzy", "UTF8");
+    execute(
+        "CREATE TABLE deeds AS SELECT generate_series(1, 2000) AS id, '{1}'::int[] AS lots",
+        "CREATE INDEX ON deeds USING gin (lots)",
+        "ALTER DATABASE fuzzy SET gin_fuzzy_search_limit = 10",
+        "ALTER DATABASE fuzzy SET enable_seqscan = off");
+    sync("--query", "SELECT id FROM deeds WHERE lots @> '{1}'").succeeded();
+    assertThat(office.records()).hasSize(2000);
+  }
+
+  @Test
+  void aNameThatFitsTwoTablesNeedsItsQuotes() throws Exception {
+    execute(
+        "CREATE TABLE Äcker_Nord AS SELECT 1 AS id",
+        "CREATE TABLE \"Äcker_Nord\" AS SELECT 2 AS id");
+    assertThat(sync("--table", "Äcker_Nord").err()).contains("\"Äcker_Nord\" and \"Äcker_nord\"");
+    sync("--table", "PUBLIC.\"Äcker_Nord\"").succeeded();
+    assertThat(office.records()).containsOnlyKeys("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          point   | (4.5,-50.5)         | POINT(4.5 -50.5)
+          lseg    | [(1,2),(3,4)]       | LINESTRING(1 2,3 4)
+          path    | ((1,2),(3,4),(5,2)) | LINESTRING(1 2,3 4,5 2,1 2)
+          polygon | ((1,2),(3,4),(5,2)) | POLYGON((1 2,3 4,5 2,1 2))
+          box     | (3,4),(1,2)         | POLYGON((3 4,1 4,1 2,3 2,3 4))
+          circle  | <(1,2),0.5>         | CIRCULARSTRING(0.5 2,1.5 2,0.5 2)
+          """)
+  void aShapeIsWellKnownText(String type, String value, String text) throws Exception {
+    sync("--query", "SELECT 1 AS id, '%s'::%s AS site".formatted(value, type)).succeeded();
+    assertThat(office.records()).containsEntry("1", "{\"site\":\"" + text + "\"}");
   }
 
   @Test
@@ -364,14 +493,50 @@ class SyncPostgresTest extends SyncContract {
   }
 
   @Test
-  void aJobThatKeepsReplacingAFunctionStopsNoPass() throws Exception {
+  void aFunctionThatMovesDuringEachReadingDeletesNothing() throws Exception {
+    useNewDatabase("rotated", "UTF8");
+    String hill =
+        "CREATE OR REPLACE FUNCTION hill() RETURNS SETOF int LANGUAGE sql AS 'SELECT 1 FROM fills WHERE n = %d'";
+    execute(
+        "CREATE TABLE town AS SELECT 2 AS id",
+        "CREATE TABLE fills AS SELECT 0 AS n",
+        hill.formatted(0));
+    String query = inAFunction("TABLE town UNION ALL SELECT hill()");
+    sync("--query", query).succeeded();
+    Cli.Outcome outcome =
+        syncBesideEachReading(
+            round ->
+                "LOCK town; INSERT INTO fills VALUES (" + round + "); " + hill.formatted(round),
+            query);
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(outcome.err()).contains("its function hill", "--trust-functions");
+    assertThat(office.records()).containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void aJobThatKeepsReplacingAFunctionStopsNoSourceThatTrustsItsOwn() throws Exception {
     useNewDatabase("generated", "UTF8");
     String stamp = "CREATE OR REPLACE FUNCTION stamp() RETURNS int LANGUAGE sql AS 'SELECT %d'";
     execute("CREATE TABLE town AS SELECT 2 AS id", stamp.formatted(0));
+    everyPassHas = List.of("--trust-functions");
     syncBesideEachReading(
             round -> "LOCK town; " + stamp.formatted(round), inAFunction("TABLE town"))
         .succeeded();
     assertThat(office.records()).containsOnlyKeys("2");
+  }
+
+  @Test
+  void anOverloadThatTakesACallOverIsAChangedFunction() throws Exception {
+    useNewDatabase("overloaded", "UTF8");
+    String hill = "CREATE FUNCTION hill(%s) RETURNS SETOF int LANGUAGE sql AS '%s'";
+    execute(
+        "CREATE TABLE town AS SELECT 2 AS id",
+        "CREATE TABLE next (id int)",
+        hill.formatted("bigint", "SELECT 1"));
+    String change =
+        "LOCK town; INSERT INTO next VALUES (1); " + hill.formatted("int", "TABLE next");
+    syncBeside(change, "COMMIT", inAFunction("TABLE town UNION ALL SELECT hill(0)")).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
   @Test
@@ -382,7 +547,7 @@ class SyncPostgresTest extends SyncContract {
         """
         DO $$BEGIN EXECUTE format('CREATE FUNCTION %I() RETURNS int LANGUAGE sql AS %L',
           convert_from('\\x6772f6', 'SQL_ASCII'), 'SELECT 1'); END$$""");
-    syncDeeds().succeeded();
+    sync("--query", "TABLE deeds").succeeded();
     assertThat(office.records()).containsOnlyKeys("1");
   }
 
@@ -401,13 +566,31 @@ class SyncPostgresTest extends SyncContract {
     syncDeeds().succeeded();
   }
 
-  @ExpectedToFail(bug = 394)
   @Test
-  void aFirstPassMissesNoRowOfARefilledForeignTableBesideOthers() throws Exception {
+  void aFirstPassNeverSavesPartOfARefilledForeignTableBesideOthers() throws Exception {
     makeAForeignTable("remote_and_local");
     String query = inAFunction("TABLE deeds UNION ALL SELECT 3");
-    syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", query).succeeded();
-    assertThat(office.records()).containsOnlyKeys("1", "3");
+    everyPassHas = List.of();
+    Cli.Outcome outcome = syncBeside("TRUNCATE hill; INSERT INTO hill VALUES (1)", "COMMIT", query);
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(outcome.err()).contains("reads a foreign table", "--remote-tables");
+    assertThat(office.records()).isEmpty();
+    assertThat(office.sources.problem().orElseThrow()).contains("failing");
+  }
+
+  @Test
+  void besideDblinkOnlyAPlainTableIsFollowedUnasked() throws Exception {
+    useNewDatabase("linked", "UTF8");
+    execute(
+        "CREATE EXTENSION dblink",
+        "CREATE TABLE deeds AS SELECT 1 AS id",
+        "CREATE VIEW far AS SELECT * FROM dblink('host=127.0.0.1 port=%d user=clerk password=''%s'' dbname=linked', 'SELECT 2') AS far (id int)"
+            .formatted(server.port(), PASSWORD));
+    syncDeeds().succeeded();
+    assertThat(sync("--table", "far").err()).contains("dblink", "--remote-tables");
+    assertThat(office.records()).containsOnlyKeys("1");
+    sync("--table", "far", "--remote-tables").succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2");
   }
 
   @Test
@@ -428,10 +611,10 @@ class SyncPostgresTest extends SyncContract {
     assertThat(office.records()).containsOnlyKeys("1", "3");
   }
 
-  @ExpectedToFail(bug = 394)
   @Test
   void aForeignTableThatIsRefilledDuringEachReadingNeverLooksEmpty() throws Exception {
     String query = followAForeignTable("restless");
+    everyPassHas = List.of();
     syncBesideEachReading(_ -> "TRUNCATE hill; INSERT INTO hill VALUES (1), (2)", query);
     assertThat(office.records()).containsOnlyKeys("1", "2", "3");
   }
@@ -445,6 +628,7 @@ class SyncPostgresTest extends SyncContract {
   }
 
   private void makeAForeignTable(String database) throws SQLException {
+    everyPassHas = List.of("--remote-tables");
     useNewDatabase(database, "UTF8");
     execute(
         "CREATE TABLE hill AS SELECT generate_series(1, 2) AS id",
@@ -525,7 +709,9 @@ class SyncPostgresTest extends SyncContract {
         "GRANT SELECT ON deeds TO outsider");
     givenUser = "outsider";
     syncDeeds().succeeded();
+    assertThat(sync("--query", "SELECT 2 AS id").err()).contains("pg_proc", "--trust-functions");
     assertThat(office.records()).containsOnlyKeys("1");
+    sync("--query", "SELECT 2 AS id", "--trust-functions").succeeded();
   }
 
   @Test

@@ -12,6 +12,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +22,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.Cli;
-import nearjoin.cli.SyncContract;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -33,12 +35,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SyncSqliteTest extends SyncContract {
   @Override
-  public Connection connect() throws SQLException {
+  Connection connect() throws SQLException {
     return DriverManager.getConnection("jdbc:sqlite:" + file());
   }
 
   @Override
-  public List<Object> databaseOptions() {
+  List<Object> databaseOptions() {
     return List.of("--database", "jdbc:sqlite:" + file());
   }
 
@@ -359,12 +361,38 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
-  void aLockedDatabaseIsWorthAnotherTry() throws Exception {
-    try (Connection writer = connect();
+  void aLockedDatabaseIsWaitedForAndThenWorthAnotherTry() throws Exception {
+    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor();
+        Connection writer = connect();
         var statement = writer.createStatement()) {
       statement.execute("BEGIN EXCLUSIVE");
-      assertThat(syncDeeds().exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+      assertThat(atOffice(syncOf(Path.of(file() + "?busy_timeout=10"))).exitCode())
+          .isEqualTo(ExitCode.UNAVAILABLE);
+
+      Future<Cli.Outcome> pass = thread.submit(() -> syncDeeds());
+      // Longer than the driver waits by itself.
+      Thread.sleep(4_000);
+      statement.execute("COMMIT");
+      pass.get().succeeded();
     }
+  }
+
+  @Test
+  void anApplicationsOwnCollationStopsOnlyAQueryThatUsesIt() throws Exception {
+    execute(
+        "CREATE TABLE plots (id, owner COLLATE NOCASE, town COLLATE RTRIM)",
+        "INSERT INTO plots VALUES (1, 'Ann', 'Ely'), (2, 'ann', 'Ely')",
+        "CREATE VIEW shown AS SELECT * FROM plots");
+    execute(
+        "PRAGMA writable_schema = ON",
+        "UPDATE sqlite_schema SET sql = replace(replace(sql, 'NOCASE', 'LOCALIZED'), 'RTRIM', '\"de (DE)\"')");
+    sync("--query", "SELECT id, owner, town FROM plots").succeeded();
+    sync("--table", "shown", "--id-prefix", "v").succeeded();
+    assertThat(sync("--query", "SELECT * FROM plots WHERE owner = 'Ann'", "--id-prefix", "a").err())
+        .contains("collation LOCALIZED", "COLLATE BINARY");
+    sync("--query", "SELECT * FROM plots WHERE owner COLLATE BINARY = 'Ann'", "--id-prefix", "b")
+        .succeeded();
+    assertThat(office.records()).containsOnlyKeys("1", "2", "v1", "v2", "b1");
   }
 
   @Test

@@ -28,7 +28,7 @@ class SqliteDialectTest {
       Dialect.Session session = new SqliteDialect(url).connect(new Properties(), again);
       try (session) {
         save(url, "INSERT INTO visits VALUES (zeroblob(50000))");
-        assertThat(session.unchanged().getAsBoolean()).isEqualTo(again);
+        assertThat(session.unchanged()).isEqualTo(again);
       }
     }
   }
@@ -46,7 +46,7 @@ class SqliteDialectTest {
           ResultSet count = statement.executeQuery("SELECT count(*) FROM visits")) {
         assertThat(count.getInt(1)).isEqualTo(saves);
         saveInAnotherProcess(url, "INSERT INTO visits VALUES (zeroblob(50000))");
-        assertThat(session.unchanged().getAsBoolean()).isTrue();
+        assertThat(session.unchanged()).isTrue();
       }
     }
   }
@@ -66,7 +66,7 @@ class SqliteDialectTest {
       } else {
         Files.write(live, Files.readAllBytes(next));
       }
-      assertThat(session.unchanged().getAsBoolean()).isEqualTo(renamed);
+      assertThat(session.unchanged()).isEqualTo(renamed);
     }
   }
 
@@ -78,7 +78,7 @@ class SqliteDialectTest {
     try (Dialect.Session session = new SqliteDialect(url).connect(new Properties(), false)) {
       assertThatThrownBy(() -> save(url + "?busy_timeout=0", "INSERT INTO visits VALUES (1)"))
           .hasMessageContaining("SQLITE_BUSY");
-      assertThat(session.unchanged().getAsBoolean()).isTrue();
+      assertThat(session.unchanged()).isTrue();
     }
   }
 

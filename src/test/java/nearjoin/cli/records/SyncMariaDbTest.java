@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
+import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.lab.local.Ports;
 import nearjoin.server.node.TestCluster;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database whose driver the operator supplies: Debian's MariaDB, with Debian's driver. */
@@ -70,18 +72,74 @@ class SyncMariaDbTest extends SyncContract {
   }
 
   @Override
-  public Connection connect() throws SQLException {
+  Connection connect() throws SQLException {
     return driver.connect(url, new Properties());
   }
 
   @Override
-  public List<Object> databaseOptions() {
+  List<Object> databaseOptions() {
     return List.of("--database", givenUrl, "--driver", JAR);
   }
 
   @Override
   String longText() {
     return "mediumtext";
+  }
+
+  @Override
+  String bytes() {
+    return "binary(4)";
+  }
+
+  @Test
+  void aListIsWholeWhateverTheServersLimit() throws Exception {
+    givenUrl = url + "?sessionVariables=group_concat_max_len=1024";
+    sync("--query", "SELECT 1 AS id, GROUP_CONCAT('Heir', seq, ' Vale') AS heirs FROM seq_1_to_100")
+        .succeeded();
+    assertThat(office.records().get("1")).contains("Heir1 Vale", "Heir100 Vale");
+  }
+
+  @Test
+  void aRecursionThatTheServerEndsEarlyDeletesNothing() throws Exception {
+    String chain =
+        "WITH RECURSIVE c AS (SELECT 1 AS id UNION ALL SELECT id + 1 FROM c WHERE id < 50) SELECT * FROM c";
+    sync("--query", chain).succeeded();
+    givenUrl = url + "?sessionVariables=max_recursive_iterations=40,max_error_count=0";
+    Cli.Outcome cut = sync("--query", chain);
+    assertThat(cut.exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    assertThat(cut.err()).contains("Warning 1931", "max_recursive_iterations");
+    assertThat(office.records()).hasSize(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1301     | SELECT seq AS id, REPEAT('x', seq * @@max_allowed_packet + 1) AS text FROM seq_1_to_2
+          1264     | SELECT seq AS id, CAST(seq * 1000 AS decimal(3, 1)) AS sum FROM seq_1_to_2
+          1977     | SELECT id, CONVERT(owner USING ascii) AS owner FROM deeds
+          unlisted | SELECT seq AS id FROM seq_1_to_70000 WHERE seq / 0 > 0 OR seq = 1
+          """)
+  void aWarningChangesNothingUntilItIsSaidToBeHarmless(String code, String query) throws Exception {
+    assertThat(sync("--query", query).err()).contains("Warning " + code, "nothing was changed");
+    assertThat(office.records()).isEmpty();
+    sync("--query", query, "--ignore-warning", code).succeeded();
+    assertThat(office.records()).isNotEmpty();
+  }
+
+  @Test
+  void aWarningOfWhatTheQueryAsksForIsOnlyPassedOn() throws Exception {
+    String query = "SELECT seq AS id, seq / 0 AS share FROM seq_1_to_100";
+    assertThat(sync("--query", query).succeeded().err()).containsOnlyOnce("Division by 0");
+    assertThat(office.records()).hasSize(100);
+  }
+
+  @Test
+  void aShapeIsWellKnownText() throws Exception {
+    sync("--query", "SELECT 1 AS id, POINT(4.5, 50.5) AS site").succeeded();
+    assertThat(office.records()).containsEntry("1", "{\"site\":\"POINT(4.5 50.5)\"}");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.cli.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,16 +14,15 @@ import java.util.stream.Stream;
 import nearjoin.lab.local.Ports;
 
 /** A real PostgreSQL on a free loopback port, which asks for a password. */
-public record PostgresServer(Path programs, Path folder, int port) {
+record PostgresServer(Path programs, Path folder, int port) {
   /** PostgreSQL refuses to run as root, so root runs it as the user that its package made. */
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
-  public static PostgresServer startOrSkip(Path folder, String user, String password)
-      throws Exception {
+  static PostgresServer startOrSkip(Path folder, String user, String password) throws Exception {
     return startOrSkip(folder, user, password, freePort());
   }
 
-  public static PostgresServer startOrSkip(Path folder, String user, String password, int port)
+  static PostgresServer startOrSkip(Path folder, String user, String password, int port)
       throws Exception {
     Optional<Path> programs = findPrograms();
     assumeTrue(programs.isPresent(), "PostgreSQL is not installed");
@@ -50,11 +49,11 @@ public record PostgresServer(Path programs, Path folder, int port) {
     return server;
   }
 
-  public String url() {
+  String url() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres";
   }
 
-  public void stop() throws Exception {
+  void stop() throws Exception {
     run("pg_ctl", "stop", "-w", "-m", "immediate");
   }
 

@@ -1,4 +1,4 @@
-package nearjoin.cli;
+package nearjoin.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import nearjoin.cli.Cli;
 import nearjoin.cli.command.ExitCode;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
@@ -21,18 +22,28 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What {@code sync} does with any database. */
-public abstract class SyncContract {
+abstract class SyncContract {
   @TempDir public Path home;
-  public LoneOffice office;
+  LoneOffice office;
 
-  public abstract Connection connect() throws SQLException;
+  abstract Connection connect() throws SQLException;
 
-  public abstract List<Object> databaseOptions() throws Exception;
+  abstract List<Object> databaseOptions() throws Exception;
 
   String longText() {
     return "text";
+  }
+
+  String bytes() {
+    return "blob";
+  }
+
+  String bytesOf(String hex) {
+    return "x'" + hex + "'";
   }
 
   @BeforeEach
@@ -209,6 +220,42 @@ public abstract class SyncContract {
     assertThat(office.records()).isEqualTo(Map.of("4/9", "{\"who\":\"Ines\"}"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Flurstücke     | Flurstücke
+          _Sales         | _Sales
+          "Grundstücke"  | Grundstücke
+          "2019 Sales"   | 2019 Sales
+          "order"        | order
+          "user"         | user
+          "Old.Deeds"    | "Old.Deeds"
+          "Old Plots"    | `Old Plots`
+          "Lot-B"        | [Lot-B]
+          """)
+  void aTablesNameIsReadAsSqlReadsIt(String created, String given) throws Exception {
+    String quote;
+    try (Connection connection = connect()) {
+      quote = connection.getMetaData().getIdentifierQuoteString();
+    }
+    execute("CREATE TABLE " + created.replace("\"", quote) + " AS SELECT 1 AS id");
+    sync("--table", given).succeeded();
+    assertThat(office.records()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void bytesInAnIdAreWrittenInHexadecimal() throws Exception {
+    execute(
+        "CREATE TABLE charges (id %s, owner text)".formatted(bytes()),
+        "INSERT INTO charges VALUES (%s, 'Ann'), (NULL, 'Bo')".formatted(bytesOf("00ff7f80")));
+    assertThat(sync("--table", "charges").err()).contains("Row 2 is skipped");
+    assertThat(office.records()).isEqualTo(Map.of("00ff7f80", "{\"owner\":\"Ann\"}"));
+    assertThat(sync("--table", "charges", "--id-column", "owner").err())
+        .contains("'id' holds bytes");
+  }
+
   @Test
   void theDecimalCommaIsForTextAndNotForTypedNumbers() throws Exception {
     sync("--query", "SELECT 1 AS id, '12.500,50' AS price, 1.125 AS hectares", "--decimal-comma")
@@ -256,7 +303,7 @@ public abstract class SyncContract {
     assertThat(office.records()).hasSize(4);
   }
 
-  public void execute(String... statements) throws SQLException {
+  void execute(String... statements) throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       for (String sql : statements) {
@@ -265,11 +312,11 @@ public abstract class SyncContract {
     }
   }
 
-  public Cli.Outcome syncDeeds(Object... more) throws Exception {
+  Cli.Outcome syncDeeds(Object... more) throws Exception {
     return sync(Stream.concat(Stream.of("--table", "deeds"), Stream.of(more)).toArray());
   }
 
-  public Cli.Outcome sync(Object... more) throws Exception {
+  Cli.Outcome sync(Object... more) throws Exception {
     List<Object> command = List.of("sync", "--office", "north");
     return Cli.run(
         Stream.of(command, office.options(), databaseOptions(), List.of(more))
@@ -277,7 +324,7 @@ public abstract class SyncContract {
             .toArray());
   }
 
-  public Cli.Outcome atOffice(Object... arguments) {
+  Cli.Outcome atOffice(Object... arguments) {
     return Cli.run(Stream.concat(Stream.of(arguments), office.options().stream()).toArray());
   }
 

@@ -1,0 +1,104 @@
+package nearjoin.client.sync;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * PostgreSQL's {@code DateStyle} has two halves: the order in which a date is read from text, and
+ * the style in which it is written. The driver discards both where a role or database sets them.
+ * The order can be put back. The style cannot, since the driver hangs up on any but ISO.
+ */
+record PostgresDateStyle(PostgresSettings settings) {
+  private static final String NAME = "DateStyle";
+
+  /** From this version on, the server tells the driver of a setting only after the last command. */
+  private static final int REPORTS_LATE = 14;
+
+  /** Comes before the query is parsed. An order from the server's files is still in force. */
+  void restoreOrder(Statement statement) throws SQLException {
+    if (settings.ofUrl(NAME).flatMap(PostgresDateStyle::order).isEmpty()) {
+      Optional<String> order =
+          settings.ofRoleOrDatabase(statement, NAME).flatMap(PostgresDateStyle::order);
+      if (order.isPresent()) {
+        PostgresSettings.set(statement, NAME, "ISO, " + order.get());
+      }
+    }
+  }
+
+  /** Throws if the query turns dates into text, and would get other rows in the stated style. */
+  void requireSameRowsInIso(Statement statement, String query) throws SQLException {
+    Optional<String> style = otherStyle(statement);
+    if (style.isEmpty()) {
+      return;
+    }
+    String iso = PostgresSettings.value(statement, "SHOW " + NAME).orElseThrow();
+    if (statement.getConnection().getMetaData().getDatabaseMajorVersion() < REPORTS_LATE
+        || !digest(statement, query, iso.replace("ISO", style.get()), iso)
+            .equals(digest(statement, query, iso, iso))) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          """
+          These rows may depend on the database's DateStyle, %s, and its driver allows only ISO, so \
+          nothing was changed. Turn dates into text with to_char. If ISO is right, say so in the URL \
+          with ?options=-c%%20datestyle=ISO."""
+              .formatted(style.get()));
+    }
+  }
+
+  private Optional<String> otherStyle(Statement statement) throws SQLException {
+    Optional<String> stated = settings.ofUrl(NAME);
+    if (stated.isEmpty()) {
+      stated = settings.ofRoleOrDatabase(statement, NAME);
+    }
+    Optional<String> style = stated.flatMap(PostgresDateStyle::style);
+    if (style.isEmpty()) {
+      style = settings.ofServer(statement, NAME).flatMap(PostgresDateStyle::style);
+    }
+    return style.filter(name -> !name.equals("ISO"));
+  }
+
+  /** JSON writes typed dates alike in every style. */
+  private static Optional<String> digest(
+      Statement statement, String query, String trial, String iso) throws SQLException {
+    boolean hasRows =
+        statement.execute(
+            """
+            SET LOCAL DateStyle = '%s'; DISCARD PLANS;
+            SELECT sum(hashtext(to_json(line)::text)) FROM (%s) line;
+            SET LOCAL DateStyle = '%s'"""
+                .formatted(trial, query, iso));
+    while (!hasRows && statement.getUpdateCount() >= 0) {
+      hasRows = statement.getMoreResults();
+    }
+    return PostgresSettings.first(statement.getResultSet());
+  }
+
+  /** The words are those of the server's {@code check_datestyle}. */
+  private static Optional<String> order(String setting) {
+    List<String> words = words(setting);
+    if (words.contains("YMD")) {
+      return Optional.of("YMD");
+    } else if (words.stream().anyMatch(word -> word.matches("MDY|US|NONEURO.*"))) {
+      return Optional.of("MDY");
+    }
+    return Optional.of("DMY")
+        .filter(_ -> words.stream().anyMatch(word -> word.matches("DMY|EURO.*|GERMAN")));
+  }
+
+  private static Optional<String> style(String setting) {
+    return words(setting).stream()
+        .map(word -> word.replaceFirst("^POSTGRES.*", "POSTGRES"))
+        .filter(word -> word.matches("ISO|SQL|POSTGRES|GERMAN"))
+        .findFirst();
+  }
+
+  private static List<String> words(String setting) {
+    return Arrays.asList(setting.toUpperCase(Locale.ROOT).split("\\W+"));
+  }
+}
