@@ -17,7 +17,6 @@ import nearjoin.records.store.Position;
 import nearjoin.records.store.Restore;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeContext;
-import nearjoin.server.node.office.ConfirmedWrites;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -88,12 +87,7 @@ public final class RestoreCommand extends Subcommand {
     try (FolderOwner _ = FolderOwner.of(config.data());
         FolderOwner _ = FolderOwner.of(config.mirror())) {
       position =
-          file == null
-              ? restore.withoutBackup(loss.mode())
-              : restore.from(
-                  file,
-                  loss.mode(),
-                  it -> ConfirmedWrites.restore(Disk.REAL, config.data(), config.mirror(), it));
+          file == null ? restore.withoutBackup(loss.mode()) : restore.from(file, loss.mode());
     }
     HeldRecords held = HeldRecords.of(office, position);
     json.print(terminal, held, () -> terminal.line("The store holds " + held.inWords() + "."));

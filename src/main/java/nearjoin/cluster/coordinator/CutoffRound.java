@@ -27,6 +27,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.retry.RetryPolicy;
 import nearjoin.config.Protocol;
 import nearjoin.records.sources.InputReport;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
@@ -38,7 +39,7 @@ final class CutoffRound {
   private final VoterContext context;
   private final Attempt attempt;
   private final ProgressBoard board;
-  private final Map<String, Position> unlogged = new ConcurrentHashMap<>();
+  private final Map<String, BranchPosition> unlogged = new ConcurrentHashMap<>();
   private final Map<String, InputReport> inputs = new ConcurrentHashMap<>();
   private final Lock skipping = new ReentrantLock();
 
@@ -60,7 +61,7 @@ final class CutoffRound {
               office,
               threads.submit(
                   () -> {
-                    RetryPolicy.Request<Position> request = () -> ask(office);
+                    RetryPolicy.Request<BranchPosition> request = () -> ask(office);
                     unlogged.put(
                         office,
                         overlapping
@@ -82,11 +83,18 @@ final class CutoffRound {
     long sinceMillis = context.clock().millis();
     while (!asking.isEmpty()) {
       boolean all = awaitBatch(unanswered);
-      Map<String, Position> batch = new TreeMap<>(unlogged);
+      Map<String, BranchPosition> batch = new TreeMap<>(unlogged);
       if (!batch.isEmpty()) {
         Map<String, InputReport> told = new TreeMap<>(inputs);
         told.keySet().retainAll(batch.keySet());
-        context.log().append(new Entry.LogCutoffs(attempt, batch, told));
+        context
+            .log()
+            .append(
+                new Entry.LogCutoffs(
+                    attempt,
+                    BranchPosition.positionsOf(batch),
+                    told,
+                    BranchPosition.branchesOf(batch)));
         unlogged.keySet().removeAll(batch.keySet());
       }
       asking.values().forEach(Parallel::throwIfFailed);
@@ -121,7 +129,7 @@ final class CutoffRound {
     return context.log().read(state -> state.runs().withoutCutoff(attempt));
   }
 
-  private Position ask(String office) throws InterruptedException {
+  private BranchPosition ask(String office) throws InterruptedException {
     Cutoff cutoff = cutoffOf(office);
     if (cutoff.position() == null) {
       throw skipSeenNumbers(office, cutoff.lastRun());
@@ -171,8 +179,8 @@ final class CutoffRound {
     return new CutoffRequest(
         attempt.run(),
         state.runs().identity(attempt),
-        state.position(office).orElse(null),
-        state.displacedPosition(office).orElse(null),
+        state.histories().logged(office).orElse(null),
+        state.histories().displaced(office).orElse(null),
         oldestKept.orElse(null),
         settings.equals(MatchSettings.DEFAULT) ? null : settings,
         Standing.credentialsOf(state, office));

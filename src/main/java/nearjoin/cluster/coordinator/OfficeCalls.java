@@ -5,6 +5,7 @@ import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.Call.Nothing;
 import nearjoin.cluster.log.Roster;
 import nearjoin.records.sources.InputReport;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,8 @@ public final class OfficeCalls {
   public record CutoffRequest(
       @JsonProperty("run") long run,
       @JsonProperty("identity") long identity,
-      @JsonProperty("logged") @Nullable Position logged,
-      @JsonProperty("displaced") @Nullable Position displaced,
+      @JsonProperty("logged") @Nullable BranchPosition logged,
+      @JsonProperty("displaced") @Nullable BranchPosition displaced,
       @JsonProperty("oldestKept") @Nullable Position oldestKept,
       @JsonProperty("settings") @Nullable MatchSettings settings,
       @JsonProperty("credentials") @Nullable Integer credentials) {}
@@ -49,7 +50,7 @@ public final class OfficeCalls {
    * @param lastRun the highest that it has seen
    */
   public record Cutoff(
-      @JsonProperty("position") @Nullable Position position,
+      @JsonProperty("position") @Nullable BranchPosition position,
       @JsonProperty("lastRun") long lastRun,
       @JsonProperty("rosterVersion") long rosterVersion,
       @JsonProperty("input") @Nullable InputReport input) {}

@@ -8,9 +8,9 @@ import nearjoin.records.store.Position;
  * An operator's decision to go on without some of an office's acknowledged writes.
  *
  * @param incarnation the one that the office began with this decision
- * @param loggedSequence the office's position in the run log before the loss
- * @param survivingSequence the last write that the office surely still held. Later ones, which it
- *     took while cut off, may have the numbers of lost ones
+ * @param loggedSequence the office's last write that another node knew of
+ * @param survivingSequence the last write that is proven to be the same in what is left. Later ones
+ *     may have the numbers of lost ones
  */
 public record AcceptedLoss(
     @JsonProperty("office") String office,

@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -11,6 +12,8 @@ import java.util.TreeMap;
 import nearjoin.common.codec.Hashes;
 import nearjoin.config.access.HashedCredential;
 import nearjoin.records.sources.InputReport;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -196,8 +199,19 @@ public sealed interface Entry {
 
   @JsonTypeName("AcceptLoss")
   record AcceptLoss(
-      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") Position surviving)
+      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("surviving") BranchPosition surviving)
       implements Entry {}
+
+  /** Adds to the office's {@link KnownBranches}. */
+  @JsonTypeName("NoteBranches")
+  record NoteBranches(
+      @JsonProperty("office") String office, @JsonProperty("branches") List<Branch> branches)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
 
   /**
    * Follows the record's deletion. It fails the unfinished runs, whose cutoffs may have it.
@@ -310,19 +324,23 @@ public sealed interface Entry {
       @JsonProperty("attempt") Attempt attempt, @JsonProperty("overlapping") boolean overlapping)
       implements Entry {}
 
+  /** {@code branches} has the branch of each cutoff that is in one. */
   @JsonTypeName("LogCutoffs")
   record LogCutoffs(
       @JsonProperty("attempt") Attempt attempt,
       @JsonProperty("cutoffs") Map<String, Position> cutoffs,
-      @JsonProperty("inputs") Map<String, InputReport> inputs)
+      @JsonProperty("inputs") Map<String, InputReport> inputs,
+      @JsonProperty("branches") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          Map<String, Long> branches)
       implements Entry {
     public LogCutoffs {
       // Entries that 0.3.0 stored have none.
       inputs = Objects.requireNonNullElse(inputs, Map.of());
+      branches = Objects.requireNonNullElse(branches, Map.of());
     }
 
     public LogCutoffs(Attempt attempt, Map<String, Position> cutoffs) {
-      this(attempt, cutoffs, Map.of());
+      this(attempt, cutoffs, Map.of(), Map.of());
     }
   }
 
@@ -333,16 +351,23 @@ public sealed interface Entry {
    *     history. From the second cluster version on, a report that follows another is left out
    * @param rosterVersion that of the voter which took the reports. All are left out if it is old,
    *     since that voter may be the former machine of an office that has moved
+   * @param branches the branch of each position that is in one
    */
   @JsonTypeName("LodgePositions")
   record ReportPositions(
       @JsonProperty("positions") Map<String, Position> positions,
       @JsonProperty("follows") @Nullable Map<String, Integer> follows,
-      @JsonProperty("rosterVersion") @Nullable Long rosterVersion)
+      @JsonProperty("rosterVersion") @Nullable Long rosterVersion,
+      @JsonProperty("branches") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          Map<String, Long> branches)
       implements Entry {
+    public ReportPositions {
+      branches = Objects.requireNonNullElse(branches, Map.of());
+    }
+
     public ReportPositions(
         Map<String, Position> positions, @Nullable Map<String, Integer> follows) {
-      this(positions, follows, null);
+      this(positions, follows, null, Map.of());
     }
 
     public static int tag(@Nullable Position logged) {

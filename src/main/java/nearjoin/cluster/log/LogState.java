@@ -1,5 +1,6 @@
 package nearjoin.cluster.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,8 +18,9 @@ import java.util.TreeSet;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** What the entries so far add up to. Not thread-safe: see {@link RunLog#read}. */
@@ -67,14 +69,14 @@ public final class LogState {
 
   /** Kept for retired offices too, so that none can return under its name with other records. */
   @JsonProperty("positions")
-  private final SortedMap<String, Position> positions = new TreeMap<>();
+  private final SortedMap<String, BranchPosition> positions = new TreeMap<>();
 
-  /**
-   * Those that a restore has replaced by earlier ones. Neither stands for the other, since the
-   * history may have forked between them, so the office must pass both until its next cutoff.
-   */
   @JsonProperty("displacedPositions")
-  private final SortedMap<String, Position> displacedPositions = new TreeMap<>();
+  private final SortedMap<String, BranchPosition> displacedPositions = new TreeMap<>();
+
+  @JsonProperty("branches")
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedMap<String, KnownBranches> branches = new TreeMap<>();
 
   /** The Raft library's own entry that last named the voters. A snapshot must carry it. */
   @JsonProperty("votersEntry")
@@ -241,14 +243,15 @@ public final class LogState {
     return !openErasures.isEmpty();
   }
 
-  /** The furthest point through which the office's history is known to have passed. */
-  public Optional<Position> position(String office) {
-    return Optional.ofNullable(positions.get(office));
+  /** A view, which holds until the next entry. */
+  public OfficeHistories histories() {
+    return new OfficeHistories(
+        positions, displacedPositions, branches, losses, roster.clusterVersion());
   }
 
-  /** A point that was logged before the last restore, and that the history must pass too. */
-  public Optional<Position> displacedPosition(String office) {
-    return Optional.ofNullable(displacedPositions.get(office));
+  /** See {@link OfficeHistories#logged}. */
+  public Optional<Position> position(String office) {
+    return histories().logged(office).map(BranchPosition::position);
   }
 
   public Optional<byte[]> votersEntry() {
@@ -338,7 +341,8 @@ public final class LogState {
       case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
       case Entry.RevokeCredential(String name) -> credentials.revoke(name, roster);
       case Entry.CredentialsDelivered told -> credentials.debts().settle(told.offices());
-      case Entry.AcceptLoss(AcceptedLoss loss, Position surviving) -> acceptLoss(loss, surviving);
+      case Entry.AcceptLoss accept -> acceptLoss(accept);
+      case Entry.NoteBranches told -> histories().noteBranches(told.office(), told.branches());
       case Entry.BeginErasure begin -> beginErasure(begin);
       case Entry.ReplaceResults replace -> runs.replaceResults(replace);
       case Entry.EndErasure end -> endErasure(end);
@@ -354,7 +358,7 @@ public final class LogState {
         coveredUntilMillis = start;
       }
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings());
-      case Entry.LogCutoffs cutoffs -> runs.logCutoffs(cutoffs).forEach(this::cutOff);
+      case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
       case Entry.ReportPositions reported -> reportPositions(reported);
       case Entry.Decide decide -> runs.decide(decide);
       case Entry.Keep keep -> runs.keep(keep);
@@ -427,15 +431,13 @@ public final class LogState {
     }
     LogState saved = ControlCodec.decodeSnapshot(snapshot);
     Roster merged = roster.restoring(saved.roster, saved.positions.keySet(), part.atMillis());
-    Map<String, Position> lodged = Map.copyOf(positions);
+    OfficeHistories lodged = histories().copy();
     Long ownFounding = foundingId;
     overwrite(snapshot);
     foundingId = ownFounding;
     awaitsRestore = null;
     roster = merged;
-    if (roster.clusterVersion() >= Release.SECOND_VERSION) {
-      lodged.forEach(this::keepIfLater);
-    }
+    histories().keepFrom(lodged);
     recallPositions();
     restoration.finish(part.digest());
     for (RunReport run : runs.unfinished()) {
@@ -444,12 +446,6 @@ public final class LogState {
               run.run(),
               "The voters were restored from a backup made during the run.",
               part.atMillis()));
-    }
-  }
-
-  private void keepIfLater(String office, Position lodged) {
-    if (position(office).map(saved -> Positions.precedes(saved, lodged)).orElse(true)) {
-      displacedPositions.put(office, lodged);
     }
   }
 
@@ -630,8 +626,18 @@ public final class LogState {
       members.note(office, release);
       // Only a later release can raise the version, which spares a large founding this search.
       if (release.version() > roster.clusterVersion()) {
-        roster = roster.at(members.clusterVersion(roster));
+        raiseVersion();
       }
+    }
+  }
+
+  /** Offices act on the version too, so they must not wait for the next run to hear of it. */
+  private void raiseVersion() {
+    Roster raised = roster.at(members.clusterVersion(roster));
+    if (raised.clusterVersion() >= Release.THIRD_VERSION) {
+      announce(raised);
+    } else {
+      roster = raised;
     }
   }
 
@@ -645,42 +651,35 @@ public final class LogState {
       credentials.debts().drop(office);
     }
     announce(roster.without(office));
-    roster = roster.at(members.clusterVersion(roster));
+    raiseVersion();
     runs.failIfCutOff(office, office + " was retired after its cutoff.", atMillis);
     runs.leaveOut(office);
   }
 
   private void reportPositions(Entry.ReportPositions reported) {
     boolean checked = roster.clusterVersion() >= Release.SECOND_VERSION;
-    (checked ? reported.following(this) : reported.positions()).forEach(this::advance);
+    (checked ? reported.following(this) : reported.positions())
+        .forEach(
+            (office, reached) ->
+                histories()
+                    .advance(
+                        office, reached, reported.branches().getOrDefault(office, Branch.NONE)));
   }
 
-  private void cutOff(String office, Position cutoff) {
-    displacedPositions.remove(office);
-    advance(office, cutoff);
+  private void logCutoffs(Entry.LogCutoffs entry) {
+    runs.logCutoffs(entry)
+        .forEach(
+            (office, cutoff) ->
+                histories()
+                    .cutOff(office, cutoff, entry.branches().getOrDefault(office, Branch.NONE)));
   }
 
-  /** Only an accepted loss takes a position back, or into another incarnation. */
-  private void advance(String office, Position reached) {
-    positions.merge(
-        office,
-        reached,
-        (known, _) ->
-            known.incarnation() == reached.incarnation() && known.sequence() < reached.sequence()
-                ? reached
-                : known);
-  }
-
-  private void acceptLoss(AcceptedLoss loss, Position surviving) {
-    String office = loss.office();
-    if (position(office).map(Position::incarnation).orElse(-1) < loss.incarnation()) {
-      losses.add(loss);
-      positions.put(office, surviving);
-      displacedPositions.computeIfPresent(
-          office, (_, lodged) -> lodged.incarnation() < loss.incarnation() ? null : lodged);
+  private void acceptLoss(Entry.AcceptLoss entry) {
+    AcceptedLoss loss = entry.loss();
+    if (histories().acceptLoss(loss, entry.surviving())) {
       runs.failIfCutOff(
-          office,
-          "A loss at " + office + " was accepted after its cutoff.",
+          loss.office(),
+          "A loss at " + loss.office() + " was accepted after its cutoff.",
           loss.acceptedAtMillis());
     }
   }

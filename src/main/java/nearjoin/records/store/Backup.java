@@ -22,20 +22,15 @@ import org.jspecify.annotations.Nullable;
  * pause in writing. As a stream, and as the content of a {@link SealedFile}, it is:
  *
  * <pre>
- * length of the description (2)   office, generation, position, length of the log, cluster (8), [confirmed]   the log
+ * length of the description (2)   office, generation, position, length of the log, cluster (8)   the log
  * </pre>
  *
- * @param cluster null in version 1, which release 0.3.0 and earlier wrote
- * @param confirmed the last write that the voters had confirmed, if the office had gone on without
- *     them. Release 0.4.0 ignores it
+ * A description may go on with a position that is of no more use.
+ *
+ * @param cluster null in version 1
  */
 public record Backup(
-    String office,
-    long generation,
-    Position position,
-    long logBytes,
-    @Nullable ClusterId cluster,
-    @Nullable Position confirmed) {
+    String office, long generation, Position position, long logBytes, @Nullable ClusterId cluster) {
   private static final FileFormat FORMAT = new FileFormat("record backup", 2, 1);
 
   /** Writes the same bytes each time, so that a first pass can measure them. */
@@ -87,11 +82,10 @@ public record Backup(
         in.number(),
         Position.read(in),
         in.number(),
-        in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)),
-        in.remaining() == 0 ? null : Position.read(in));
+        in.remaining() == 0 ? null : new ClusterId(in.fixed(Long.BYTES)));
   }
 
-  static Backup describe(Log log, @Nullable Position confirmed) {
+  static Backup describe(Log log) {
     LogIndex index = log.index();
     synchronized (index) {
       return new Backup(
@@ -99,8 +93,7 @@ public record Backup(
           log.generation(),
           index.position(),
           index.lengthBytes(),
-          log.folders().stamp().cluster(),
-          confirmed);
+          log.folders().stamp().cluster());
     }
   }
 
@@ -109,9 +102,6 @@ public record Backup(
     position.write(description).number(logBytes);
     if (cluster != null) {
       description.fixed(cluster.value(), Long.BYTES);
-      if (confirmed != null) {
-        confirmed.write(description);
-      }
     }
     new DataOutputStream(out).writeShort(description.size());
     out.write(description.toBytes());

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 
@@ -21,6 +23,21 @@ public record BranchPosition(
   /** Without the counts of records and bytes, on which no check of a history rests. */
   public static BranchPosition of(int incarnation, long sequence, long runningHash, long branch) {
     return new BranchPosition(new Position(incarnation, sequence, runningHash, 0, 0), branch);
+  }
+
+  /** Under the same keys. */
+  public static Map<String, Position> positionsOf(Map<String, BranchPosition> all) {
+    Map<String, Position> positions = new TreeMap<>();
+    all.forEach((key, it) -> positions.put(key, it.position));
+    return positions;
+  }
+
+  /** Under the same keys, for those that are in a branch. */
+  public static Map<String, Long> branchesOf(Map<String, BranchPosition> all) {
+    Map<String, Long> branches = new TreeMap<>();
+    all.forEach((key, it) -> branches.put(key, it.branch));
+    branches.values().removeIf(branch -> branch == Branch.NONE);
+    return branches;
   }
 
   public int incarnation() {

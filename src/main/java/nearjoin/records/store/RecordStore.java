@@ -14,7 +14,6 @@ import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.identity.Stamp;
-import org.jspecify.annotations.Nullable;
 
 /** An office's records. Whatever it shows or acknowledges is synced on every copy. Thread-safe. */
 public final class RecordStore implements Snapshots, AutoCloseable {
@@ -112,6 +111,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
   /** The log holds every write after this one. */
   long horizon() {
     return writer.log().index().horizon().sequence();
+  }
+
+  /** Whether retention has kept the history from this write on. */
+  public boolean retains(long sequence) {
+    return sequence >= writer.log().index().horizon().sequence();
   }
 
   public Optional<Version> get(String id) {
@@ -225,6 +229,11 @@ public final class RecordStore implements Snapshots, AutoCloseable {
     return lossAgainst(expected).isEmpty();
   }
 
+  /** The same for a position without its branch, which passes if retention has dropped its hash. */
+  public boolean mayHold(Position expected) {
+    return holds(withBranch(expected));
+  }
+
   /** Why the store does not {@linkplain #holds hold} the position, as {@code RECORDS_LOST}. */
   public Optional<NearjoinException> lossAgainst(BranchPosition expected) {
     try (LogReader reader = writer.openReader()) {
@@ -304,12 +313,7 @@ public final class RecordStore implements Snapshots, AutoCloseable {
 
   /** All that is acknowledged at the call, for {@link Backup#save}. Writes go on. */
   public Backup.Source backup() {
-    return backup(null);
-  }
-
-  /** The same, with a {@link Backup#confirmed} position. */
-  public Backup.Source backup(@Nullable Position confirmed) {
-    Backup backup = Backup.describe(writer.log(), confirmed);
+    Backup backup = Backup.describe(writer.log());
     return out -> {
       try (LogReader reader = writer.openReader()) {
         backup.stream(reader, out);

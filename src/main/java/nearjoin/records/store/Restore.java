@@ -5,7 +5,6 @@ import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.disk.DiskErrors;
 import nearjoin.common.disk.SealedInput;
@@ -51,22 +50,14 @@ public final class Restore {
     return new Restore(folders, beforeAdoption);
   }
 
-  /** Returns the position that the store has afterwards. */
+  /** Returns the position that the store has afterwards. The file may be a pipe. */
   public Position from(Path backupFile, Mode mode) {
-    return from(backupFile, mode, _ -> {});
-  }
-
-  /** The same, and then hands on the backup's description. The file may be a pipe. */
-  public Position from(Path backupFile, Mode mode, Consumer<Backup> afterwards) {
     try (FolderLock _ = new FolderLock(folders)) {
       try {
         Path log = folders.unpackedBackup();
         Backup backup = unpack(backupFile, log);
         HighWaterMark mark = new HighWaterMark(backupFile, backup.position());
-        Position position =
-            recover(List.of(new Recovery.Spare(backup.generation(), log, mark)), mode);
-        afterwards.accept(backup);
-        return position;
+        return recover(List.of(new Recovery.Spare(backup.generation(), log, mark)), mode);
       } finally {
         folders.delete(List.of(folders.unpackedBackup()));
       }

@@ -70,7 +70,7 @@ public final class Api {
             () -> checkedStore(node),
             node::lackOfWitnesses,
             node::awaitReported,
-            node::backup,
+            node.store()::backup,
             node.sources(),
             run -> node.control().watchRun(run, Duration.ZERO).report())
         .addTo(router);

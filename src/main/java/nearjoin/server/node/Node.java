@@ -30,7 +30,6 @@ import nearjoin.net.transport.TlsTransport;
 import nearjoin.net.transport.Traffic;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.SourceRegister;
-import nearjoin.records.store.Backup;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.JoinFactory;
@@ -49,7 +48,6 @@ import nearjoin.server.node.membership.HomeMachine;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.Strays;
 import nearjoin.server.node.office.Acknowledgements;
-import nearjoin.server.node.office.ConfirmingLog;
 import nearjoin.server.node.office.CopyKeeper;
 import nearjoin.server.node.office.ErasureRpcHandlers;
 import nearjoin.server.node.office.OfficeInputs;
@@ -108,7 +106,6 @@ public final class Node implements AutoCloseable {
           roster.requireMember(caller);
         };
     boolean knownDisk = store.position().sequence() > 0 || roster.isSaved();
-    ConfirmingLog confirmer = new ConfirmingLog(context, roster.isSaved());
     duplicates =
         own(
             new DuplicateGuard(
@@ -131,15 +128,7 @@ public final class Node implements AutoCloseable {
     gate =
         own(
             new WriteGate(
-                context,
-                store,
-                roster,
-                voters,
-                duplicates,
-                credentialCopy,
-                voterRole,
-                confirmer,
-                knownDisk));
+                context, store, roster, voters, duplicates, credentialCopy, voterRole, knownDisk));
     CopyKeeper copies = own(new CopyKeeper(context, roster, credentialCopy, gate, duplicates));
     acknowledgements = own(new Acknowledgements(context, store, gate, voters, copies));
     credentials =
@@ -219,11 +208,6 @@ public final class Node implements AutoCloseable {
 
   public ClusterCredentials credentials() {
     return credentials;
-  }
-
-  /** Of the records, with the last confirmed write if later ones wait for the voters. */
-  public Backup.Source backup() {
-    return store.backup(gate.confirmedIfBehind());
   }
 
   /** Call {@link #requireWritable} before each write to it, and before trusting a read. */

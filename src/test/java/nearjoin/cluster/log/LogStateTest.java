@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import nearjoin.common.error.ErrorCode;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,7 +145,9 @@ class LogStateTest {
   @Test
   void aLossAfterAnOfficesCutoffFailsTheRun() {
     Position left = new Position(1, 3, 0, 0, 0);
-    apply(new Entry.AcceptLoss(new AcceptedLoss("a", 1, 5, 3, "fire", 0), left));
+    apply(
+        new Entry.AcceptLoss(
+            new AcceptedLoss("a", 1, 5, 3, "fire", 0), new BranchPosition(left, 7)));
     assertThat(state.runs().report(1).failure()).contains("loss at a");
     assertThat(state.position("a")).contains(left);
   }

@@ -27,7 +27,6 @@ import nearjoin.records.store.Backup;
 import nearjoin.records.store.Restore;
 import nearjoin.server.node.context.ClusterCopies;
 import nearjoin.server.node.context.NodeContext;
-import nearjoin.server.node.office.ConfirmedWrites;
 
 /** Carries out the runbook's procedures on a {@link TestCluster}, repeating what breaks off. */
 public record Operator(TestCluster cluster, Path backupFile) {
@@ -99,7 +98,7 @@ public record Operator(TestCluster cluster, Path backupFile) {
 
   void backUpRecords(String office) throws Exception {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    cluster.node(office).backup().writeTo(bytes);
+    cluster.node(office).store().backup().writeTo(bytes);
     Backup.save(new ByteArrayInputStream(bytes.toByteArray()), Disk.REAL, recordsFile(office));
   }
 
@@ -111,10 +110,7 @@ public record Operator(TestCluster cluster, Path backupFile) {
     if (!into.equals(parts.cluster())) {
       restore = restore.adopting(() -> ClusterCopies.delete(parts.data(), parts.mirror()));
     }
-    restore.from(
-        recordsFile(office),
-        Restore.Mode.MERGE,
-        it -> ConfirmedWrites.restore(disk, parts.data(), parts.mirror(), it));
+    restore.from(recordsFile(office), Restore.Mode.MERGE);
   }
 
   private Path recordsFile(String office) {

@@ -5,10 +5,10 @@ import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static nearjoin.server.node.office.LodgedPositionsTest.awaitLodged;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,12 +16,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.LogState;
-import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.common.disk.Disk;
 import nearjoin.common.error.ErrorCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.context.NodeCalls;
@@ -47,9 +45,7 @@ class RestoredPositionsTest {
   void backUpAfterOneWrite() throws Exception {
     cluster = new TestCluster(folder, 2, 1).up();
     operator = new Operator(cluster, folder.resolve("voters.zip"));
-    await(
-        "both have checked in",
-        () -> log().read(LogState::roster).clusterVersion() == Release.THIS.version());
+    cluster.awaitBranches();
     writeAndLodge("1", 1);
     operator.backUp("a");
   }
@@ -127,7 +123,7 @@ class RestoredPositionsTest {
         "a knows",
         () ->
             log().read(state -> state.position("b")).equals(Optional.of(lost))
-                || log().read(state -> state.displacedPosition("b")).isPresent());
+                || log().read(state -> state.histories().displaced("b")).isPresent());
     assertFails(ErrorCode.RECORDS_LOST, "before write 2", () -> cluster.write("b", "3", 3));
     assertThat(acceptLoss().loggedSequence()).isEqualTo(2);
     assertThat(cluster.completeRun("a").facts().losses()).hasSize(1);
@@ -224,7 +220,10 @@ class RestoredPositionsTest {
             persistently(
                 () ->
                     NodeCalls.GIVE_UP_ON.ask(
-                        cluster.parts("a").transport(), "b", lost, Duration.ofMinutes(1))));
+                        cluster.parts("a").transport(),
+                        "b",
+                        new NodeCalls.GiveUp(lost, List.of(), List.of()),
+                        Duration.ofMinutes(1))));
 
     assertThat(cluster.completeRun("a").cutoffs()).containsEntry("b", before);
   }
@@ -268,18 +267,6 @@ class RestoredPositionsTest {
   }
 
   @Test
-  void norIfItWasUpgradedBeforeAnyWasLogged() throws Exception {
-    cluster.stop("b");
-    operator.swapDataDisks(List.of("a"));
-    Files.delete(cluster.parts("b").data().resolve("confirming-log"));
-    Files.delete(cluster.parts("b").mirror().resolve("confirming-log"));
-    startAndLodge();
-
-    assertNoLossAfterAnOldBackupIsRestored();
-  }
-
-  @ExpectedToFail(bug = 447)
-  @Test
   void norIfItBroughtItsRecordsToVotersThatWereNeverRestored() throws Exception {
     cluster.stop("b");
     operator.swapDataDisks(List.of("a"));
@@ -302,14 +289,39 @@ class RestoredPositionsTest {
     assertThat(operator.runAtMostTwice("a").facts().losses()).containsExactly(loss);
   }
 
-  @ExpectedToFail(bug = 430)
   @Test
   void alsoIfItStartedEmpty() throws Exception {
     loseASecondWriteAndBothDisks();
 
     compactBeforeTheRestore();
 
-    assertThatCode(this::acceptLoss).doesNotThrowAnyException();
+    AcceptedLoss loss = acceptLoss();
+    assertThat(loss.loggedSequence()).isEqualTo(2);
+    assertThat(loss.survivingSequence()).isZero();
+  }
+
+  @Test
+  void orWroteAndCompactedUnderAnOlderBackupOfTheVoters() throws Exception {
+    Path old = copyOf("b");
+    Path older = Files.move(operator.backupFile(), folder.resolve("older.zip"));
+    writeAndLodge("2", 2);
+    operator.backUp("a");
+    Path newer = Files.move(operator.backupFile(), folder.resolve("newer.zip"));
+    cluster.stop("b");
+    cluster.putBack("b", old);
+    operator.swapDataDisks(List.of("a"));
+    Files.move(older, operator.backupFile());
+    operator.restore("a");
+    cluster.up();
+    overwriteAndCompact();
+
+    operator.swapDataDisks(List.of("a"));
+    Files.move(newer, operator.backupFile(), StandardCopyOption.REPLACE_EXISTING);
+    operator.restore("a");
+
+    AcceptedLoss loss = acceptLoss();
+    assertThat(loss.loggedSequence()).isEqualTo(2);
+    assertThat(loss.survivingSequence()).isOne();
   }
 
   @Test
@@ -355,16 +367,20 @@ class RestoredPositionsTest {
   private void compactBeforeTheRestore() throws Exception {
     operator.swapDataDisks(List.of("a"));
     cluster.up();
-    for (int deed = 3; deed < 7; deed++) {
-      writeAndLodge("1", deed);
-    }
-    cluster.completeRun("a");
-    var _ = cluster.node("b").store().retainFrom(cluster.node("b").store().position());
-    assertThat(cluster.node("b").store().deadVersionsOf("1")).isZero();
+    overwriteAndCompact();
     cluster.stop("b");
     operator.swapDataDisks(List.of("a"));
     cluster.up();
     operator.restore("a");
+  }
+
+  private void overwriteAndCompact() throws Exception {
+    for (int deed = 3; deed < 7; deed++) {
+      writeAndLodge("1", deed);
+    }
+    operator.runAtMostTwice("a");
+    var _ = cluster.node("b").store().retainFrom(cluster.node("b").store().position());
+    assertThat(cluster.node("b").store().deadVersionsOf("1")).isZero();
   }
 
   private void writeAndLodge(String id, int deed) throws Exception {

@@ -188,6 +188,14 @@ public final class TestCluster implements AutoCloseable {
     return this;
   }
 
+  /** Waits until every node knows that the cluster lets its store have branches. */
+  public TestCluster awaitBranches() throws Exception {
+    await(
+        "all stores may have branches",
+        () -> nodes.values().stream().noneMatch(node -> node.store().branches().isEmpty()));
+    return this;
+  }
+
   public void start(String office) {
     Transport transport = network.join(office);
     parts.put(

@@ -1,20 +1,24 @@
 package nearjoin.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static nearjoin.server.node.TestCluster.await;
 import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import nearjoin.cluster.log.AcceptedLoss;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.common.disk.Disk;
-import nearjoin.issues.ExpectedToFail;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.Change;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
+import nearjoin.records.tokens.ValidRecord;
 import nearjoin.results.query.Result;
 import nearjoin.server.node.context.NodeCalls;
+import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.office.LodgedPositionsTest;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -29,7 +33,7 @@ class UnconfirmedWritesTest extends VoterCluster {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theyDoNotPassForTheLostOnes(boolean restartsBetween) throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       Path old = copyOfBAfter(cluster, "kept", 1);
       filePair(cluster, "changed", 2);
       filePair(cluster, "gone", 3);
@@ -53,7 +57,7 @@ class UnconfirmedWritesTest extends VoterCluster {
 
   @Test
   void alsoIfTheDataDiskIsLostAfterwards() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       diverge(cluster);
 
       cluster.stop("b");
@@ -66,7 +70,7 @@ class UnconfirmedWritesTest extends VoterCluster {
 
   @Test
   void orABackupOfThemIsRestoredToNewDisks() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       diverge(cluster);
 
       moveBToNewDisks(cluster);
@@ -75,27 +79,30 @@ class UnconfirmedWritesTest extends VoterCluster {
     }
   }
 
-  @ExpectedToFail(bug = 405)
-  @Test
-  void alsoIfRelease040TookThem() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
-      diverge(cluster);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfAReleaseWithoutBranchesTookThem(boolean hasKeptRun) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
+      restartBWith(cluster, "kept");
+      if (hasKeptRun) {
+        cluster.completeRun("a");
+      }
+      restartBWith(cluster, "kept", "changed", "gone");
+      LodgedPositionsTest.awaitLodged(cluster, "b");
 
-      restartBWithoutItsNotes(cluster);
+      restartBWith(cluster, "kept", "other");
 
-      assertThat(healAndAccept(cluster).survivingSequence()).isLessThan(2);
+      assertThat(healAndAccept(cluster).survivingSequence()).isEqualTo(hasKeptRun ? 1 : 0);
     }
   }
 
   @Test
-  void unlessItReachesTheLastLostNumber() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+  void orItsWritesReachTheLastLostNumber() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       diverge(cluster);
       cluster.write("b", "gone", 4);
 
-      restartBWithoutItsNotes(cluster);
-
-      assertThat(healAndAccept(cluster).survivingSequence()).isZero();
+      assertThat(healAndAccept(cluster).survivingSequence()).isOne();
     }
   }
 
@@ -110,7 +117,7 @@ class UnconfirmedWritesTest extends VoterCluster {
   })
   void norDoThoseThatEmptiedVotersConfirmedBeforeTheirRestore(
       int inBackup, int writes, boolean restarts) throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 2, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 2, 1).up().awaitBranches()) {
       Operator operator = new Operator(cluster, folder.resolve("voters.zip"));
       cluster.write("a", "kept", 1);
       operator.backUpRecords("a");
@@ -123,7 +130,7 @@ class UnconfirmedWritesTest extends VoterCluster {
       if (inBackup > 0) {
         operator.restoreRecords("a", cluster.parts("a").cluster(), Disk.REAL);
       }
-      cluster.up();
+      cluster.up().awaitBranches();
       for (int write = 0; write < writes; write++) {
         cluster.write("a", "changed", 4 + write);
         LodgedPositionsTest.awaitLodged(cluster, "a");
@@ -143,7 +150,7 @@ class UnconfirmedWritesTest extends VoterCluster {
 
   @Test
   void aClusterWithOneOfThemIsNew() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       Path old = copyOfBAfter(cluster, "kept", 1);
       filePair(cluster, "changed", 2);
       cluster.write("b", "last", 5);
@@ -163,7 +170,7 @@ class UnconfirmedWritesTest extends VoterCluster {
 
   @Test
   void allWritesSurviveOfAStoreThatHasReplacedThem() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       Path old = copyOfBAfter(cluster, "first", 1);
       Path newer = copyOfBAfter(cluster, "second", 2);
       filePair(cluster, "third", 3);
@@ -186,7 +193,7 @@ class UnconfirmedWritesTest extends VoterCluster {
 
   @Test
   void norDoThoseOfARecoveredDiskThatAnEarlierLossGaveUp() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 4, 1).up()) {
+    try (TestCluster cluster = new TestCluster(folder, 4, 1).up().awaitBranches()) {
       Path old = copyOfBAfter(cluster, "first", 1);
       Path recovered = copyOfBAfter(cluster, "second", 2);
       cluster.completeRun("a");
@@ -204,16 +211,16 @@ class UnconfirmedWritesTest extends VoterCluster {
   }
 
   @Test
-  void theAnswerAboutALossIsABarePositionToRelease040() {
+  void aRequestToGiveUpIsABarePositionToAnEarlierRelease() {
     Position position = new Position(1, 7, 99, 5, 80);
+    List<Branch> branches = List.of(new Branch(2, 1, 5, 55, 4));
 
-    byte[] answer =
-        ControlCodec.encode(
-            new NodeCalls.Remainder(position, new Position(0, 3, 9, 3, 40), position));
+    byte[] request =
+        ControlCodec.encode(new NodeCalls.GiveUp(position, branches, List.of(position)));
 
-    assertThat(ControlCodec.decode(answer, Position.class)).isEqualTo(position);
-    assertThat(ControlCodec.decode(ControlCodec.encode(position), NodeCalls.Remainder.class))
-        .isEqualTo(new NodeCalls.Remainder(position, null, null));
+    assertThat(ControlCodec.decode(request, Position.class)).isEqualTo(position);
+    assertThat(ControlCodec.decode(ControlCodec.encode(position), NodeCalls.GiveUp.class))
+        .isEqualTo(new NodeCalls.GiveUp(position, List.of(), List.of()));
   }
 
   /** Of three writes b keeps the first, and takes another second one. */
@@ -235,12 +242,19 @@ class UnconfirmedWritesTest extends VoterCluster {
     cluster.start("b");
   }
 
-  /** Release 0.4.0 keeps none. */
-  private static void restartBWithoutItsNotes(TestCluster cluster) throws Exception {
+  /** Its store then holds only these writes, and no branch. */
+  private static void restartBWith(TestCluster cluster, String... ids) throws Exception {
+    NodeContext parts = cluster.parts("b");
     cluster.stop("b");
-    for (String disk : List.of("data", "mirror")) {
-      Files.delete(cluster.folder("b").resolve(disk).resolve("confirmed-writes"));
-      Files.deleteIfExists(cluster.folder("b").resolve(disk).resolve("confirming-log"));
+    List<Path> copies = List.of(parts.storeFolder(), parts.mirror());
+    for (Path copy : copies) {
+      PathUtils.deleteDirectory(copy);
+    }
+    try (RecordStore store = RecordStore.open(Disk.REAL, parts.stamp(), copies)) {
+      for (String id : ids) {
+        store.write(
+            List.of(Change.put(new ValidRecord(id, "{\"text\":\"deed\"}".getBytes(UTF_8)))));
+      }
     }
     cluster.start("b");
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.log.Call;
@@ -13,6 +14,8 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +29,8 @@ public final class NodeCalls {
       new Call<>(30, "status", Nothing.class, Health.class);
   public static final Call<Long, RosterNews> NEWER_ROSTER =
       new Call<>(31, MEMBERS, Long.class, RosterNews.class);
-  public static final Call<Position, Remainder> GIVE_UP_ON =
-      new Call<>(33, MEMBERS, Position.class, Remainder.class);
+  public static final Call<GiveUp, Remainder> GIVE_UP_ON =
+      new Call<>(33, MEMBERS, GiveUp.class, Remainder.class);
 
   // Answered by any voter.
   public static final Call<Hello, CheckIn> CHECK_IN =
@@ -56,19 +59,35 @@ public final class NodeCalls {
   private NodeCalls() {}
 
   /**
-   * What an office holds after a loss. Release 0.4.0 sends and reads only the position.
+   * Asks an office to go on without the writes that it has lost. Before the third cluster version
+   * it may hold only the position.
    *
-   * @param confirmed see {@code ConfirmedWrites}
+   * @param logged a position that the office may lack
+   * @param branches all that the run log knows of the office
+   * @param earlier positions that the lost history passed
+   */
+  public record GiveUp(
+      @JsonUnwrapped Position logged,
+      @JsonProperty("branches") List<Branch> branches,
+      @JsonProperty("earlier") List<Position> earlier) {
+    public GiveUp {
+      branches = Objects.requireNonNullElse(branches, List.of());
+      earlier = Objects.requireNonNullElse(earlier, List.of());
+    }
+  }
+
+  /**
+   * What an office holds after a loss.
+   *
+   * @param branch that of the position
+   * @param surviving the incarnation that the store was in, and its last write that was not lost
    * @param lacking the position that it gives up, which a run log that went back may not know
    */
   public record Remainder(
       @JsonUnwrapped Position position,
-      @JsonProperty("confirmed") @Nullable Position confirmed,
-      @JsonProperty("lacking") @Nullable Position lacking) {
-    public Position lastConfirmed() {
-      return confirmed == null ? position : confirmed;
-    }
-  }
+      @JsonProperty("branch") long branch,
+      @JsonProperty("confirmed") Position surviving,
+      @JsonProperty("lacking") Position lacking) {}
 
   /**
    * How a node is.
@@ -123,17 +142,20 @@ public final class NodeCalls {
   /**
    * What the run log, confirmed by a quorum, says of the office that asks.
    *
-   * @param displaced see {@link nearjoin.cluster.log.LogState#displacedPosition}
+   * @param displaced see {@link nearjoin.cluster.log.OfficeHistories#displaced}
    * @param credentials the tag of its share; null from release 0.4.0
-   * @param restore see {@link nearjoin.cluster.log.LogState#lastRestore}; null from release 0.4.0
+   * @param restore see {@link nearjoin.cluster.log.LogState#lastRestore}; only an office that knows
+   *     no branches reads it
+   * @param newestBranch see {@link nearjoin.cluster.log.KnownBranches#newest}
    */
   public record CheckIn(
       @JsonProperty("member") boolean member,
-      @JsonProperty("logged") @Nullable Position logged,
-      @JsonProperty("displaced") @Nullable Position displaced,
+      @JsonProperty("logged") @Nullable BranchPosition logged,
+      @JsonProperty("displaced") @Nullable BranchPosition displaced,
       @JsonProperty("news") RosterNews news,
       @JsonProperty("credentials") @Nullable Integer credentials,
-      @JsonProperty("restore") @Nullable String restore) {
+      @JsonProperty("restore") @Nullable String restore,
+      @JsonProperty("newestBranch") long newestBranch) {
     public boolean leavesUnread(@Nullable Long written) {
       return written != null && written > (logged == null ? 0 : logged.sequence());
     }

@@ -18,6 +18,8 @@ import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.context.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ public final class KnownLosses {
   }
 
   private record Forgotten(
-      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("reached") Position reached) {}
+      @JsonProperty("loss") AcceptedLoss loss, @JsonProperty("reached") BranchPosition reached) {}
 
   public KnownLosses(NodeContext context, AnyVoter voters) {
     this.voters = voters;
@@ -93,18 +95,18 @@ public final class KnownLosses {
   }
 
   /** Call it only if they {@link #explain} the store's position. A repeat changes nothing. */
-  public void logAgain(Position now) throws InterruptedException {
+  public void logAgain(BranchPosition now) throws InterruptedException {
     for (AcceptedLoss loss : known.all()) {
       // Of an earlier incarnation only the number counts, since the next entry ends it.
-      Position reached =
+      BranchPosition reached =
           loss.incarnation() == now.incarnation()
               ? now
-              : new Position(loss.incarnation(), loss.survivingSequence(), 0, 0, 0);
+              : BranchPosition.of(loss.incarnation(), loss.survivingSequence(), 0, Branch.NONE);
       voters.askEachOnce(LOG_AGAIN, new Forgotten(loss, reached));
     }
   }
 
-  /** A failure, as with voters of release 0.4.0, leaves it to the next check-in. */
+  /** A failure leaves it to the next check-in. */
   public void learn(@Nullable Position logged) throws InterruptedException {
     if (logged == null || logged.incarnation() == 0) {
       return;

@@ -1,7 +1,6 @@
 package nearjoin.server.node.membership;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,8 +15,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.OfficeName;
 import nearjoin.net.transport.Address;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Positions;
 import nearjoin.server.node.context.NodeCalls;
 
 /** An operator's changes to who belongs. Each can be repeated after a failure at any step. */
@@ -69,11 +68,8 @@ public final class Membership {
     requireShort("A reason", reason);
     context.log().readConfirmed(state -> state.roster().member(office));
     List<Position> latestFirst =
-        context
-            .log()
-            .read(state -> Stream.of(state.position(office), state.displacedPosition(office)))
-            .flatMap(Optional::stream)
-            .sorted(Positions.ORDER.reversed())
+        context.log().read(state -> state.histories().mustPass(office)).stream()
+            .map(BranchPosition::position)
             .toList();
     NearjoinException noLoss =
         new NearjoinException(
@@ -100,23 +96,47 @@ public final class Membership {
   private AcceptedLoss giveUpOn(String office, Position logged, String reason)
       throws InterruptedException {
     ClientCall.requireCurrentWanted(context.log());
+    NodeCalls.GiveUp request =
+        context
+            .log()
+            .read(
+                state ->
+                    new NodeCalls.GiveUp(
+                        logged,
+                        state.histories().branches(office).all(),
+                        passedEarlier(state, office)));
     NodeCalls.Remainder left =
-        NodeCalls.GIVE_UP_ON.ask(context.transport(), office, logged, context.timing().patience());
+        NodeCalls.GIVE_UP_ON.ask(context.transport(), office, request, context.timing().patience());
     // A disk of an earlier incarnation may have writes that an earlier loss gave up.
     long survived =
-        AcceptedLoss.lastSurviving(
-            context.log().read(LogState::losses), office, left.lastConfirmed());
+        AcceptedLoss.lastSurviving(context.log().read(LogState::losses), office, left.surviving());
     AcceptedLoss loss =
         new AcceptedLoss(
             office,
             left.position().incarnation(),
-            Objects.requireNonNullElse(left.lacking(), logged).sequence(),
+            left.lacking().sequence(),
             survived,
             reason,
             context.clock().millis());
-    context.log().submit(new Entry.AcceptLoss(loss, left.position()));
+    context
+        .log()
+        .submit(new Entry.AcceptLoss(loss, new BranchPosition(left.position(), left.branch())));
     delivery.tell(List.of(office));
     return loss;
+  }
+
+  /**
+   * A position that a restore displaced may be of a history that passed none of the logged ones.
+   */
+  private static List<Position> passedEarlier(LogState state, String office) {
+    if (state.histories().displaced(office).isPresent()) {
+      return List.of();
+    }
+    return Stream.concat(
+            state.runs().kept().stream()
+                .flatMap(run -> Stream.ofNullable(run.cutoffs().get(office))),
+            state.position(office).stream())
+        .toList();
   }
 
   private Optional<AcceptedLoss> acceptedJustNow(String office, Position logged, String reason) {

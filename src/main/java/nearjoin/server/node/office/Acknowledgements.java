@@ -58,6 +58,7 @@ public final class Acknowledgements implements AutoCloseable {
     boolean witnessed = await(written);
     gate.requireOpen();
     if (!witnessed) {
+      gate.noteUnwitnessed();
       throw refusal();
     }
   }

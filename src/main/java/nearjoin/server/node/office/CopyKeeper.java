@@ -51,13 +51,10 @@ public final class CopyKeeper implements AutoCloseable {
 
   /** A voter checks in only with its own log, which no longer reaches it if it has moved. */
   void noteRefusal(Standing standing) throws InterruptedException {
-    if (standing.rosterVersion() > rosterVersion() && roster.get().hasVoter(context.office())) {
+    if (standing.rosterVersion() > roster.get().version()
+        && roster.get().hasVoter(context.office())) {
       roster.refresh();
     }
-  }
-
-  long rosterVersion() {
-    return roster.get().version();
   }
 
   @Override

@@ -9,6 +9,7 @@ import nearjoin.common.disk.FileFormat;
 import nearjoin.common.disk.SealedFile;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.store.Position;
+import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.NodeContext;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +42,12 @@ public final class CutoffMemory {
    * The cutoff given before for this run, if the store still holds it, or else the position now.
    * Empty if the run's number is not above that of another run seen here.
    */
-  synchronized Optional<Position> give(CutoffRequest request, Position now, WriteGate gate) {
+  synchronized Optional<Position> give(CutoffRequest request, RecordStore store) {
     if (last != null && last.run() >= request.run() && last.identity() != request.identity()) {
       return Optional.empty();
     }
-    if (last == null || last.run() < request.run() || gate.lossAgainst(last.position()) != null) {
-      Given given = new Given(request.run(), request.identity(), now);
+    if (last == null || last.run() < request.run() || !store.mayHold(last.position())) {
+      Given given = new Given(request.run(), request.identity(), store.position());
       file.write(ControlCodec.encode(given));
       last = given;
     }

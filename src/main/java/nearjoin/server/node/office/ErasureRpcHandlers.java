@@ -60,7 +60,7 @@ public record ErasureRpcHandlers(
 
   private Deletion deleteUpTo(ErasureCalls.DeleteUpTo asked) throws InterruptedException {
     gate.requireOpen();
-    if (gate.lossAgainst(asked.upTo()) != null) {
+    if (!store.mayHold(asked.upTo())) {
       // Newer records may have the numbers of the lost ones.
       throw new NearjoinException(
           ErrorCode.SUPERSEDED,

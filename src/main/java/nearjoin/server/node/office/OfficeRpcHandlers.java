@@ -3,12 +3,14 @@ package nearjoin.server.node.office;
 import static nearjoin.cluster.log.Call.Nothing.NOTHING;
 
 import java.lang.System.Logger.Level;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.coordinator.OfficeCalls;
 import nearjoin.cluster.coordinator.OfficeCalls.Cutoff;
 import nearjoin.cluster.coordinator.OfficeCalls.CutoffRequest;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.Call.Nothing;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.resultstore.FieldDigests;
 import nearjoin.cluster.resultstore.TokenDigests;
@@ -17,6 +19,7 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.net.transport.Transport;
 import nearjoin.records.sources.InputReport;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.NodeCalls;
@@ -65,18 +68,25 @@ public final class OfficeRpcHandlers {
     TokenDigests.CALL.serve(voters, (_, question) -> tokenDigests(question));
     FieldDigests.CALL.serve(voters, (_, question) -> fieldDigests(question));
     TokenHashes.CALL.serve(voters, (_, question) -> tokenHashes(question));
-    NodeCalls.GIVE_UP_ON.serve(voters, (_, logged) -> giveUpOn(logged));
+    NodeCalls.GIVE_UP_ON.serve(voters, (_, request) -> giveUp(request));
   }
 
   private Cutoff cutoff(CutoffRequest request) {
     meter.mark(request.run());
     credentials.compare(request.credentials());
-    gate.requireHistory(request.logged(), request.displaced());
+    gate.requireHistory(
+        request.logged(), Optional.ofNullable(request.displaced()).stream().toList());
     inputs.sources().requireFresh();
-    oldestKept.set(request.oldestKept());
-    Position position = memory.give(request, store.position(), gate).orElse(null);
+    // Until the store may have branches, only the hashes that retention drops can show a loss.
+    oldestKept.set(
+        roster.get().clusterVersion() >= Release.THIRD_VERSION ? request.oldestKept() : null);
+    Position position = memory.give(request, store).orElse(null);
     InputReport input = position == null ? null : inputs.reportAt(position, request.settings());
-    return new Cutoff(position, memory.lastRun(), roster.get().version(), input);
+    return new Cutoff(
+        position == null ? null : store.withBranch(position),
+        memory.lastRun(),
+        roster.get().version(),
+        input);
   }
 
   /** The byte count comes last in a run, so it is the time to drop dead versions. */
@@ -146,17 +156,28 @@ public final class OfficeRpcHandlers {
   }
 
   /** Begins the incarnation after the lost one, with the records that are left. */
-  private NodeCalls.Remainder giveUpOn(Position logged) throws InterruptedException {
+  private NodeCalls.Remainder giveUp(NodeCalls.GiveUp request) throws InterruptedException {
     // The request may be late, or come from a log that has yet to be told of the accepted losses.
     gate.checkIn();
-    Position lacking = gate.latestLacking(logged, null);
-    if (!gate.hasRefused() || lacking == null) {
+    if (!(gate.state() instanceof GateState.Lost lost)) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           office + " holds every write that the run log knows of, so there is no loss to accept.");
     }
-    gate.noteUnconfirmed();
-    store.beginIncarnation(lacking.incarnation() + 1);
-    return new NodeCalls.Remainder(store.position(), gate.lastConfirmed(lacking), lacking);
+    // The note of unwitnessed writes may have failed on a full disk, and the proof rests on it.
+    store.endUnwitnessedBranch();
+    long surviving =
+        lost.lacking().stream()
+            .mapToLong(it -> store.lastSurviving(it, request.branches(), request.earlier()))
+            .min()
+            .orElseThrow();
+    int incarnation = store.position().incarnation();
+    store.beginIncarnation(lost.latest().incarnation() + 1);
+    BranchPosition left = store.head();
+    return new NodeCalls.Remainder(
+        left.position(),
+        left.branch(),
+        new Position(incarnation, surviving, 0, 0, 0),
+        lost.latest().position());
   }
 }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import nearjoin.cluster.log.BackgroundTask;
-import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.error.NearjoinException;
@@ -106,13 +105,12 @@ final class PositionReporter implements AutoCloseable {
   }
 
   private boolean report() throws InterruptedException {
-    int follows = Entry.ReportPositions.tag(gate.logged());
-    PositionReport report = new PositionReport(store.position(), follows, copies.rosterVersion());
+    PositionReport report = gate.reportOf(store.head());
     ByteReader in =
         new ByteReader(voters.askHedged(voter -> report.sendTo(voter, context), rest.dividedBy(3)));
     boolean logged = in.flag();
     if (logged) {
-      gate.noteLogged(report.position());
+      gate.noteLogged(report.position().position());
       copies.compare(Standing.read(in));
     } else {
       onAnswer.run();

@@ -2,24 +2,27 @@ package nearjoin.server.node.office;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReference;
 import nearjoin.cluster.log.BackgroundTask;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
-import nearjoin.records.store.Positions;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeCalls.CheckIn;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.credentials.CredentialCopy;
 import nearjoin.server.node.membership.AnyVoter;
+import nearjoin.server.node.membership.BranchReport;
 import nearjoin.server.node.membership.DuplicateGuard;
 import nearjoin.server.node.membership.KnownLosses;
 import nearjoin.server.node.membership.KnownRoster;
@@ -28,13 +31,13 @@ import nearjoin.server.node.voter.VoterLifecycle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an office from writing on top of a history that has lost records, or as a duplicate.
- *
- * <p>After a start, the office checks its store against its position in the run log. An office that
- * is cut off must go on working, so after a while it takes writes unchecked, unless its disk is new
- * to the cluster. That is safe: the running hash still shows the loss to the next check or cutoff.
+ * Keeps an office from writing on top of a history that has lost records, or as a duplicate. It
+ * checks in with the voters, who name the positions that its store must hold. {@link GateState} has
+ * the states and their transitions.
  */
 public final class WriteGate implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(WriteGate.class.getName());
+
   /** An office that the voters have forgotten gets no call from them, so it must ask. */
   private static final Duration LONGEST_SILENCE = Duration.ofHours(6);
 
@@ -47,19 +50,24 @@ public final class WriteGate implements AutoCloseable {
   private final VoterLifecycle voterRole;
   private final KnownLosses losses;
   private final PendingCheck pending;
-  private final ConfirmedWrites confirmed;
-  private final ConfirmingLog confirmer;
+  private final LossFinder finder;
   private final BackgroundTask checkingIn;
-  private final CountDownLatch unchecked = new CountDownLatch(1);
+  private final CountDownLatch firstAnswer = new CountDownLatch(1);
   private final boolean knownDisk;
   private final long startNanos = System.nanoTime();
-  private volatile @Nullable NearjoinException refusal;
+  private final AtomicReference<GateState> state;
+  private volatile LastCheckIn last = new LastCheckIn(0, false, false, Branch.NONE);
   private volatile @Nullable Position lastLogged;
   private volatile Instant lastContact;
   private volatile boolean dismissed;
-  private volatile boolean stray;
-  private volatile boolean checkedAsVoter;
-  private volatile long checkedRosterVersion;
+
+  /**
+   * What decides when the next check-in is due.
+   *
+   * @param stray whether the office is no member, but has writes that no run will read
+   * @param toldBranch the store's newest branch that the voters know of
+   */
+  private record LastCheckIn(long rosterVersion, boolean asVoter, boolean stray, long toldBranch) {}
 
   public WriteGate(
       NodeContext context,
@@ -69,7 +77,6 @@ public final class WriteGate implements AutoCloseable {
       DuplicateGuard duplicates,
       CredentialCopy credentials,
       VoterLifecycle voterRole,
-      ConfirmingLog confirmer,
       boolean knownDisk) {
     this.voterRole = voterRole;
     this.credentials = credentials;
@@ -85,23 +92,20 @@ public final class WriteGate implements AutoCloseable {
     if (!knownDisk) {
       pending.note(null);
     }
-    this.confirmer = confirmer;
-    Position start = store.position();
-    confirmed =
-        new ConfirmedWrites(
-            context,
-            start,
-            it -> lossAgainst(Positions.inIncarnation(it, start.incarnation())) == null);
+    finder = new LossFinder(context, store, pending);
+    state = new AtomicReference<>(new GateState.Checking());
+    finder.find(null, List.of()).ifPresent(state::set);
     losses = new KnownLosses(context, voters);
     checkingIn =
         new BackgroundTask(context.office() + " checks in", context.timing(), this::checkInOnce);
     roster.onChange(this::checkInIfDue);
+    allowBranchesIfDue();
     checkingIn.start();
   }
 
   public void requireOpen() throws InterruptedException {
     Duration wait = knownDisk ? graceLeft() : context.timing().patience();
-    var _ = unchecked.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+    var _ = firstAnswer.await(wait.toNanos(), TimeUnit.NANOSECONDS);
     duplicates.awaitFirstTry(graceLeft());
     duplicates.awaitCheckOfMove(context.timing().briefPatience().dividedBy(10));
     Optional<NearjoinException> obstacle = obstacle();
@@ -110,46 +114,31 @@ public final class WriteGate implements AutoCloseable {
       throw new NearjoinException(
           obstacle.get().code(), String.valueOf(obstacle.get().getMessage()));
     }
-    if (!checked()) {
-      noteUnconfirmed();
-    }
-  }
-
-  /** The history is about to go on without the voters: with writes, or a new incarnation. */
-  void noteUnconfirmed() {
-    confirmed.save(store.position());
-  }
-
-  /** The last write that is known to be no substitute for one that was lost up to a position. */
-  Position lastConfirmed(Position lacking) {
-    Position last = confirmer.limit(confirmed.last());
-    // A store that has reached the number and still lacks the write has diverged, who knows where.
-    boolean diverged =
-        last.incarnation() == lacking.incarnation() && !Positions.precedes(last, lacking);
-    return diverged ? Positions.START : last;
-  }
-
-  public @Nullable Position confirmedIfBehind() {
-    return confirmed.lastIfBehind();
   }
 
   public Optional<NearjoinException> obstacle() {
+    GateState now = state();
     if (duplicates.refusal().isPresent()) {
       return duplicates.refusal();
-    } else if (checked() && !duplicates.hasTried() && !graceLeft().isPositive()) {
-      // It is not cut off, and an observer takes long to give up on a silent address.
-      return Optional.of(
-          new NearjoinException(
-              ErrorCode.NOT_READY, context.office() + " has not yet been reached at its address."));
-    } else if (refusal == null && !checked() && (!knownDisk || graceLeft().isPositive())) {
-      return Optional.of(
-          new NearjoinException(
-              ErrorCode.NOT_READY,
-              context.office() + " has not yet checked its records against the run log."));
+    } else if (now instanceof GateState.Checking) {
+      return notReady(" has not yet checked its records against the run log.");
+    } else if (firstAnswer.getCount() == 0 && !duplicates.hasTried() && !graceLeft().isPositive()) {
+      // A voter has answered, so the office is not cut off. An observer is only slow to give up.
+      return notReady(" has not yet been reached at its address.");
+    } else if (now instanceof GateState.Outsider || roster.excludesThisOffice()) {
+      return Optional.of(roster.outsider());
+    } else if (now instanceof GateState.Lost lost) {
+      return Optional.of(lost.finding());
     }
-    return roster.excludesThisOffice()
-        ? Optional.of(roster.outsider())
-        : Optional.ofNullable(refusal).or(duplicates::doubt).or(voterRole::oldDisks);
+    return duplicates.doubt().or(voterRole::oldDisks);
+  }
+
+  GateState state() {
+    return state.updateAndGet(
+        now ->
+            now instanceof GateState.Checking && knownDisk && !graceLeft().isPositive()
+                ? now.to(new GateState.Unchecked())
+                : now);
   }
 
   /** Whether this process may still speak for its office. It waits only so long to find out. */
@@ -168,10 +157,27 @@ public final class WriteGate implements AutoCloseable {
     return losses.explain(lastLogged, store.position());
   }
 
+  /** For the run log, to follow {@link #logged}. A voter of an earlier release reads no branch. */
+  PositionReport reportOf(BranchPosition position) {
+    return new PositionReport(
+        mayHaveBranches() ? position : new BranchPosition(position.position(), Branch.NONE),
+        Entry.ReportPositions.tag(lastLogged),
+        roster.get().version());
+  }
+
   void noteLogged(Position position) {
-    confirmed.confirm(position);
+    store.noteWitnessed(position.sequence());
     lastLogged = position;
     lastContact = context.clock().instant();
+  }
+
+  /** Call it when saved writes have found no witness, once for each outage. */
+  void noteUnwitnessed() {
+    try {
+      store.endUnwitnessedBranch();
+    } catch (NearjoinException e) {
+      LOG.log(System.Logger.Level.WARNING, e.getMessage());
+    }
   }
 
   /** Whether a voter has come to say that this office is retired, so that nobody need be warned. */
@@ -184,15 +190,19 @@ public final class WriteGate implements AutoCloseable {
    * is behind, a new roster may come from a restored log, which lacks this node's release.
    */
   void checkInIfDue() {
-    Instant now = context.clock().instant();
-    Duration gap = stray ? context.timing().patience() : LONGEST_SILENCE;
+    allowBranchesIfDue();
+    LastCheckIn before = last;
+    Duration silence = Duration.between(lastContact, context.clock().instant()).abs();
+    Duration gap = before.stray() ? context.timing().patience() : LONGEST_SILENCE;
     Roster known = roster.get();
     boolean hasNews =
-        known.version() > checkedRosterVersion
+        known.version() > before.rosterVersion()
             && (roster.excludesThisOffice() || known.clusterVersion() < Release.THIS.version());
     // Its own log may have gone back together with its records.
-    boolean hasLeftVoters = checkedAsVoter && !known.hasVoter(context.office());
-    if (hasNews || hasLeftVoters || Duration.between(lastContact, now).abs().compareTo(gap) > 0) {
+    boolean hasLeftVoters = before.asVoter() && !known.hasVoter(context.office());
+    boolean hasNewBranch =
+        state.get() instanceof GateState.Open && newestOf(branchesToTell()) != before.toldBranch();
+    if (hasNews || hasLeftVoters || hasNewBranch || silence.compareTo(gap) > 0) {
       checkingIn.wake();
     }
   }
@@ -202,33 +212,26 @@ public final class WriteGate implements AutoCloseable {
   }
 
   boolean hasRefused() {
-    return refusal != null;
+    return switch (state.get()) {
+      case GateState.Lost _, GateState.Outsider _ -> true;
+      case GateState.Checking _, GateState.Unchecked _, GateState.Open _ -> false;
+    };
   }
 
   /** Closes the gate, and throws, unless the store's history passes through the positions. */
-  void requireHistory(@Nullable Position logged, @Nullable Position displaced) {
-    Position lacking = latestLacking(logged, displaced);
-    NearjoinException loss = lossAgainst(lacking);
-    if (loss == null && losses.explain(logged, store.position())) {
+  void requireHistory(@Nullable BranchPosition logged, List<BranchPosition> others) {
+    Optional<GateState.Lost> lost = finder.find(logged, others);
+    if (lost.isPresent()) {
+      enter(lost.get());
+      // The office may know more than the run log does.
+      checkingIn.wake();
+      throw lost.get().finding();
+    } else if (losses.explain(positionOf(logged), store.position())) {
       checkingIn.wake();
       throw new NearjoinException(
           ErrorCode.NOT_READY, context.office() + " has yet to log its accepted losses again.");
-    } else if (loss == null) {
-      reconsider();
-    } else {
-      noteLoss(lacking);
-      refusal = loss;
-      // The office may know more than the run log does.
-      checkingIn.wake();
-      throw loss;
     }
-  }
-
-  /** Has a closed gate look again, in the background: an operator may have acted meanwhile. */
-  private void reconsider() {
-    if (refusal != null || roster.excludesThisOffice()) {
-      checkingIn.wake();
-    }
+    reconsider();
   }
 
   /** Only a check-in opens the gate, since a deposed leader may name a position that is old. */
@@ -237,77 +240,41 @@ public final class WriteGate implements AutoCloseable {
     boolean asVoter = roster.get().hasVoter(context.office());
     NodeCalls.Hello hello = roster.hello(written);
     CheckIn answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
-    Position now = store.position();
-    if (answer.member() && losses.explain(answer.logged(), now)) {
+    BranchPosition now = store.head();
+    if (answer.member() && losses.explain(positionOf(answer.logged()), now.position())) {
       losses.logAgain(now);
       answer = voters.askEachOnce(NodeCalls.CHECK_IN, hello);
     }
     roster.adoptConfirmed(answer.news(), hello.rosterVersion());
-    checkedRosterVersion = roster.get().version();
-    checkedAsVoter = asVoter;
+    long rosterVersion = roster.get().version();
+    GateState next = new GateState.Outsider();
     if (answer.member()) {
       credentials.compareConfirmed(answer.credentials());
+      List<BranchPosition> others = Optional.ofNullable(answer.displaced()).stream().toList();
+      next =
+          finder
+              .find(answer.logged(), others)
+              .map(GateState.class::cast)
+              .orElseGet(GateState.Open::new);
     }
-    Position logged = answer.logged();
-    Position lacking = answer.member() ? latestLacking(logged, answer.displaced()) : null;
-    NearjoinException found = answer.member() ? lossAgainst(lacking) : roster.outsider();
-    if (found == null) {
-      pending.passed();
-      confirmer.passed(answer, confirmed.last());
-      confirmed.confirm(now);
-    } else if (answer.member()) {
-      confirmer.refused(answer);
-      noteLoss(lacking);
+    long toldBranch = answer.newestBranch();
+    if (next instanceof GateState.Open) {
+      toldBranch = tellBranches(answer);
+      store.noteWitnessed(now.sequence());
     }
-    refusal = found;
-    stray = !answer.member() && answer.leavesUnread(written);
+    boolean stray = !answer.member() && answer.leavesUnread(written);
+    last = new LastCheckIn(rosterVersion, asVoter, stray, toldBranch);
     lastContact = context.clock().instant();
-    lastLogged = logged;
-    unchecked.countDown();
-    if (refusal == null && !roster.isSaved()) {
-      roster.save();
-    }
-    if (refusal == null) {
-      losses.learn(logged);
-    } else if (lacking != null && !lacking.equals(logged) && !lacking.equals(answer.displaced())) {
-      lodge(lacking, logged);
-    }
-  }
-
-  /** A loss that was found earlier stands, although the run log has gone back to before it. */
-  @Nullable Position latestLacking(@Nullable Position logged, @Nullable Position displaced) {
-    Optional<Position> forgotten =
-        pending.lacking().filter(it -> logged == null || Positions.precedes(logged, it));
-    return Stream.of(Optional.ofNullable(displaced), Optional.ofNullable(logged), forgotten)
-        .flatMap(Optional::stream)
-        .filter(position -> lossAgainst(position) != null)
-        .max(Positions.ORDER)
-        .orElse(null);
-  }
-
-  /** Null if the store's history passes through the position. */
-  @Nullable NearjoinException lossAgainst(@Nullable Position logged) {
-    if (logged == null) {
-      return null;
-    }
-    try {
-      store.requireHistory(logged);
-      return null;
-    } catch (NearjoinException e) {
-      if (e.code() == ErrorCode.RECORDS_LOST) {
-        return e;
-      } else if (e.code() == ErrorCode.STATE_LOST && confirmer.mayHaveReused(logged)) {
-        return new NearjoinException(
-            ErrorCode.RECORDS_LOST,
-            ("The records of %s ended before write %d when the voters started empty."
-                    + " Restore them from a backup, or accept the loss.")
-                .formatted(context.office(), logged.sequence()));
-      } else if (e.code() == ErrorCode.STATE_LOST) {
-        // The voters have gone back. They let the store compact only at a later position, which it
-        // passed this check for.
-        return null;
+    lastLogged = positionOf(answer.logged());
+    enter(next);
+    firstAnswer.countDown();
+    if (next instanceof GateState.Open) {
+      if (!roster.isSaved()) {
+        roster.save();
       }
-      throw e;
+      losses.learn(positionOf(answer.logged()));
+    } else if (next instanceof GateState.Lost lost) {
+      lodge(lost.latest(), answer);
     }
   }
 
@@ -316,35 +283,79 @@ public final class WriteGate implements AutoCloseable {
     checkingIn.close();
   }
 
-  private void noteLoss(@Nullable Position lacking) {
-    pending.note(lacking);
-    confirmed.saveWithLoss(store.position());
+  private void enter(GateState next) {
+    if (next instanceof GateState.Lost lost) {
+      pending.note(lost.latest());
+    } else if (next instanceof GateState.Open) {
+      pending.passed();
+    }
+    state.updateAndGet(now -> now.to(next));
+    if (next instanceof GateState.Lost) {
+      noteUnwitnessed();
+    }
+  }
+
+  /** Has a closed gate look again, in the background: an operator may have acted meanwhile. */
+  private void reconsider() {
+    if (hasRefused() || roster.excludesThisOffice()) {
+      checkingIn.wake();
+    }
   }
 
   private boolean checkInOnce() throws InterruptedException {
-    if (!checked() && refusal == null) {
-      pending.lacking().ifPresent(position -> refusal = lossAgainst(position));
-    }
     checkIn();
     return true;
   }
 
-  /** Puts a position that the store lacks back into the run log, which outlasts this disk. */
-  private void lodge(Position position, @Nullable Position logged) throws InterruptedException {
-    if (logged != null && logged.incarnation() != position.incarnation()) {
-      // Only an accepted loss takes the log into another incarnation.
-      return;
+  /** The voters learn of a branch before its first write, so that they can place its loss. */
+  private long tellBranches(CheckIn answer) throws InterruptedException {
+    allowBranchesIfDue();
+    List<Branch> branches = branchesToTell();
+    if (!branches.isEmpty() && newestOf(branches) != answer.newestBranch()) {
+      long logged = answer.logged() == null ? Branch.NONE : answer.logged().branch();
+      voters.askEachOnce(BranchReport.CALL, BranchReport.since(logged, branches));
     }
-    PositionReport report =
-        new PositionReport(position, Entry.ReportPositions.tag(logged), roster.get().version());
-    var _ = voters.askEachOnce(voter -> report.sendTo(voter, context));
+    return newestOf(branches);
   }
 
-  private boolean checked() {
-    return unchecked.getCount() == 0;
+  private List<Branch> branchesToTell() {
+    return mayHaveBranches() ? store.branches() : List.of();
+  }
+
+  private void allowBranchesIfDue() {
+    if (mayHaveBranches()) {
+      store.allowBranches();
+    }
+  }
+
+  private boolean mayHaveBranches() {
+    return roster.get().clusterVersion() >= Release.THIRD_VERSION;
+  }
+
+  /** Puts a position that the store lacks back into the run log, which outlasts this disk. */
+  private void lodge(BranchPosition lacking, CheckIn answer) throws InterruptedException {
+    BranchPosition logged = answer.logged();
+    // Only an accepted loss takes the log into another incarnation.
+    boolean fits = logged == null || logged.incarnation() == lacking.incarnation();
+    if (fits && !lacking.equals(logged) && !lacking.equals(answer.displaced())) {
+      PositionReport report = reportOf(lacking);
+      var _ = voters.askEachOnce(voter -> report.sendTo(voter, context));
+    }
+  }
+
+  private Optional<NearjoinException> notReady(String predicate) {
+    return Optional.of(new NearjoinException(ErrorCode.NOT_READY, context.office() + predicate));
   }
 
   private Duration graceLeft() {
     return context.timing().patience().minusNanos(System.nanoTime() - startNanos);
+  }
+
+  private static long newestOf(List<Branch> branches) {
+    return branches.isEmpty() ? Branch.NONE : branches.getLast().id();
+  }
+
+  private static @Nullable Position positionOf(@Nullable BranchPosition logged) {
+    return logged == null ? null : logged.position();
   }
 }

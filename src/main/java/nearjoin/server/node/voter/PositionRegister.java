@@ -12,7 +12,7 @@ import nearjoin.cluster.log.Standing;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.common.concurrent.Parallel;
 import nearjoin.net.transport.Transport;
-import nearjoin.records.store.Position;
+import nearjoin.records.store.BranchPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,10 @@ final class PositionRegister {
     } catch (ExecutionException e) {
       throw Parallel.explain(e);
     }
-    return voter.log().read(state -> state.position(office)).equals(Optional.of(report.position()));
+    return voter
+        .log()
+        .read(state -> state.position(office))
+        .equals(Optional.of(report.position().position()));
   }
 
   private synchronized CompletableFuture<Void> add(String office, PositionReport report) {
@@ -84,7 +87,7 @@ final class PositionRegister {
   }
 
   private void log(Map<String, PositionReport> reports) throws InterruptedException {
-    Map<String, Position> positions = new TreeMap<>();
+    Map<String, BranchPosition> positions = new TreeMap<>();
     Map<String, Integer> follows = new TreeMap<>();
     reports.forEach(
         (office, report) -> {
@@ -93,7 +96,10 @@ final class PositionRegister {
         });
     Entry.ReportPositions entry =
         new Entry.ReportPositions(
-            positions, follows, voter.log().read(state -> state.roster().version()));
+            BranchPosition.positionsOf(positions),
+            follows,
+            voter.log().read(state -> state.roster().version()),
+            BranchPosition.branchesOf(positions));
     if (voter.log().read(state -> state.roster().clusterVersion()) < Release.SECOND_VERSION) {
       // Release 0.4.0 applies the entry unchecked, so a confirmed read must do instead.
       entry = new Entry.ReportPositions(voter.log().readConfirmed(entry::following), null);

@@ -3,6 +3,8 @@ package nearjoin.server.node.voter;
 import nearjoin.common.codec.ByteReader;
 import nearjoin.common.codec.ByteWriter;
 import nearjoin.net.transport.Route;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.context.NodeContext;
 
@@ -10,7 +12,7 @@ import nearjoin.server.node.context.NodeContext;
  * An office's request that the run log hold a later position for it.
  *
  * <pre>
- * version (1)   position   follows (4)   the roster's version, but not from release 0.4.0
+ * version (1)   position   in version 2, its branch (8)   follows (4)   the roster's version
  * </pre>
  *
  * The answer is a flag, whether the position was logged, and then the office's {@link
@@ -20,31 +22,32 @@ import nearjoin.server.node.context.NodeContext;
  *     that the office has found in its history. If another is logged by now, the office must check
  *     that one first
  */
-public record PositionReport(Position position, int follows, long rosterVersion) {
+public record PositionReport(BranchPosition position, int follows, long rosterVersion) {
   public static final Route ROUTE = Route.toAnyProcess(48, "positions");
 
-  private static final int VERSION = 1;
+  private static final int WITHOUT_BRANCH = 1;
+  private static final int WITH_BRANCH = 2;
 
   public byte[] sendTo(String voter, NodeContext context) throws InterruptedException {
     return context.transport().call(voter, ROUTE, encode(), context.timing().briefPatience());
   }
 
   public byte[] encode() {
-    return position
-        .write(new ByteWriter().oneByte(VERSION))
-        .fixed(follows, Integer.BYTES)
-        .number(rosterVersion)
-        .toBytes();
+    ByteWriter out =
+        position.branch() == Branch.NONE
+            ? position.position().write(new ByteWriter().oneByte(WITHOUT_BRANCH))
+            : position.write(new ByteWriter().oneByte(WITH_BRANCH));
+    return out.fixed(follows, Integer.BYTES).number(rosterVersion).toBytes();
   }
 
   public static PositionReport decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    if (in.oneByte() != VERSION) {
-      throw ByteReader.malformed("a position report of another version");
-    }
-    return new PositionReport(
-        Position.read(in),
-        (int) in.fixed(Integer.BYTES),
-        in.remaining() == 0 ? Long.MAX_VALUE : in.number());
+    BranchPosition position =
+        switch (in.oneByte()) {
+          case WITHOUT_BRANCH -> new BranchPosition(Position.read(in), Branch.NONE);
+          case WITH_BRANCH -> BranchPosition.read(in);
+          default -> throw ByteReader.malformed("a position report of another version");
+        };
+    return new PositionReport(position, (int) in.fixed(Integer.BYTES), in.number());
   }
 }

@@ -23,6 +23,7 @@ import nearjoin.server.node.context.NodeCalls.Reports;
 import nearjoin.server.node.context.NodeCalls.Start;
 import nearjoin.server.node.context.NodeCalls.Watch;
 import nearjoin.server.node.context.RunView;
+import nearjoin.server.node.membership.BranchReport;
 import nearjoin.server.node.membership.KnownLosses;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.membership.Strays;
@@ -36,6 +37,7 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
   void serve(Transport offices, Transport anyone) {
     NodeCalls.CHECK_IN.serve(anyone, this::checkIn);
     KnownLosses.serve(context.log(), offices);
+    BranchReport.serve(context.log(), offices);
     new PositionRegister(context).serve(offices);
     NodeCalls.START.serve(
         offices, (asker, start) -> forClient(asker, start.ticket(), () -> start(start)));
@@ -74,11 +76,12 @@ record VoterRpcHandlers(VoterContext context, Strays strays) {
                 state ->
                     new CheckIn(
                         state.roster().hasMember(office),
-                        state.position(office).orElse(null),
-                        state.displacedPosition(office).orElse(null),
+                        state.histories().logged(office).orElse(null),
+                        state.histories().displaced(office).orElse(null),
                         KnownRoster.confirmedNews(state.roster(), office, hello.rosterVersion()),
                         Standing.credentialsOf(state, office),
-                        state.lastRestore().orElse(null)));
+                        state.lastRestore().orElse(null),
+                        state.histories().branches(office).newest()));
     if (!answer.member() && answer.leavesUnread(hello.written())) {
       strays.note(
           office,

@@ -25,6 +25,8 @@ import nearjoin.common.error.ErrorCode;
 import nearjoin.config.Timing;
 import nearjoin.faults.Folders;
 import nearjoin.net.transport.MemoryNetwork;
+import nearjoin.records.store.Branch;
+import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
 import nearjoin.server.node.Operator;
 import nearjoin.server.node.SideBySide;
@@ -249,10 +251,10 @@ public class LodgedPositionsTest {
     Map<String, Position> report = Map.of("b", new Position(0, 2, 22, 2, 20));
     long version = state.roster().version();
 
-    state.apply(new Entry.ReportPositions(report, Map.of("b", 0), version - 1));
+    state.apply(new Entry.ReportPositions(report, Map.of("b", 0), version - 1, Map.of()));
     assertThat(state.position("b")).isEmpty();
 
-    state.apply(new Entry.ReportPositions(report, Map.of("b", 0), version));
+    state.apply(new Entry.ReportPositions(report, Map.of("b", 0), version, Map.of()));
     assertThat(state.position("b")).isPresent();
   }
 
@@ -396,10 +398,12 @@ public class LodgedPositionsTest {
 
   @Test
   void aMangledLodgementIsReadOrRefused() {
-    PositionReport report =
-        new PositionReport(new Position(0, 50_000, -7, 49_000, 30_000_000), -3, 7);
-    assertThat(PositionReport.decode(report.encode())).isEqualTo(report);
-    Fuzz.DEFAULT.check(report.encode(), PositionReport::decode);
+    Position position = new Position(0, 50_000, -7, 49_000, 30_000_000);
+    for (long branch : List.of(Branch.NONE, -5L)) {
+      PositionReport report = new PositionReport(new BranchPosition(position, branch), -3, 7);
+      assertThat(PositionReport.decode(report.encode())).isEqualTo(report);
+      Fuzz.DEFAULT.check(report.encode(), PositionReport::decode);
+    }
   }
 
   /** Asks as the office does at a start. */
@@ -412,7 +416,7 @@ public class LodgedPositionsTest {
             cluster
                 .node(office)
                 .store()
-                .position()
+                .head()
                 .equals(
                     TestCluster.persistently(
                             () ->
