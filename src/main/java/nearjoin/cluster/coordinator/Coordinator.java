@@ -19,6 +19,7 @@ public final class Coordinator implements AutoCloseable {
   private final Joins joins;
   private final Deadlines deadlines;
   private final RunPacing pacing;
+  private final MedianClock clocks;
   private final NightlyRequest nights = new NightlyRequest(System::nanoTime);
   private final BackgroundTask task;
   private volatile @Nullable Driving driving;
@@ -30,6 +31,7 @@ public final class Coordinator implements AutoCloseable {
     this.results = results;
     this.joins = joins;
     pacing = new RunPacing(context.timing());
+    clocks = new MedianClock(context);
     deadlines = new Deadlines(context.clock());
     task = new BackgroundTask(context.self() + " coordinates", context.timing(), this::runOnce);
     task.start();
@@ -95,19 +97,26 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private void requestNight() throws InterruptedException {
-    Instant now = context.clock().instant();
-    Optional<Long> lost = results.lostLatestRun();
-    Optional<Entry> request =
-        context
-            .log()
-            .read(
-                state ->
-                    nights
-                        .dueAt(now, state)
-                        .or(() -> lost.flatMap(run -> NightlyRequest.replacing(run, now, state))));
+    Optional<Entry> request = scheduledRun();
+    if (request.isPresent()) {
+      clocks.compare();
+      request = scheduledRun();
+    }
+    if (request.isEmpty()) {
+      Instant now = context.clock().instant();
+      request =
+          results
+              .lostLatestRun()
+              .flatMap(run -> context.log().read(it -> NightlyRequest.replacing(run, now, it)));
+    }
     if (request.isPresent()) {
       context.log().append(request.get());
     }
+  }
+
+  private Optional<Entry> scheduledRun() throws InterruptedException {
+    Instant now = clocks.now();
+    return context.log().read(state -> nights.dueAt(now, context.clock().instant(), state));
   }
 
   private void drive(long run) {

@@ -7,10 +7,15 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Settings;
 import nearjoin.config.Protocol;
 
-/** Decides when the schedule asks for a run. However many nights were missed, one covers them. */
+/**
+ * Decides when the schedule asks for a run, and whether that begins a night. However many nights
+ * were missed, one run covers them. A start that is not after the last night's begins none, so a
+ * slow clock evicts no night.
+ */
 final class NightlyRequest {
   /** Two leaders whose clocks differ by less than this do not both run the same night. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofHours(1);
@@ -21,7 +26,15 @@ final class NightlyRequest {
    */
   private static final Duration DOUBT = Duration.ofMinutes(30);
 
+  /**
+   * A night that stays the last for this long has been followed by a real one, whatever the clocks
+   * say. So nights go on after one that was dated in the future.
+   */
+  private static final Duration LONGEST_NIGHT = Duration.ofHours(47);
+
   private final LongSupplier nanoTime;
+  private long lastNight = -1;
+  private long lastNightSinceNanos;
   private long doubtedClaim = -1;
   private long doubtedSinceNanos;
 
@@ -29,7 +42,17 @@ final class NightlyRequest {
     this.nanoTime = nanoTime;
   }
 
-  Optional<Entry> dueAt(Instant now, LogState state) {
+  /**
+   * The request that is due, if any.
+   *
+   * @param now as most clocks have it
+   * @param own as this voter's clock has it, by which deadlines pass
+   */
+  Optional<Entry> dueAt(Instant now, Instant own, LogState state) {
+    if (state.nights().dateMillis() != lastNight) {
+      lastNight = state.nights().dateMillis();
+      lastNightSinceNanos = nanoTime.getAsLong();
+    }
     Settings settings = state.settings();
     if (settings.nightly() == null) {
       return Optional.empty();
@@ -46,7 +69,13 @@ final class NightlyRequest {
     // Otherwise the key must be new, even if a wrong clock has asked for this night before.
     String night = "night " + start + " at ";
     String key = state.runs().keyStartingWith(night).filter(_ -> coversFuture).orElse(night + now);
-    return Optional.of(new Entry.RequestNight(startMillis, request(key, now, settings)));
+    Entry.RequestNight scheduled = new Entry.RequestNight(startMillis, request(key, own, settings));
+    boolean beginsNight =
+        state.roster().clusterVersion() >= Release.THIRD_VERSION
+            && !coversFuture
+            && (startMillis > lastNight
+                || nanoTime.getAsLong() - lastNightSinceNanos > LONGEST_NIGHT.toNanos());
+    return Optional.of(beginsNight ? new Entry.BeginNight(scheduled) : scheduled);
   }
 
   private boolean isWrong(long claim, Instant now) {

@@ -313,6 +313,16 @@ public sealed interface Entry {
       @JsonProperty("deadlineAtMillis") long deadlineAtMillis)
       implements Entry {}
 
+  /** A run of the schedule that begins one of the {@link Nights}. */
+  @JsonTypeName("BeginNight")
+  record BeginNight(@JsonProperty("scheduled") RequestNight scheduled) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  /** A run of the schedule. It covers the starts up to the one given. */
   @JsonTypeName("RequestNight")
   record RequestNight(
       @JsonProperty("startMillis") long startMillis, @JsonProperty("request") RequestRun request)

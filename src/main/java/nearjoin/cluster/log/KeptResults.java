@@ -1,7 +1,6 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,39 +54,6 @@ final class KeptResults {
 
   Set<String> formerDigests(long run) {
     return Set.copyOf(formerDigests.getOrDefault(run, new TreeSet<>()));
-  }
-
-  boolean isRerun(
-      RunReport run, boolean scheduled, Schedule nightly, Instant covered, RunTable table) {
-    if (kept.isEmpty()) {
-      return false;
-    }
-    Instant nights = startBefore(table.report(retention.nights(kept).getLast()), nightly);
-    // A voter with a fast clock dates a request after a start that the leader has yet to reach.
-    long asked =
-        scheduled
-            ? run.requestedAtMillis()
-            : Math.min(run.requestedAtMillis(), covered.toEpochMilli());
-    Instant own = nightly.latestStart(Instant.ofEpochMilli(asked)).toInstant();
-    // A start that was already past when the schedule was set began no night.
-    boolean neverScheduled =
-        !scheduled && own.isBefore(covered) && nightly.latestStart(covered).toInstant().equals(own);
-    Instant previous = nightly.latestStart(own.minusMillis(1)).toInstant();
-    // A slow clock dates a request before the night that it follows. But so does a right one after
-    // a fast clock's night, and then the schedule goes on from a date with a run to one without.
-    // An earlier rerun shows nothing, since the same slow clock may have dated it.
-    List<Instant> had =
-        Stream.concat(retention.nights(held()).stream(), latest().stream())
-            .map(it -> startBefore(table.report(it), nightly))
-            .toList();
-    boolean goesOn = scheduled && had.contains(previous) && !had.contains(own);
-    return own.equals(nights)
-        || (own.isBefore(nights) && !goesOn)
-        || (neverScheduled && previous.equals(nights));
-  }
-
-  private static Instant startBefore(RunReport run, Schedule nightly) {
-    return nightly.latestStart(Instant.ofEpochMilli(run.requestedAtMillis())).toInstant();
   }
 
   Optional<Long> nightBefore(boolean rerun) {

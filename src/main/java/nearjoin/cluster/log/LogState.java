@@ -2,7 +2,7 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.time.Instant;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +37,8 @@ public final class LogState {
 
   @JsonProperty("coveredUntilMillis")
   private long coveredUntilMillis;
+
+  @JsonUnwrapped private final Nights nights = new Nights();
 
   @JsonProperty("runs")
   private final RunStateMachine runs = new RunStateMachine();
@@ -159,9 +161,17 @@ public final class LogState {
     return runs;
   }
 
-  /** Whether a complete run has begun the night in which this one was asked for. */
+  public Nights nights() {
+    return nights;
+  }
+
+  /** Whether the night in which this run was asked for has its result already. */
   public boolean isRerun(RunReport run) {
-    return runs.isRerun(run, settings.nightly(), Instant.ofEpochMilli(coveredUntilMillis));
+    boolean awaited =
+        roster.clusterVersion() < Release.THIRD_VERSION
+            ? runs.followsScheduled(run.run())
+            : nights.await(run.run());
+    return settings.nightly() != null && runs.latestComplete().isPresent() && !awaited;
   }
 
   /**
@@ -357,6 +367,7 @@ public final class LogState {
         runs.markScheduled(request.key());
         coveredUntilMillis = start;
       }
+      case Entry.BeginNight(Entry.RequestNight scheduled) -> beginNight(scheduled);
       case Entry.Begin begin -> runs.begin(begin, roster.members().keySet(), settings());
       case Entry.LogCutoffs cutoffs -> logCutoffs(cutoffs);
       case Entry.ReportPositions reported -> reportPositions(reported);
@@ -364,8 +375,10 @@ public final class LogState {
       case Entry.Keep keep -> runs.keep(keep);
       case Entry.OfferInterim offer -> runs.offerInterim(offer);
       case Entry.SaveFile file -> runs.saveFile(file);
-      case Entry.Publish publish ->
-          runs.publish(publish, settings.keepRuns(), roster.clusterVersion());
+      case Entry.Publish publish -> {
+        runs.publish(publish, settings.keepRuns(), roster.clusterVersion());
+        nights.noteComplete(runs.latestComplete().orElseThrow().run());
+      }
       case Entry.SkipNumbers(long upTo, Entry.Fail failure) -> {
         apply(failure);
         runs.failRunning(failure.reason(), failure.atMillis());
@@ -480,6 +493,8 @@ public final class LogState {
     byte[] ownVoters = votersEntry;
     Map<Long, Long> ownEpochs = Map.copyOf(epochEnds);
     Set<Long> ownRestarts = Set.copyOf(endedAtRestart);
+    // A snapshot omits these while they are empty.
+    nights.clear();
     ControlCodec.overwrite(this, snapshot);
     endedAtRestart.clear();
     endedAtRestart.addAll(ownRestarts);
@@ -497,6 +512,14 @@ public final class LogState {
     runs.request(request, settings().match());
     if (roster.clusterVersion() >= Release.SECOND_VERSION) {
       ruleTimeline.remember(runs);
+    }
+  }
+
+  private void beginNight(Entry.RequestNight scheduled) {
+    String key = scheduled.request().key();
+    if (runs.requestedAs(key).isEmpty()) {
+      apply(scheduled);
+      nights.begin(runs.requestedAs(key).orElseThrow().run(), scheduled.startMillis());
     }
   }
 
@@ -581,6 +604,9 @@ public final class LogState {
   private void changeSettings(Settings changed, long atMillis) {
     if (!Objects.equals(changed.nightly(), settings.nightly())) {
       coveredUntilMillis = atMillis;
+      if (roster.clusterVersion() >= Release.THIRD_VERSION) {
+        nights.noteScheduleSet(atMillis);
+      }
     }
     settings = changed.inRevision(0);
   }

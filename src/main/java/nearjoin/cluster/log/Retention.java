@@ -7,9 +7,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Which complete runs stay readable. It counts nights. Under a nightly schedule, a night begins
- * with the first run that completes after a scheduled start, and later ones are its
- * <em>reruns</em>. Without a schedule, every run is a night.
+ * Which complete runs stay readable. It counts {@link Nights}, and keeps as many reruns. Without a
+ * schedule, every run is a night.
  */
 final class Retention {
   @JsonProperty("reruns")

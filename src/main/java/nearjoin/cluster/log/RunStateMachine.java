@@ -2,7 +2,6 @@ package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -155,10 +154,9 @@ public final class RunStateMachine {
         .findFirst();
   }
 
-  boolean isRerun(RunReport run, @Nullable Schedule nightly, Instant covered) {
-    // A run that is complete before a waiting night takes that night's place.
-    boolean forSchedule = !scheduled.headSet(run.run() + 1).isEmpty();
-    return nightly != null && results.isRerun(run, forSchedule, nightly, covered, table);
+  /** Whether the schedule has asked for this run, or for an unfinished one before it. */
+  boolean followsScheduled(long run) {
+    return !scheduled.headSet(run + 1).isEmpty();
   }
 
   /** The run against which the next one to complete counts its pairs as new or gone. */

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.audit.Audits;
 import nearjoin.cluster.coordinator.Joins;
+import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.coordinator.TrafficMeter;
 import nearjoin.cluster.log.ForwardedCalls;
 import nearjoin.cluster.log.LogSizes;
@@ -153,6 +154,7 @@ public final class Node implements AutoCloseable {
         new Peering(
             forMembers, new AuthorizingTransport(guarded, roster::requireVoter), roster, forwarded);
     trail = own(new TrailKeeper(context));
+    MedianClock.TIME.serve(forMembers, (_, _) -> context.clock().millis());
     NodeCalls.HEALTH.serve(forMembers, (_, _) -> health());
   }
 

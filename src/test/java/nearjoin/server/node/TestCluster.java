@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,6 +69,7 @@ public final class TestCluster implements AutoCloseable {
   private volatile ClusterId authority = new ClusterId(1);
   private volatile Timing timing = TIMING;
   private volatile Duration clockShift = Duration.ZERO;
+  private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
   private volatile JoinFactory joinFactory =
       JoinFactory.of(
           new Tuning(Duration.ofMillis(50), 10, Layout.FULL_HASH_BITS), JoinFactory.USUAL_LINK, 2);
@@ -212,7 +214,10 @@ public final class TestCluster implements AutoCloseable {
             disks.getOrDefault(office, Disk.REAL),
             timing,
             LogSizes.DEFAULT,
-            () -> Instant.now().plus(clockShift),
+            () ->
+                Instant.now()
+                    .plus(clockShift)
+                    .plus(clockErrors.getOrDefault(office, Duration.ZERO)),
             joinFactory));
     nodes.put(office, new Node(parts(office)));
     foundOnce();
@@ -310,6 +315,10 @@ public final class TestCluster implements AutoCloseable {
 
   public void shiftClock(Duration more) {
     clockShift = clockShift.plus(more);
+  }
+
+  public void setClockError(String office, Duration error) {
+    clockErrors.put(office, error);
   }
 
   public void isolate(String office) {

@@ -8,12 +8,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import nearjoin.cluster.coordinator.MedianClock;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Schedule;
 import nearjoin.cluster.log.Settings;
+import nearjoin.net.transport.MemoryNetwork;
 import nearjoin.records.tokens.MatchSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @SideBySide
 class WrongClockTest {
@@ -40,6 +46,31 @@ class WrongClockTest {
       jumpAndAwaitRun(cluster, YEAR.negated(), 1);
       jumpAndAwaitRun(cluster, YEAR, 2);
       jumpAndAwaitRun(cluster, Duration.ofDays(1), 3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 365", "3, -7", "1, 365", "1, -7"})
+  void aLeadersWrongClockStartsNoRunAndDelaysNoNight(int voters, int days) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3, voters).up()) {
+      ScheduledCluster.schedule(cluster, 2);
+      ScheduledCluster.night(cluster);
+      Set<String> asked = ConcurrentHashMap.newKeySet();
+      cluster.network.intercept(
+          (_, callee, route) -> {
+            if (route.equals(MedianClock.TIME.route())) {
+              asked.add(callee);
+            }
+            return MemoryNetwork.Verdict.DELIVER;
+          });
+
+      cluster.setClockError(cluster.leader(), Duration.ofDays(days));
+      await("the leader has compared the clocks", () -> asked.size() >= 2);
+
+      RunReport next = ScheduledCluster.night(cluster);
+      assertThat(next.run()).isEqualTo(2);
+      assertThat(next.base()).isEqualTo(1);
+      assertThat(ScheduledCluster.night(cluster).base()).isEqualTo(2);
     }
   }
 

@@ -1,4 +1,4 @@
-package nearjoin.cluster.log;
+package nearjoin.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,14 +8,26 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import nearjoin.issues.ExpectedToFail;
+import nearjoin.cluster.log.Attempt;
+import nearjoin.cluster.log.ControlCodec;
+import nearjoin.cluster.log.Entry;
+import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Member;
+import nearjoin.cluster.log.Release;
+import nearjoin.cluster.log.RunReport;
+import nearjoin.cluster.log.RunTraffic;
+import nearjoin.cluster.log.Schedule;
+import nearjoin.cluster.log.Settings;
+import nearjoin.records.store.Positions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class RetentionTest {
+/** Which runs are nights, and which are kept, as a leader asks for them under its clock. */
+class KeptNightsTest {
   private static final Schedule AT_TWO = new Schedule("02:00", "UTC");
 
-  private Entry.@Nullable RequestRun lastRequest;
+  private Duration elapsed = Duration.ZERO;
+  private final NightlyRequest nights = new NightlyRequest(() -> elapsed.toNanos());
   private LogState state = new LogState();
 
   @Test
@@ -52,8 +64,7 @@ class RetentionTest {
     found(AT_TWO);
     runAtHour(2);
     runAtHour(26);
-    long start = Duration.ofHours(50).toMillis();
-    apply(new Entry.RequestNight(start, new Entry.RequestRun("night", start, Long.MAX_VALUE)));
+    askIfDue(Duration.ofHours(50).toMillis());
     Settings later = new Settings(Settings.DEFAULT.match(), new Schedule("23:00", "UTC"), 2, 60);
     apply(new Entry.ChangeSettings(null, later, Duration.ofHours(57).toMillis()));
 
@@ -132,7 +143,6 @@ class RetentionTest {
     assertThat(kept()).containsExactly(2L, 5L, 6L, 7L);
   }
 
-  @ExpectedToFail(bug = 446)
   @Test
   void aClockThatStaysSlowPastAStartEvictsNoNight() {
     found(AT_TWO);
@@ -141,7 +151,6 @@ class RetentionTest {
     assertThat(kept()).contains(1L, 2L);
   }
 
-  @ExpectedToFail(bug = 446)
   @Test
   void aSlowClockThatLandsOnAMissedNightEvictsNoNight() {
     found(AT_TWO);
@@ -151,24 +160,42 @@ class RetentionTest {
   }
 
   @Test
-  void nightsGoOnAfterOneOfAFastClock() {
+  void aSlowClockMakesNoNightOfAStartThatWasMovedToLater() {
     found(AT_TWO);
-    scheduledOnDay(10);
-    scheduledOnDay(375);
+    List.of(10, 11).forEach(this::scheduledOnDay);
+    Settings later = new Settings(Settings.DEFAULT.match(), new Schedule("03:00", "UTC"), 2, 60);
+    long noon = Duration.ofDays(11).plusHours(12).toMillis();
+    apply(new Entry.ChangeSettings(null, later, noon));
 
-    assertThat(scheduledOnDay(11).base()).isEqualTo(2);
-    assertThat(scheduledOnDay(12).base()).isEqualTo(3);
+    for (long at : List.of(noon - Duration.ofDays(5).toMillis(), noon)) {
+      askIfDue(at);
+      assertThat(completeOldest(at).base()).isEqualTo(1);
+    }
+    assertThat(kept()).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
-  void nightsGoOnAfterSeveralOfAFastClock() {
+  void aRunByHandTakesThePlaceOfANightThatFailed() {
     found(AT_TWO);
-    scheduledOnDay(375);
-    scheduledOnDay(376);
-    scheduledOnDay(12);
+    runAtHour(2);
+    askIfDue(Duration.ofHours(26).toMillis());
+    apply(new Entry.Fail(2, "cancelled", 0));
 
-    assertThat(scheduledOnDay(13).base()).as("what run 3 found is still new").isEqualTo(2);
-    assertThat(scheduledOnDay(14).base()).isEqualTo(4);
+    assertThat(runAtHour(30).base()).isEqualTo(1);
+    assertThat(runAtHour(31).base()).as("its rerun").isEqualTo(1);
+    assertThat(runAtHour(50).base()).isEqualTo(3);
+  }
+
+  @Test
+  void nightsGoOnAfterAllClocksWereFast() {
+    found(AT_TWO);
+    List.of(375, 376, 12).forEach(this::scheduledOnDay);
+
+    elapsed = Duration.ofDays(1);
+    assertThat(scheduledOnDay(13).base()).as("what run 3 found is still new").isEqualTo(1);
+    elapsed = Duration.ofDays(2);
+    assertThat(scheduledOnDay(14).base()).isEqualTo(2);
+    assertThat(scheduledOnDay(15).base()).isEqualTo(5);
   }
 
   @Test
@@ -192,40 +219,39 @@ class RetentionTest {
   }
 
   private void found(@Nullable Schedule nightly) {
-    apply(
-        new Entry.Found(
-            List.of(), null, new Settings(Settings.DEFAULT.match(), nightly, 2, 60), 0));
+    Settings settings = new Settings(Settings.DEFAULT.match(), nightly, 2, 60);
+    apply(new Entry.Found(List.of(new Member("a", "", "", true, true)), null, settings, 0));
+    apply(new Entry.NoteRelease("a", Release.THIS));
   }
 
+  /** The schedule's run if one is due or waiting, and else one by hand. */
   private RunReport runAtHour(int hour) {
     long at = Duration.ofHours(hour).toMillis();
-    Entry.RequestRun earlier = lastRequest;
-    Schedule nightly = state.settings().nightly();
-    if (nightly != null && earlier != null) {
-      long start = nightly.latestStart(Instant.ofEpochMilli(at)).toInstant().toEpochMilli();
-      // Under a key that has had its run, the leader's start leaves no night waiting.
-      apply(new Entry.RequestNight(Math.max(start, state.coveredUntilMillis()), earlier));
-    }
-    return runDated(at);
+    askIfDue(at);
+    return state.runs().unfinished().isEmpty() ? runDated(at) : completeOldest(at);
   }
 
   private RunReport runDated(long at) {
-    lastRequest = new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1);
-    apply(lastRequest);
+    apply(new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1));
     return completeOldest(at);
   }
 
+  /** Where the leader sees that the date has had its run, this is one by hand. */
   private RunReport scheduledOnDay(int day) {
-    long at = Duration.ofDays(day).plusHours(2).toMillis();
-    apply(
-        new Entry.RequestNight(at, new Entry.RequestRun(UUID.randomUUID().toString(), at, at + 1)));
-    return completeOldest(at);
+    return runAtHour(day * 24 + 2);
+  }
+
+  private void askIfDue(long atMillis) {
+    // No clock shows the same time twice.
+    Instant now = Instant.ofEpochMilli(atMillis + state.runs().newest(100).size());
+    nights.dueAt(now, now, state).ifPresent(this::apply);
   }
 
   private RunReport completeOldest(long at) {
     RunReport run = state.runs().unfinished().getFirst();
     Attempt attempt = new Attempt(run.run(), "a", 1);
     apply(new Entry.Begin(attempt, false));
+    apply(new Entry.LogCutoffs(attempt, Map.of("a", Positions.START)));
     boolean rerun = state.isRerun(run);
     RunTraffic traffic = new RunTraffic(0, Map.of(), Map.of(), 0, 0, List.of());
     RunReport.Published facts =
