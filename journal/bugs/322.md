@@ -6,17 +6,13 @@
 
 **Cause.** The fix of [225](225.md) took a difference from any version up to the first old load's end as proof of a new file. That span also holds what others wrote meanwhile, and 0.4.0 noted no load's start.
 
-**Fix.** `OlderLoadCheck` takes such a difference as proof only if the log shows that the id never had another version. Any other counts as a change that the file would undo, so the correction itself is safe too.
-A compacted log does not show that. There the file passes if its rows and those differences need more writes than the office had made by that load's end, or if it changes a version from further before that end than twice its rows.
+**Fix.** No file is taken for new any more. At such an office, an unknown file that would replace a record, or undo a deletion, needs `--new-files`.
 
-**Tried or considered.** Counting alone, as first proposed, passes full exports only. Refusing all that a compacted log cannot prove would stop every nightly job, since a log is compacted within 30 days; each would then carry `--new-files`, and lose the whole guard.
+**Tried or considered.** Release 0.5.0 looked for proof in the log: an id that had had no other version, or after a compaction, more rows than the first load could have had.
+But compaction leaves the same records under the same numbers as if the file had never been loaded, so a small old file and a nightly correction give the same evidence.
 
-**What remains.** After a compaction, the first load's file can still pass if, during that load, another writer changed one of its rows and made more writes than it has rows. So can the file of a load that ran beside the first.
-Compaction leaves the same records under the same numbers as if the file had never been loaded, so only refusing every such file would stop that.
-A second reading found no narrower refusal: a small nightly file that corrects an old record gives the office the same evidence.
+**Cost.** The nightly jobs of such offices must add the option, which lifts only this guard. `OlderLoadCheck`, `Novelty`, `RecordHistory` and the API's `held_by` are gone.
 
-**Cost.** The file is compared once, where it was up to twice. A new file whose only corrections are to records that had been replaced before, or in a compacted log to those just before the first load's end, now needs `--new-files`.
+**Test.** `LoadGuardsTest.aCompactedLogShowsACorrectionAmidAnyNumberOfOtherWrites`.
 
-**Test.** `LoadGuardsTest.aCorrectionDuringTheFirstLoadOfRelease040MakesNoOldFileNew`, `aWholeLogShows...` and `afterACompactionASmallFile...`. They fail with the fix taken out. The tester's script exits 0.
-
-Status: open, only after a compaction and beside such a writer. `aCompactedLogShows...` is expected to fail.
+Status: fixed

@@ -6,16 +6,13 @@
 
 **Cause.** The header was the first row with several filled cells, and whatever stood above it was a title.
 
-**Fix.** `,Name` above numbered rows is a header. Any other padded line above the header is a title only if the header has no figure, and lacks a digit in a column where most rows have one. A bare line above a row that starts with a figure, as R's `write.table` gives, is refused too. A `sep=` line is no longer among the rows that are weighed.
+**Fix.** The header is the first row, or the one that `--header-line` names. A first row that may be a title or a record is refused with that option.
 
-**Tried or considered.** Refusing every padded title would stop most spreadsheets' exports. `--delimiter` cannot settle it, since people give it for other reasons.
+**Tried or considered.** Release 0.5.0 took a padded line for a title if the next had no digit in a column where most rows have one. `Name;` above `Ann;deceased`, `Bo;sold 2019` and `Cy;moved 2020` has just that shape, and lost a record.
+`--delimiter` cannot settle it, since people give it for other reasons.
 
-**Cost.** Under `--row-numbers`, a padded title must be removed from a table without digits, or one with a figure among its names.
+**Cost.** Under `--row-numbers`, an export with a title needs the option.
 
-**What remains.** A header with one name is still taken for a title if its first record has no digit in a column where most others have one, and most records fill several columns.
-On real processes, `Name;` above `Ann;deceased`, `Bo;sold 2019` and `Cy;moved 2020` saved two records and exited 0, with a note that what stands above line 2 is not loaded.
-A padded title above a real header has the same cells filled, and digits in the same places. So only refusing all of those would stop it.
+**Test.** Rows of `LoadAmbiguityTest`, that file among them.
 
-**Test.** `LoadAmbiguityTest`, eight cases that were seen to fail without the fix. The tester's script exits 0.
-
-Status: open, only for such a file. `aHeaderWithOneName...` is expected to fail.
+Status: fixed

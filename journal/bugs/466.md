@@ -10,6 +10,6 @@
 
 **Cost.** See [revising the tokeniser](../revising-the-tokeniser.md). A stored `t` no longer matches a `true` until its file is loaded with the option.
 
-**Test.** `TokenRulesTest.numbersDatesAndTruthValues`, `LoadOptionsTest`.
+**Test.** `TokenRulesTest.numbersDatesAndTruthValues`, and rows of `LoadAmbiguityTest`.
 
 Status: fixed

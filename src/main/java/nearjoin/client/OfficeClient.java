@@ -53,9 +53,6 @@ public final class OfficeClient {
    */
   public record Size(long sequence, long records, @Nullable String mark) {}
 
-  /** The sequence numbers after the first and the last load by release 0.4.0. */
-  public record OlderLoads(long first, long last) {}
-
   /** A live record, with a digest of its fields, and its source's tag or else 0. */
   public record Listed(String id, long digest, long sequence, long sourceTag) {}
 
@@ -227,15 +224,9 @@ public final class OfficeClient {
     }
   }
 
-  /** Empty if the office remembers none. */
-  public Optional<OlderLoads> loadsOfOlderRelease() throws InterruptedException {
-    JsonNode loads = connection.get(Target.of("offices", office, "loads"));
-    return loads.has("older_release_since")
-        ? Optional.of(
-            new OlderLoads(
-                loads.path("older_release_since").asLong(),
-                loads.path("older_release_until").asLong()))
-        : Optional.empty();
+  /** Whether release 0.4.0 loaded files into the office. */
+  public boolean hasLoadsOfOlderRelease() throws InterruptedException {
+    return connection.get(Target.of("offices", office, "loads")).has("older_release_since");
   }
 
   public void noteLoaded(LoadedFiles load) throws InterruptedException {

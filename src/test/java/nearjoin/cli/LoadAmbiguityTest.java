@@ -1,13 +1,14 @@
 package nearjoin.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import nearjoin.cli.command.ExitCode;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,17 +59,17 @@ class LoadAmbiguityTest {
           csv   » who,paid¶Ann,5¶Bo,6¶,11                    » --row-numbers  » csv:4: The row may be a total
           csv   » Sales,North¶who,paid¶Ann,5¶Bo,6            » --row-numbers  » Line 2 looks like a header
           csv   » Parcel,Name¶P1,Ann¶P2,Bo                   » --columns id,who » Line 1 looks like a header
-          csv   » Sales,May,¶who,at,paid¶Ann,Ely,5           » --row-numbers  » Line 1 may be the header, or a title
-          csv   » Sales,2024-05-01¶who,paid¶Ann,5            » --row-numbers  » Line 1 may be the header, or a title
-          csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5       » --row-numbers  » --delimiter
-          csv   » Owner¶Bonn¶Vale, Ann¶Reed, Bo              » --row-numbers  » header of a single column
+          csv   » Sales,May,¶who,at,paid¶Ann,Ely,5           » --row-numbers  » Line 1 may be the header, a title or a record
+          csv   » Sales,2024-05-01¶who,paid¶Ann,5            » --row-numbers  » Line 1 may be the header, a title or a record
+          csv   » Sales, north¶who;at;paid¶Ann;Ely;5,5       » --row-numbers  » --header-line
+          csv   » Owner¶Bonn¶Vale, Ann¶Reed, Bo              » --row-numbers  » --header-line
           csv   » who,2023¶Ann,none                          » --row-numbers  » --columns
-          csv   » Name;¶Ann;¶Bo;deceased¶Cy;                 » --row-numbers  » Line 1 may be the header, or a title
-          csv   » Name;¶Ann;deceased¶Bo;moved                » --row-numbers --delimiter ; » Line 1 may be the header, or a title
-          csv   » At;¶The Mill;sold¶1 Elm St;¶2 Oak St;      » --row-numbers  » Line 1 may be the header, or a title
-          csv   » Name,¶Ann,5¶Bo,6                           » --row-numbers  » Line 1 may be the header, or a title
-          csv   » ,Name¶a,Ann¶b,Bo                           » --row-numbers  » Line 1 may be the header, or a title
-          csv   » 'Name'¶'1','Ann'¶'2','Bo'                  » --row-numbers  » Line 1 may be the header, or a title
+          csv   » Name;¶Ann;¶Bo;deceased¶Cy;                 » --row-numbers  » Line 1 may be the header, a title or a record
+          csv   » Name;¶Ann;deceased¶Bo;moved                » --row-numbers --delimiter ; » Line 1 may be the header, a title or a record
+          csv   » At;¶The Mill;sold¶1 Elm St;¶2 Oak St;      » --row-numbers  » Line 1 may be the header, a title or a record
+          csv   » Name,¶Ann,5¶Bo,6                           » --row-numbers  » Line 1 may be the header, a title or a record
+          csv   » ,Name¶a,Ann¶b,Bo                           » --row-numbers  » Line 1 may be the header, a title or a record
+          csv   » 'Name'¶'1','Ann'¶'2','Bo'                  » --row-numbers  » Line 1 may be the header, a title or a record
           csv   » id,pin¶1,10-12-2001¶2,10-12-045A           » --dates dmy    » --date-columns
           csv   » id,pin¶1,10-12-2001¶2,10-12-2001.5         » --dates dmy    » --date-columns
           csv   » P1;Vale, Ann;12,5¶P2;Reed, Bo;9,0          » --columns id,a,b » --delimiter
@@ -85,6 +86,39 @@ class LoadAmbiguityTest {
           json  » {'data':{'items':[{'a':1},{'a':2}]}}       » --row-numbers  » a list under 'data'
           json  » [{'features':[],'type':'FeatureCollection'}] » --row-numbers » whole GeoJSON collection
           jsonl » {'type':'Feature','id':1,'properties':{'id':'P1'}} »        » --id-column properties.id
+          csv   » Name;¶Ann;deceased¶Bo;sold 2019¶Cy;moved 2020 » --row-numbers » --header-line
+          csv   » Sales,¶who,at¶Ann,1 Elm St           » --row-numbers  » --header-line
+          csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --delimiter , » --header-line
+          csv   » Ann,5¶Bo,6                           » --row-numbers  » name the columns with --columns
+          csv   » Nr,Ort,Preis¶number,town,price¶7,Ulm,900 » --id-column nr » add --header-rows 2
+          csv   » id,area,paid¶key,m2,EUR¶A1,40,900¶A2,55,700 »         » add --header-rows 2
+          csv   » id,area,paid¶char(8),int,real¶A1,40,900 »             » add --header-rows 2
+          csv   » id,a¶---,---¶Nummer,Wert¶numéro,valeur¶1,5¶2,6 »      » add --header-rows 3
+          csv   » id,a¶1,x¶2,y                         » --header-rows 2 » csv:2: --header-rows takes
+          csv   » id,a¶A1,x¶A2,y                       » --header-rows 2 » csv:2: --header-rows takes
+          csv   » id,a¶¶1,x                            » --header-line 2 » No row begins on line 2
+          csv   » id,a¶1,x                             » --header-line 9 » No row begins on line 9
+          csv   » id,a¶1,x                             » --header-line 2 » Line 2 has '1', 'x'
+          csv   » id,who,note¶1,Bo,¶2,Vale, Ann,       »                » csv:3: The row has 4 cells, but line 2 has 3
+          csv   » id,a¶1,'Flat \\'B\\' Ely'            »                » add --escapes
+          csv   » id,on¶1,14/03/19                     » --dates dmy    » --years-from
+          csv   » id,on¶1,14-Mar-19                    » --dates mdy --date-columns on » --years-from
+          csv   » id,on¶1,3/4/19¶2,12/25/19            » --dates dmy --years-from 1950 --date-columns on » Check the order
+          csv   » id,a¶1,x                             » --years-from 1950 » need --dates
+          csv   » id,a¶1,x                             » --no-utf8      » needs an --encoding
+          csv   » id,a¶1,x                             » --row-numbers --last-wins » has no use
+          csv   » id,a¶1,x                             » --escapes --quotes loose » cannot go with
+          csv   » sep=;¶id;a¶1;x                       » --delimiter |  » another delimiter
+          jsonl » {'id':1}                             » --escapes      » are for CSV
+          json  » §§                                   »                » The file is empty
+          json  » {'A':'Ann','B':'Bo'}                 » --row-numbers  » may be a whole table
+          json  » {'id':'all','lots':{'A':{'who':'Ann'},'B':{'who':'Bo'}}} » » may be a whole table
+          jsonl » {'A':{'who':'Ann'},'B':{'who':'Bo'}} » --row-numbers  » may hold a whole table
+          jsonl » {'who':['Ann','Bo'],'paid':[5,6]}    » --row-numbers  » may hold a whole table
+          jsonl » {'n':3,'who':['Ann','Bo','Cy'],'paid':[5,6,7]} » --row-numbers » may hold a whole table
+          jsonl » {'page':1,'data':{'rows':[['Ann',5],['Bo',6]]}} » --row-numbers » may hold a whole table
+          json  » [{'page':1,'items':[{'who':'Ann'}]},{'page':2,'items':[]}] » --row-numbers » may hold a whole table
+          jsonl » {'lot':{'no':1,'ward':2}}            » --id-column lot » by its path
           """)
   void isRefusedWithItsCause(String extension, String text, String options, String message)
       throws Exception {
@@ -111,17 +145,17 @@ class LoadAmbiguityTest {
           csv   » ,who,at¶0,Ann,Ely                    » --row-numbers  » 1={'column 1':'0','who':'Ann','at':'Ely'} » §§
           csv   » ,Name¶0,Ann¶1,Bo                     » --row-numbers  » 1={'column 1':'0','Name':'Ann'}, 2={'column 1':'1','Name':'Bo'} » §§
           csv   » '','Name'¶'1','Ann'                  » --row-numbers  » 1={'column 1':'1','Name':'Ann'} » §§
-          csv   » Sales,¶who,at¶Ann,1 Elm St           » --row-numbers  » 1={'who':'Ann','at':'1 Elm St'} » above the header
+          csv   » Sales,¶who,at¶Ann,1 Elm St           » --row-numbers --header-line 2 » 1={'who':'Ann','at':'1 Elm St'} » above the header
           csv   » sep=;¶who;at¶Ann;Ely                 » --row-numbers  » 1={'who':'Ann','at':'Ely'} » §§
           csv   » id,on¶1,3/4/2019¶2,03-APR-2019       » --dates dmy    » 1={'on':'2019-04-03'}, 2={'on':'03-APR-2019'} » §§
           csv   » Owner¶Bonn¶Vale, Ann                 » --row-numbers --delimiter ; » 1={'Owner':'Bonn'}, 2={'Owner':'Vale, Ann'} » §§
-          csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --delimiter , » 1={'who':'Ann','at':'Ely'} » above the header
+          csv   » Sales¶who,at¶Ann,Ely                 » --row-numbers --header-line 2 » 1={'who':'Ann','at':'Ely'} » above the header
           csv   » who,2023¶Ann,none                    » --row-numbers --columns who,2023 » 1={'who':'Ann','2023':'none'} » §§
-          csv   » id,on¶1,3/4/2019¶2,31/12/9999¶3,3/4/19 » --dates dmy --date-columns on » 1={'on':'2019-04-03'}, 2={'on':'31/12/9999'}, 3={'on':'3/4/19'} » §§
+          csv   » id,on¶1,3/4/2019¶2,31/12/9999       » --dates dmy --date-columns on » 1={'on':'2019-04-03'}, 2={'on':'31/12/9999'} » §§
           jsonl » {'id':'D1 ','a':'NULL'}              » --null NULL    » D1 ={} » §§
           csv   » a;b¶1,5;2,5                          » --row-numbers  » 1={'a':'1,5','b':'2,5'} » §§
           csv   » 1;Vale, A¶2;Bo                       » --columns id,a » 1={'a':'Vale, A'}, 2={'a':'Bo'} » §§
-          csv   » id,a,b¶1,10-12-0045,31/02/2019       » --dates dmy    » 1={'a':'10-12-0045','b':'31/02/2019'} » §§
+          csv   » id,a,b¶1,10-12-0045,31/02/2019       » --dates dmy    » 1={'a':'10-12-0045','b':'31/02/2019'} » --dates changed no cell
           csv   » id,a,b¶1,10-12-2001,3/4/2019         » --dates dmy --date-columns b » 1={'a':'10-12-2001','b':'2019-04-03'} » §§
           csv   » a,b,c¶007,01,x                       » --key a,b --strip-zeros a » 7/01={'c':'x'} » §§
           csv   » id,a¶10-12-2001,x                    » --dates dmy --date-columns id » 10-12-2001={'a':'x'} » 'id' is part of the id
@@ -138,6 +172,37 @@ class LoadAmbiguityTest {
           jsonl » {'type':'Feature','id':1,'properties':{'ID':'P1'}} » --id-column ID » P1={'id (2)':1} » §§
           jsonl » {'type':'Feature','id':1,'properties':{'id':'P1'}} » --id-column properties.id » P1={'id (2)':1} » §§
           jsonl » {'type':'Feature','id':1,'properties':{'id':'P1'}} » --id-column feature.id » 1={'id (2)':'P1'} » §§
+          csv   » Name;¶Ann;deceased¶Bo;sold 2019      » --row-numbers --header-line 1 » 1={'Name':'Ann','column 2':'deceased'}, 2={'Name':'Bo','column 2':'sold 2019'} » §§
+          csv   » Lots,'of¶Nr,Ort¶1,Ulm                » --columns id,at --header-line 2 --quotes none » 1={'at':'Ulm'} » above the header
+          csv   » id,a¶no,value¶1,5¶id,a¶no,value¶2,6  » --header-rows 2 » 1={'a':'5'}, 2={'a':'6'} » Line 2 is part of the header
+          csv   » id,a¶A1,unknown¶A2,5¶A3,6            »                » A1={'a':'unknown'}, A2={'a':'5'}, A3={'a':'6'} » §§
+          csv   » id,a¶no,value¶1,5¶2,6                » --all-rows     » 1={'a':'5'}, 2={'a':'6'}, no={'a':'value'} » §§
+          csv   » id|a¶1|x|¶2||                        »                » 1={'a':'x'}, 2={} » §§
+          csv   » id;a;¶1;x¶2;y                        »                » 1={'a':'x'}, 2={'a':'y'} » §§
+          csv   » who,paid¶Ann,5,¶Bo,6,                » --row-numbers  » 1={'who':'Ann','paid':'5'}, 2={'who':'Bo','paid':'6'} » §§
+          csv   » 1|x|¶2|y|                            » --columns id,a » 1={'a':'x'}, 2={'a':'y'} » §§
+          csv   » id,a,b,c¶1,'a \\'b\\',\\nc',\\N,d\\,e » --escapes » 1={'a':'a \\'b\\',\\nc','c':'d,e'} » §§
+          csv   » id;a¶1;'x\\\\'¶2;'y''z'              » --escapes      » 1={'a':'x\\\\'}, 2={'a':'y\\'z'} » §§
+          tsv   » 'id'\t'a'¶'1'\t'x\\ny'               » --escapes --quotes strict » 1={'a':'x\\ny'} » §§
+          csv   » id,a¶1,x\\ny                         »                » 1={'a':'x\\\\ny'} » with --escapes
+          csv   » id,on¶1,3/4/49¶2,9-MAY-50 8:15¶3,1.2.2003 » --dates dmy --years-from 1950 » 1={'on':'2049-04-03'}, 2={'on':'1950-05-09 8:15'}, 3={'on':'2003-02-01'} » §§
+          csv   » id,on¶1,3/4/19¶2,9 May 19            » --dates mdy --years-from 1950 » 1={'on':'2019-03-04'}, 2={'on':'2019-05-09'} » §§
+          csv   » id,on¶1,3/4/19                       »                » 1={'on':'3/4/19'} » --years-from
+          csv   » id,on¶1,filed 3/4/2019               » --dates dmy    » 1={'on':'filed 3/4/2019'} » --dates left it as written
+          csv   » id;a¶1;1.250 EUR                     » --decimal-comma » 1={'a':'1.250 EUR'} » --decimal-comma left it
+          csv   » id,a,b¶1,t,F¶2,f,G                   »                » 1={'a':'t','b':'F'}, 2={'a':'f','b':'G'} » --booleans 'a'
+          csv   » id,a,b¶1,t,F¶2,No,G                  » --booleans a   » 1={'a':'true','b':'F'}, 2={'a':'false','b':'G'} » §§
+          csv   » id,a¶1,O\u0092Neil                   »                » 1={'a':'O\u0092Neil'} » control character U+0092
+          csv   » §§                                   »                » §§ » The file is empty
+          jsonl » {'id':1,'a':-1,'b':-10}              » --null -1      » 1={'b':-10} » §§
+          jsonl » {'who':'Ann','at':{'town':'Ely'},'tags':['a','b'],'p':[1,2]} » --row-numbers » 1={'who':'Ann','at':{'town':'Ely'},'tags':['a','b'],'p':[1,2]} » §§
+          jsonl » {'lot':7,'owners':[{'who':'Ann'}]}   » --row-numbers --all-rows » 1={'lot':7,'owners':[{'who':'Ann'}]} » §§
+          jsonl » {'_id':{'$oid':'6f01'},'a':1}        » --id-column _id » 6f01={'a':1} » §§
+          jsonl » {'_id':{'$oid':'6f01'},'a':1}        » --id-column _id.$oid » 6f01={'a':1} » §§
+          jsonl » {'l':{'w':2,'n':{'o':7},'a':1.50},'m':{'t':9}} » --key l.w,l.n.o --exclude m.t » 2/7={'l':{'a':1.50}} » §§
+          jsonl » {'type':'Feature','properties':{'l':{'n':7},'a':1}} » --id-column l.n » 7={'a':1} » §§
+          json  » {'geometryType':'p','fields':[{'name':'FID'}],'features':[{'attributes':{'FID':3,'a':1}}]} » --id-column fid » 3={'a':1} » §§
+          jsonl » {'attributes':{'FID':3,'a':1},'geometry':{'x':1}} » --id-column attributes.FID » 3={'geometry':{'x':1},'a':1} » §§
           """)
   void isSavedAsMeant(String extension, String text, String options, String records, String note)
       throws Exception {
@@ -147,13 +212,14 @@ class LoadAmbiguityTest {
     assertThat(err.isEmpty()).as(err).isEqualTo(note.isEmpty());
   }
 
-  /** It has just the shape of a padded title above a header, which must load. */
-  @ExpectedToFail(bug = 353)
   @Test
-  void aHeaderWithOneNameIsNoTitleThoughItsFirstRecordLooksLikeAHeader() throws Exception {
-    Cli.Outcome outcome =
-        load("csv", "Name;¶Ann;deceased¶Bo;sold 2019¶Cy;moved 2020", "--row-numbers");
-    assertThat(office.records()).hasSize(outcome.exitCode() == ExitCode.BAD_INPUT ? 0 : 3);
+  void coordinatesThatCountAsWordsAreNamed() throws Exception {
+    String corners =
+        IntStream.range(0, 12).mapToObj(at -> "51.00" + at + "1 4.5").collect(joining(" L "));
+    assertThat(load("csv", "id,path¶1,M " + corners, null).succeeded().err())
+        .contains("--exclude 'path'");
+    assertThat(load("csv", "id,path¶2,LINESTRING(" + corners + ")", null).succeeded().err())
+        .isEmpty();
   }
 
   private Cli.Outcome load(String extension, String text, String options) throws IOException {

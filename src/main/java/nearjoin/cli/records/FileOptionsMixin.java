@@ -1,5 +1,7 @@
 package nearjoin.cli.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.charset.Charset;
 import java.util.List;
 import nearjoin.client.ingest.files.CsvOptions;
@@ -29,6 +31,18 @@ public final class FileOptionsMixin {
   List<String> columns = List.of();
 
   @Option(
+      names = "--header-line",
+      paramLabel = "N",
+      description = "The line of a CSV file's header. What stands above it is not loaded.")
+  @Nullable Integer headerLine;
+
+  @Option(
+      names = "--header-rows",
+      paramLabel = "N",
+      description = "How many rows the header takes, with its translation or units. Default: 1.")
+  int headerRows = 1;
+
+  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       description =
@@ -53,12 +67,13 @@ public final class FileOptionsMixin {
 
   @Option(
       names = "--escapes",
-      description = "In tab-separated files, \\n, \\t, \\\\ and \\N are a database's escapes.")
+      description = "In CSV, \\n, \\t, \\\", \\\\ and \\N are a database's escapes.")
   boolean escapes;
 
   @Option(
       names = "--all-rows",
-      description = "CSV rows that look like totals, or like another header, are records.")
+      description =
+          "Rows that look like totals or a header, and objects like a table, are records.")
   boolean allRows;
 
   @Option(
@@ -67,17 +82,40 @@ public final class FileOptionsMixin {
   boolean lastWins;
 
   public FileOptions options() {
-    if (delimiter != null && "\"\r\n".indexOf(delimiter) >= 0) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "A quote or a line break cannot be the delimiter.");
-    }
+    refuseIf(
+        delimiter != null && (escapes ? "\"\r\n\\" : "\"\r\n").indexOf(delimiter) >= 0,
+        "A quote, a line break or an escape cannot be the delimiter.");
+    refuseIf(
+        headerRows < 1 || (headerLine != null && headerLine < 1),
+        "--header-line and --header-rows count from 1.");
+    refuseIf(
+        headerRows > 1 && headerLine == null && !columns.isEmpty(),
+        "With --columns, --header-rows needs --header-line.");
+    refuseIf(
+        escapes && quotes == CsvOptions.Quotes.LOOSE,
+        "--quotes loose is for quotes without an escape, so it cannot go with --escapes.");
+    refuseIf(noUtf8 && encoding.equals(UTF_8), "--no-utf8 needs an --encoding other than UTF-8.");
+    refuseIf(lastWins && rowNumbers, "--last-wins has no use where --row-numbers gives the ids.");
     List<Character> delimiters =
         delimiter == null ? CsvOptions.DEFAULT.delimiters() : List.of(delimiter);
     return new FileOptions(
         rows.options(rowNumbers),
-        new CsvOptions(delimiters, columns, quotes, escapes, allRows),
+        new CsvOptions(
+            delimiters,
+            columns,
+            headerLine == null ? 0 : headerLine,
+            headerRows,
+            quotes,
+            escapes,
+            allRows),
         encoding,
         !noUtf8,
         lastWins);
+  }
+
+  private static void refuseIf(boolean wrong, String message) {
+    if (wrong) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, message);
+    }
   }
 }

@@ -32,7 +32,7 @@ public final class LoadCommand extends Subcommand {
   @Parameters(
       paramLabel = "PATH",
       description =
-          "A folder of OFFICE.jsonl, OFFICE.csv and OFFICE.deletes (one id a line), or one such file.")
+          "A folder of OFFICE.jsonl, OFFICE.csv and OFFICE.deletes (one id a line), or one file under any name.")
   Path path;
 
   @Option(

@@ -66,6 +66,22 @@ final class RowOptionsMixin {
       description = "The columns to which --dates applies. Default: all but the id's.")
   List<String> dateColumns = List.of();
 
+  @Option(
+      names = "--years-from",
+      paramLabel = "YEAR",
+      description =
+          "For --dates, where two-digit years begin: from 1950, 49 is 2049 and 50 is 1950.")
+  @Nullable Integer yearsFrom;
+
+  @Option(
+      names = "--booleans",
+      paramLabel = "NAME",
+      split = ListItem.SEPARATOR,
+      splitSynopsisLabel = ",",
+      converter = ListItem.class,
+      description = "Columns in which t, y and yes are true, and f, n and no are false.")
+  List<String> booleans = List.of();
+
   @Option(names = "--decimal-comma", description = "Read 1.250 as 1250, and 1,250 as 1.25.")
   boolean decimalComma;
 
@@ -84,14 +100,18 @@ final class RowOptionsMixin {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT, "Give only one of --id-column, --key and --row-numbers.");
     }
-    if (dates == null && !dateColumns.isEmpty()) {
-      throw new NearjoinException(ErrorCode.BAD_INPUT, "--date-columns needs --dates.");
+    if (dates == null && (!dateColumns.isEmpty() || yearsFrom != null)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "--date-columns and --years-from need --dates.");
+    }
+    if (yearsFrom != null && (yearsFrom < 1500 || yearsFrom > 2100)) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "--years-from is a year from 1500 to 2100.");
     }
     List<List<String>> keys =
         numberRows || !key.isEmpty() ? List.of(key) : idColumns.stream().map(List::of).toList();
     return new RowOptions(
         new IdRule(keys.isEmpty() ? IdRule.DEFAULT.keys() : keys, idPrefix),
         excluded,
-        new CellRules(nulls, dates, dateColumns, decimalComma, zerosStripped));
+        new CellRules(nulls, dates, dateColumns, yearsFrom, decimalComma, zerosStripped, booleans));
   }
 }

@@ -38,6 +38,7 @@ final class FileCheck implements OfficeInput.Listener {
   private long records;
   private long deletions;
   private boolean keptOwnIds;
+  private boolean hasControls;
 
   /**
    * Of each id that the files name more than once, the number of the record that counts, or 0 if it
@@ -97,6 +98,7 @@ final class FileCheck implements OfficeInput.Listener {
     survey.add(record);
     progress.increment();
     dates.add(record, line).forEach(fault -> faults.add(place(line) + fault));
+    noteControls(record.fields(), line);
     long hash = hashOf(record.id());
     recordsDigest += Hashing.xxh3_64().hashLongLongToLong(hash, Fields.digest(record.fields()));
     if (!firstLines.putIfAbsent(hash, (int) line)) {
@@ -146,6 +148,20 @@ final class FileCheck implements OfficeInput.Listener {
   @Override
   public void keptOwnIds() {
     keptOwnIds = true;
+  }
+
+  /** U+0080 to U+009F. No encoding that the user could name would mend a Unicode file's. */
+  private void noteControls(byte[] utf8, long line) {
+    for (int at = 1; at < utf8.length && !hasControls; at++) {
+      if (utf8[at - 1] == (byte) 0xC2 && (utf8[at] & 0xff) < 0xA0) {
+        hasControls = true;
+        notes.add(
+            place(line)
+                + "The record has the control character U+%04X, which splits its word. "
+                    .formatted(utf8[at] & 0xff)
+                + "Was windows-1252 taken for ISO-8859-1 before the file was written?");
+      }
+    }
   }
 
   private Result result() {

@@ -4,19 +4,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
-import nearjoin.client.OfficeClient.OlderLoads;
 import nearjoin.client.OfficeClient.Size;
 import nearjoin.client.ingest.Uploader.Totals;
 import nearjoin.client.ingest.guards.LaterDeletions;
-import nearjoin.client.ingest.guards.OlderLoadCheck;
 import nearjoin.client.ingest.guards.ReplacementCheck;
-import nearjoin.client.ingest.guards.ReplacementCheck.Filter;
+import nearjoin.client.ingest.guards.ReplacementCheck.Change;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +76,10 @@ final class FileLoad {
     }
     // If only this file has been written since it was sent, it replaces only its own versions. But
     // a file of deletions beside it may have withdrawn some of its records, with no write.
-    boolean onlyItself =
-        loadedBefore && !isOldNode(now) && history.asOf().equals(OptionalLong.of(now.sequence()));
+    boolean onlyItself = loadedBefore && history.asOf().equals(OptionalLong.of(now.sequence()));
     ReplacementCheck check =
         onlyItself
-            ? new ReplacementCheck(office, NO_VERSIONS, Filter.ALL)
+            ? new ReplacementCheck(office, NO_VERSIONS, _ -> true)
             : new ReplacementCheck(office, loadedBefore);
     file.read(check);
     check.finish();
@@ -107,42 +103,23 @@ final class FileLoad {
   }
 
   private void refuseToRevive(long sent, Size now) throws IOException, InterruptedException {
-    if (sent == now.sequence()) {
-      return;
-    } else if (isOldNode(now)) {
-      requireNoChange(compare(Map.of(), Filter.ALL), SENT_BEFORE);
-    } else if (!LaterDeletions.since(sent, office).complete()) {
-      requireNoChange(compare(NO_VERSIONS, Filter.ALL), SENT_BEFORE);
+    if (sent != now.sequence() && !LaterDeletions.since(sent, office).complete()) {
+      requireNoChange(compare(NO_VERSIONS, _ -> true), SENT_BEFORE);
     }
   }
 
+  /** Release 0.4.0 noted too little of its loads to tell any file from one of theirs. */
   private void refuseIfPossiblyOld(Size now) throws IOException, InterruptedException {
-    Optional<OlderLoads> loads =
-        isOldNode(now) ? Optional.of(new OlderLoads(0, 0)) : office.loadsOfOlderRelease();
     boolean nothingToUndo = now.sequence() == now.records();
-    if (loads.isEmpty() || nothingToUndo) {
+    if (nothingToUndo || !office.hasLoadsOfOlderRelease()) {
       return;
     }
-    LaterDeletions deleted =
-        isOldNode(now) ? new LaterDeletions(Set.of(), false) : LaterDeletions.since(0, office);
-    OlderLoadCheck older = new OlderLoadCheck(loads.get(), deleted, now);
-    ReplacementCheck harm =
-        compare(isOldNode(now) ? Map.of() : Map.of("held_by", loads.get().last()), older);
-    boolean isNew =
-        file.input().records() == null
-            ? older.showsNewDeletions(harm.rows())
-            : older.showsNewRecords(harm.rows(), file.input().options().rows());
-    if (!isNew) {
-      requireNoChange(harm, MAY_BE_OLD);
-    }
+    LaterDeletions deleted = LaterDeletions.since(0, office);
+    Predicate<Change> mayUndo = change -> change.replaces() || deleted.mayInclude(change.id());
+    requireNoChange(compare(Map.of(), mayUndo), MAY_BE_OLD);
   }
 
-  /** A node of release 0.4.0 gives no mark, and has no guard and no lists. */
-  private static boolean isOldNode(Size size) {
-    return size.mark() == null;
-  }
-
-  private ReplacementCheck compare(Map<String, Long> scope, Filter filter)
+  private ReplacementCheck compare(Map<String, Long> scope, Predicate<Change> filter)
       throws IOException, InterruptedException {
     ReplacementCheck check = new ReplacementCheck(office, scope, filter);
     file.read(check);

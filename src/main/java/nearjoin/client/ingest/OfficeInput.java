@@ -18,6 +18,7 @@ import nearjoin.client.ingest.files.PinnedFile;
 import nearjoin.client.ingest.files.TextFile;
 import nearjoin.client.ingest.json.JsonReader;
 import nearjoin.client.ingest.rows.ChangeSink;
+import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +128,9 @@ record OfficeInput(
     try (opened) {
       if (opened != null) {
         visitEntries(file.path(), opened, taker, listener);
+      } else {
+        listener.note(
+            file.path() + ": The file is empty, without even a header. Did its export fail?");
       }
     }
   }
@@ -138,8 +142,15 @@ record OfficeInput(
 
   private @Nullable EntryReader<ValidRecord> openRecords(EncodedFile file) throws IOException {
     String extension = RecordFolder.extension(file.file().path());
-    if (extension.contains("json")) {
-      return new JsonReader(file, extension.matches("(geo)?json"), options.rows());
+    boolean document = extension.matches("(geo)?json");
+    if (file.isBlank() && document) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The file is empty, as a failed export is. JSON without records is [].");
+    }
+    boolean namedForCsv = extension.matches("[ct]sv") || options.csv().areGiven();
+    if (RecordFolder.isJson(file.file().path()) || (!namedForCsv && JsonReader.seemsToBeIn(file))) {
+      return new JsonReader(file, document, options);
     }
     Optional<CsvHeader> header = CsvHeader.find(file, options);
     return header.isEmpty() ? null : new CsvReader(file, header.get(), options);

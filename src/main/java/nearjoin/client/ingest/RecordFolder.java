@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import nearjoin.client.ingest.files.CsvOptions;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.PinnedFile;
@@ -54,14 +56,16 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
     return new RecordFolder(offices, List.copyOf(others));
   }
 
-  /** One file, which is the given office's, or else that of its stem. */
+  /** One file under any name, which is the given office's, or else that of its stem. */
   public static RecordFolder ofFile(Path file, @Nullable String office) {
-    OfficeFiles files =
-        with(OfficeFiles.NONE, file)
-            .orElseThrow(
-                () ->
-                    new NearjoinException(
-                        ErrorCode.BAD_INPUT, file + " is not a .jsonl, .csv or .deletes file."));
+    if (!Files.isRegularFile(file)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          Files.isDirectory(file)
+              ? file + " is a folder, and --office is for one file."
+              : file + " cannot be read twice, as a load must. Save it as a file first.");
+    }
+    OfficeFiles files = with(OfficeFiles.NONE, file).orElse(new OfficeFiles(file, null));
     return new RecordFolder(
         new TreeMap<>(Map.of(office == null ? stem(file) : office, files)), List.of());
   }
@@ -80,10 +84,27 @@ public record RecordFolder(SortedMap<String, OfficeFiles> offices, List<Path> ot
                   office -> offices.getOrDefault(office, OfficeFiles.NONE).records() == null)) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
-            "%s is named for an office, but only %s can be loaded. Nothing was saved."
+            "%s is named for an office, but only %s is read from a folder. Rename it, or load it by itself. Nothing was saved."
                 .formatted(file, EXPECTED));
       }
     }
+  }
+
+  /** An option that no file could heed would otherwise be passed over. */
+  void requireUseFor(CsvOptions options) {
+    List<Path> files =
+        offices.values().stream().map(OfficeFiles::records).filter(Objects::nonNull).toList();
+    if (options.areGiven() && !files.isEmpty() && files.stream().allMatch(RecordFolder::isJson)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          """
+          --columns, --delimiter, --quotes, --escapes, --header-line and --header-rows are for CSV, \
+          but the records are JSON. Nothing was saved.""");
+    }
+  }
+
+  static boolean isJson(Path file) {
+    return extension(file).contains("json");
   }
 
   static String extension(Path file) {

@@ -122,13 +122,12 @@ paths:
               properties:
                 digests: {type: object, additionalProperties: {type: string}, description: "For each id, the digest of what would be written, as in the list of digests; empty for a deletion."}
                 after: {type: integer, description: "Only records with a higher sequence number."}
-                held_by: {type: integer, description: "A sequence number. Adds `history`."}
       responses:
         "200":
           description: What differs.
           content:
             application/json:
-              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}, history: {type: object, properties: {compacted: {type: boolean, description: "If so, the log shows only `sequences`."}, never_held: {type: integer, description: "How many of the ids are known to have had no record up to `held_by`."}, sequences: {type: object, additionalProperties: {type: integer}, description: "Those of `records`, by id."}, originals: {type: array, items: {type: string}, description: "Those of their ids that are known to have had no other version."}}}}}
+              schema: {type: object, properties: {records: {type: array, items: {$ref: "#/components/schemas/Record"}, description: The live ones whose digest differs.}, absent: {type: array, items: {type: string}, description: The ids that have none.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offices/{office}/sources:
     get:

@@ -77,6 +77,17 @@ class LoadCommandTest {
   }
 
   @Test
+  void oneFileMayHaveAnyName() throws Exception {
+    Map<String, String> files =
+        Map.of("sales.txt", "id|a\n1|x\n", "dump", "{\"id\":2}\n", "lots.dat", "[{\"id\":3}]");
+    for (var file : files.entrySet()) {
+      Path path = Files.writeString(folder.resolve(file.getKey()), file.getValue());
+      loadFrom(path, "--office", "north").succeeded();
+    }
+    assertThat(office.records()).isEqualTo(Map.of("1", "{\"a\":\"x\"}", "2", "{}", "3", "{}"));
+  }
+
+  @Test
   void aBadLastLineSavesNothing() throws Exception {
     Files.writeString(folder.resolve("north.jsonl"), records(5_000) + "{\"id\":");
 

@@ -40,12 +40,17 @@ class DamagedFilesTest {
     byte[] first = gzip("id,a\n1,x\n");
     byte[] whole = join(first, gzip("2,y\n"));
     assertThat(check(whole, DEFAULT).records()).isEqualTo(2);
+    for (int zeros : List.of(1, 20_000)) {
+      FileCheck.Result padded = check(join(whole, new byte[zeros]), DEFAULT);
+      assertThat(padded.records()).isEqualTo(2);
+      assertThat(padded.faults().lines()).isEmpty();
+    }
 
     List<byte[]> damaged = new ArrayList<>();
     IntStream.range(2, whole.length)
         .filter(length -> length != first.length)
         .forEach(length -> damaged.add(Arrays.copyOf(whole, length)));
-    damaged.add(join(first, new byte[20]));
+    damaged.add(join(join(first, new byte[20]), gzip("2,y\n")));
     damaged.add(join(first, "2,y\n".getBytes(UTF_8)));
     for (byte[] bytes : damaged) {
       assertThat(check(bytes, DEFAULT).faults().lines())
@@ -76,6 +81,27 @@ class DamagedFilesTest {
     List<ValidRecord> read = new ArrayList<>();
     write(("id,a\n" + rows(0, 1, text)).getBytes(other)).read(in(other), into(read));
     assertThat(read.getFirst().fields()).asString(UTF_8).contains(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "d’Arc, windows-1252, ISO-8859-1",
+    "€ 40, windows-1252, ISO-8859-15",
+    "Šťastný, windows-1250, ISO-8859-2"
+  })
+  void aWindowsFileIsNotReadAsControlCharacters(String text, String real, String stated)
+      throws Exception {
+    byte[] file = ("id,a\n1," + text + "\n").getBytes(Charset.forName(real));
+    assertThat(check(file, in(Charset.forName(stated))).faults().lines())
+        .singleElement()
+        .asString()
+        .contains("a.csv:2", "--encoding " + real);
+    assertThat(check(file, in(Charset.forName(real))).records()).isEqualTo(1);
+  }
+
+  @Test
+  void aFileOfZerosIsNoEmptyTable() throws Exception {
+    assertThat(check(new byte[4096], DEFAULT).faults().lines().getFirst()).contains("zero bytes");
   }
 
   @Test

@@ -31,7 +31,6 @@ import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.sources.LoadedFiles;
 import nearjoin.server.api.LoneOffice;
 import nearjoin.server.node.TestCluster;
@@ -280,7 +279,7 @@ class LoadGuardsTest {
     Map<String, String> before = office.records();
 
     write(2, _ -> "Ann,");
-    assertThat(load(DEFAULT).messages().getFirst()).contains("1 of its records, such as '0'");
+    assertThat(load(DEFAULT).messages().getFirst()).contains("2 of its records", "--new-files");
     assertThat(office.records()).isEqualTo(before);
 
     Loader told = new Loader(cluster, DEFAULT, Loader.Mode.NEW_FILES);
@@ -316,7 +315,6 @@ class LoadGuardsTest {
   }
 
   /** The log is then as if a first load of five other rows had ended there. */
-  @ExpectedToFail(bug = 322)
   @Test
   void aCompactedLogShowsACorrectionAmidAnyNumberOfOtherWrites() throws Exception {
     loadByRelease040AmidOtherWrites();
@@ -332,71 +330,13 @@ class LoadGuardsTest {
     north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 6));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "north.csv, 'id,owner¶1,Bob¶9,Ann¶new,Cy', true",
-    "north.csv, 'id,owner¶8,Bob¶9,Ann¶new,Cy', false",
-    "north.deletes, '1¶9', true",
-    "north.deletes, '8¶9', false"
-  })
-  void afterACompactionASmallFileIsNewIfItChangesARecordFromWellBeforeTheFirstLoadsEnd(
-      String name, String text, boolean isNew) throws Exception {
-    for (int id = 0; id < 10; id++) {
-      north.put(String.valueOf(id), "{\"owner\":\"Ann\"}".getBytes(UTF_8));
-    }
-    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 10));
-    correct("9", "other");
-    change("other", "deleted long ago");
-
-    Files.writeString(folder.resolve(name), text.replace('¶', '\n'));
-
-    assertThat(load(DEFAULT).error()).isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "false, '3,Di,x', true",
-    "false, '2,Cyril,x', true",
-    "true, '1,Bob,x', true",
-    "true, '3,Di,x¶4,Ed,x', true",
-    "true, '3,Di,x', false",
-    "false, 'SUM,Di,x', false",
-    "false, 'SUM,Di,x¶3,Ed,x', true",
-    "false, '1,Bo,', false",
-    "false, '1,Bo,x', false"
-  })
-  void aNightlyFileNeedsNoOptionIfARowShowsThatItIsNew(boolean compacted, String row, boolean isNew)
-      throws Exception {
-    north.put("0", "{\"owner\":\"Ann\",\"note\":\"x\"}".getBytes(UTF_8));
-    north.put("1", "{\"owner\":\"Bo\",\"note\":\"x\"}".getBytes(UTF_8));
-    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
-    north.put("0", "{\"owner\":\"Anna\",\"note\":\"x\"}".getBytes(UTF_8));
-    north.put("2", "{\"owner\":\"Cy\",\"note\":\"x\"}".getBytes(UTF_8));
+  @Test
+  void aFileThatOnlyAddsNeedsNoOptionAfterRelease040() throws Exception {
     correct("other");
-    change("other", compacted ? "deleted long ago" : "deleted");
-
-    Files.writeString(
-        folder.resolve("north.csv"), "id,owner,note\n0,Ann,x\n" + row.replace('¶', '\n'));
-    assertThat(load(DEFAULT).error()).isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
-  }
-
-  /** Release 0.4.0 left the zeros in an id. */
-  @ParameterizedTest
-  @CsvSource({"ID, false", "note, true"})
-  void anIdThatMayHaveLostItsZerosMakesNoOldFileNew(String stripped, boolean isNew)
-      throws Exception {
-    north.put("09", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
-    north.put("10", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
-    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 2));
-    change("10", "corrected");
-
-    String rows = isNew ? "11,Ann,\n10,Ann,\n" : "09,Ann,\n10,Ann,\n";
-    Files.writeString(folder.resolve("north.csv"), "id,owner,note\n" + rows);
-    var cells = new CellRules(List.of(), null, List.of(), false, List.of(stripped));
-    var options = new RowOptions(IdRule.DEFAULT, List.of(), cells);
-
-    assertThat(load(new FileOptions(options, DEFAULT.csv(), UTF_8, false)).error())
-        .isEqualTo(isNew ? null : ErrorCode.OVER_LIMIT);
+    north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 1));
+    change("other", "corrected");
+    write(2, _ -> "Ann,x");
+    assertThat(load(DEFAULT).error()).isNull();
   }
 
   @Test
@@ -460,7 +400,7 @@ class LoadGuardsTest {
   }
 
   @Test
-  void aFileThatTouchesNothingNewerThanRelease040sLoadsNeedsNoOption() throws Exception {
+  void aFileNeedsNoOptionWhereNoRecordWasEverReplacedOrDeleted() throws Exception {
     north.put("0", "{\"owner\":\"Ann\"}".getBytes(UTF_8));
     north.noteLoaded(new LoadedFiles("0123456789abcdef", 1, 1));
     correct("other");

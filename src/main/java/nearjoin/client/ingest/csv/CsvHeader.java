@@ -10,17 +10,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.IdRule;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 
 /**
  * A CSV file's header: the first row that, under one of the delimiters, names the id column. This
- * one rule settles the delimiter and passes over titles, with no guess from the data.
+ * one rule settles the delimiter and passes over titles, with no guess from the data. Without an id
+ * column, see {@link TableStart}.
  *
- * @param line 0 if the user gave the names
+ * @param line 0 if the file has none, and the user gave the names
  */
 public record CsvHeader(char delimiter, long line, List<String> names) {
   /** A spreadsheet's own way to name the delimiter. */
@@ -34,21 +37,33 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
     Matcher stated = SEP_LINE.matcher(file.head(8));
     List<Character> delimiters =
         stated.lookingAt() ? List.of(stated.group(1).charAt(0)) : options.csv().delimiters();
+    if (options.csv().delimiters().size() == 1 && !delimiters.equals(options.csv().delimiters())) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "Line 1 names another delimiter than --delimiter does.");
+    }
+    int firstLine = Math.max(options.csv().headerLine(), stated.lookingAt() ? 2 : 1);
     List<CsvHeader> rows = new ArrayList<>();
     List<NearjoinException> refusals = new ArrayList<>();
     for (char delimiter : delimiters) {
       try (CsvRows top = new CsvRows(file.open(), delimiter, options.csv())) {
-        readTop(top, delimiter, rows).ifPresent(refusals::add);
+        readTop(top, delimiter, firstLine, rows).ifPresent(refusals::add);
       }
     }
-    if (stated.lookingAt()) {
-      rows.removeIf(row -> row.line == 1);
-    }
-    if (rows.isEmpty() && refusals.isEmpty()) {
+    if (rows.isEmpty()
+        && refusals.isEmpty()
+        && (options.csv().headerLine() == 0 || file.isBlank())) {
       return Optional.empty();
+    }
+    int line = options.csv().headerLine();
+    if (line > 0 && refusals.isEmpty() && rows.stream().noneMatch(row -> row.line == line)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "No row begins on line " + line + ", which --header-line names.");
     }
     Optional<CsvHeader> header = choose(rows, options);
     if (header.isPresent()) {
+      if (!options.csv().allRows()) {
+        SecondHeader.refuse(header.get(), rows, options);
+      }
       return header;
     }
     throw refusals.size() == delimiters.size() ? refusals.getFirst() : notFound(rows, options);
@@ -56,14 +71,16 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
 
   /** Adds the rows that could be the header. Under a wrong delimiter, quoted cells are refused. */
   private static Optional<NearjoinException> readTop(
-      CsvRows top, char delimiter, List<CsvHeader> rows) throws IOException {
+      CsvRows top, char delimiter, int firstLine, List<CsvHeader> rows) throws IOException {
     try {
-      for (int count = 0; count <= MAX_TITLE_ROWS; count++) {
+      for (int count = 0; count <= MAX_TITLE_ROWS; ) {
         CsvRows.Row row = top.next();
         if (row == null) {
           break;
+        } else if (row.line() >= firstLine) {
+          rows.add(new CsvHeader(delimiter, row.line(), top.requireValid(row)));
+          count++;
         }
-        rows.add(new CsvHeader(delimiter, row.line(), top.requireValid(row)));
       }
       return Optional.empty();
     } catch (NearjoinException e) {
@@ -74,16 +91,17 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
 
   private static Optional<CsvHeader> choose(List<CsvHeader> rows, FileOptions options) {
     List<String> given = options.csv().columns();
+    int line = options.csv().headerLine();
     if (!given.isEmpty()) {
-      return new TableStart(rows, options.csv().allRows()).ofColumns(given);
+      return new TableStart(rows, line).ofColumns(given);
     }
     IdRule id = options.rows().id();
     if (id.numbersRows()) {
-      return new TableStart(rows, options.csv().allRows()).ofNumberedRows();
+      return new TableStart(rows, line).ofNumberedRows();
     }
     List<CsvHeader> naming =
         rows.stream()
-            .filter(row -> id.keyAmong(row.names).isPresent())
+            .filter(row -> (line == 0 || row.line == line) && id.keyAmong(row.names).isPresent())
             .sorted(comparingLong(CsvHeader::line))
             .toList();
     return naming.isEmpty()
@@ -99,11 +117,35 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
             ErrorCode.BAD_INPUT,
             """
             Line %d names the id column, but line %d is as wide and may be the header. \
-            If it is, name its id column with --id-column; if not, remove it."""
+            If it is, name its id column with --id-column; if not, add --header-line %1$d."""
                 .formatted(line, row.line));
       }
     }
     return this;
+  }
+
+  List<CsvHeader> rowsBelow(List<CsvHeader> rows) {
+    return rows.stream().filter(row -> row.delimiter == delimiter && row.line > line).toList();
+  }
+
+  boolean fits(List<String> cells) {
+    return fitted(cells).size() == names.size();
+  }
+
+  /** The cells at the header's width, if only delimiters at the end of either line differ. */
+  List<String> fitted(List<String> cells) {
+    int common = Math.min(cells.size(), names.size());
+    List<String> longer = cells.size() > common ? cells : names;
+    if (longer.size() == common || filled(longer.subList(common, longer.size())) > 0) {
+      return cells;
+    }
+    return IntStream.range(0, names.size())
+        .mapToObj(at -> at < common ? cells.get(at) : "")
+        .toList();
+  }
+
+  boolean isRepeatedBy(List<String> cells) {
+    return cells.stream().allMatch(cell -> Columns.isAmong(cell, names));
   }
 
   long filled() {
@@ -126,7 +168,7 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
       if (first.filled() == 1 && row.filled() > 1) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT,
-            "Line %d is only the id column's name, and may be a title above line %d. If so, remove it."
+            "Line %d is only the id column's name, and may be a title above line %d. If so, add --header-line %2$d."
                 .formatted(first.line, row.line));
       }
     }
@@ -134,7 +176,13 @@ public record CsvHeader(char delimiter, long line, List<String> names) {
   }
 
   private static NearjoinException notFound(List<CsvHeader> rows, FileOptions options) {
-    CsvHeader widest = rows.stream().max(comparingInt(row -> row.names.size())).orElseThrow();
+    int line = options.csv().headerLine();
+    boolean named = rows.stream().anyMatch(row -> row.line == line);
+    CsvHeader widest =
+        rows.stream()
+            .filter(row -> !named || row.line == line)
+            .max(comparingInt(row -> row.names.size()))
+            .orElseThrow();
     int given = options.csv().columns().size();
     if (given > 0) {
       return new NearjoinException(

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The records of a CSV file: one for each row below the header, but for footers. */
 public final class CsvReader implements EntryReader<ValidRecord> {
   private static final int MAX_FOOTER_ROWS = 5;
-  private static final Pattern ESCAPE = Pattern.compile("\\\\[nrt\\\\]");
+  private static final Pattern ESCAPE = Pattern.compile("\\\\[nrt\"\\\\]");
   private static final String IF_A_RECORD = " If it is a record, add --all-rows.";
   private static final String MAY_BE_TOTAL =
       "The row may be a total or a remark. If it is, remove it." + IF_A_RECORD;
@@ -41,6 +41,9 @@ public final class CsvReader implements EntryReader<ValidRecord> {
 
   private final List<Long> footers = new ArrayList<>();
   private final List<List<String>> titles = new ArrayList<>();
+  private final List<List<String>> headerRows = new ArrayList<>();
+  private int headerRowsLeft;
+  private @Nullable Row firstRecord;
   private final long firstTitleLine;
   private final boolean allRows;
   private @Nullable Row lastRecord;
@@ -53,7 +56,8 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     allRows = options.csv().allRows();
     decoration = new Decoration(header.names(), columns, allRows);
     firstTitleLine = CsvHeader.SEP_LINE.matcher(file.head(8)).lookingAt() ? 2 : 1;
-    watchesEscapes = header.delimiter() == '\t' && !options.csv().escapes();
+    watchesEscapes = !options.csv().escapes();
+    headerRowsLeft = options.csv().headerRows() - 1;
     notes.addAll(columns.notes());
     columns.lacking().forEach(name -> notes.add("There is no column '" + name + "'."));
     rows = new CsvRows(file.open(), header.delimiter(), options.csv());
@@ -106,15 +110,21 @@ public final class CsvReader implements EntryReader<ValidRecord> {
     rows.close();
   }
 
-  private void sort(Row row) {
-    if (row.line() < Math.max(header.line(), firstTitleLine)) {
-      if (row.line() >= firstTitleLine) {
-        titles.add(row.cells());
-      }
+  private void sort(Row written) {
+    Row row = new Row(written.line(), header.fitted(written.cells()), written.fault());
+    if (row.line() < firstTitleLine) {
+      return;
+    } else if (row.line() < header.line()) {
+      titles.add(row.cells());
+      return;
+    } else if (row.line() == header.line()) {
+      headerRows.add(row.cells());
+      return;
+    } else if (headerRowsLeft > 0 && !Decoration.isRule(row.cells())) {
+      addToHeader(row);
       return;
     }
-    // Files that were joined end to end repeat their titles and their header.
-    Kind kind = !allRows && titles.contains(row.cells()) ? Kind.RULE : decoration.of(row.cells());
+    Kind kind = kindOf(row);
     switch (kind) {
       case RULE -> {}
       case REPEATED_HEADER -> {
@@ -136,11 +146,57 @@ public final class CsvReader implements EntryReader<ValidRecord> {
       case RECORD -> {
         inDoubt.forEach(this::placeAmongRecords);
         inDoubt.clear();
-        entries.add(row);
-        lastRecord = row;
-        noteEscapes(row);
+        addRecord(row, written);
       }
     }
+  }
+
+  /** Files that were joined end to end repeat their titles and their header. */
+  private Kind kindOf(Row row) {
+    if (row.fault() != null) {
+      return Kind.RECORD;
+    } else if (headerRows.contains(row.cells())) {
+      return Kind.REPEATED_HEADER;
+    }
+    return !allRows && titles.contains(row.cells()) ? Kind.RULE : decoration.of(row.cells());
+  }
+
+  /** One option serves a whole folder, in which some file may lack the row. */
+  private void addToHeader(Row row) {
+    headerRowsLeft--;
+    if (row.fault() != null) {
+      entries.add(row);
+    } else if (row.cells().stream().anyMatch(Decoration::isNumber) || hasDigitInId(row)) {
+      refuse(
+          row, "--header-rows takes the row for part of the header, but it has a number or an id.");
+    } else {
+      headerRows.add(row.cells());
+      notes.add("Line " + row.line() + " is part of the header, and is not loaded.");
+    }
+  }
+
+  private boolean hasDigitInId(Row row) {
+    return header.fits(row.cells())
+        && columns.key().stream().map(row.cells()::get).anyMatch(Decoration::hasDigit);
+  }
+
+  /** A last delimiter is the exporter's only if every row has it. Otherwise a cell has split. */
+  private void addRecord(Row row, Row written) {
+    if (header.fits(row.cells())) {
+      firstRecord = firstRecord == null ? written : firstRecord;
+      if (written.cells().size() != firstRecord.cells().size()) {
+        refuse(
+            row,
+            """
+            The row has %d cells, but line %d has %d. Either all rows end in a delimiter, or none. \
+            A cell with a delimiter in it needs quotes."""
+                .formatted(written.cells().size(), firstRecord.line(), firstRecord.cells().size()));
+        return;
+      }
+    }
+    entries.add(row);
+    lastRecord = row;
+    noteEscapes(row);
   }
 
   private void placeAmongRecords(Sorted doubtful) {
@@ -188,7 +244,7 @@ public final class CsvReader implements EntryReader<ValidRecord> {
       watchesEscapes = false;
       notes.add(
           """
-          Line %d has \\n, \\t, \\r or \\\\, which is read as it stands. If a database wrote the file, \
+          Line %d has \\n, \\t, \\r, \\" or \\\\, which is read as it stands. If a database wrote the file, \
           and they are escapes for line breaks and the like, load it again with --escapes."""
               .formatted(row.line()));
     }

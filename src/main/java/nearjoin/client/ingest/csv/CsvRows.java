@@ -27,9 +27,6 @@ final class CsvRows implements Closeable {
    */
   record Row(long line, List<String> cells, @Nullable NearjoinException fault) {}
 
-  private static final Pattern ESCAPE =
-      Pattern.compile("(?s)(?<null>(?<![^\t])\\\\N(?![^\t\r\n]))|\\\\.");
-
   private static final String CUT_SHORT =
       """
       The file ends in zero bytes within this row, as a copy that broke off does. \
@@ -48,9 +45,16 @@ final class CsvRows implements Closeable {
     this.file = file;
     format = options.format(delimiter);
     strayQuotes = new StrayQuotes(delimiter, options.quotes());
+    Pattern escape = escapesAround(delimiter);
     feed =
         new LineFeed(
-            file, options.hasEscapes(delimiter) ? CsvRows::undoOtherEscapes : strayQuotes::observe);
+            file,
+            text -> {
+              strayQuotes.observe(text);
+              if (options.escapes()) {
+                undoOtherEscapes(text, escape);
+              }
+            });
     parser = format.parse(feed);
     rows = parser.iterator();
   }
@@ -107,17 +111,26 @@ final class CsvRows implements Closeable {
     }
   }
 
-  /** The parser knows neither {@code \v} nor {@code \0}, and takes {@code \\N} for a null too. */
-  private static void undoOtherEscapes(StringBuilder line) {
+  /** Finds any escape, and as the group {@code null}, a cell that is just {@code \N}. */
+  private static Pattern escapesAround(char delimiter) {
+    String edge = "[^\\x{%x}\r\n]".formatted((int) delimiter);
+    return Pattern.compile("(?s)(?<null>(?<!" + edge + ")\\\\N(?!" + edge + "))|\\\\.");
+  }
+
+  /** The parser knows none of these, and takes {@code \\N} for a null too. */
+  private void undoOtherEscapes(StringBuilder line, Pattern escape) {
     if (line.indexOf("\\") >= 0) {
       String undone =
-          ESCAPE
+          escape
               .matcher(line)
               .replaceAll(
                   found ->
                       switch (found.group()) {
                         case "\\v" -> "\u000b";
                         case "\\0" -> "\0";
+                        case "\\Z" -> "\u001a";
+                        case "\\'" -> "'";
+                        case "\\\"" -> format.getQuoteCharacter() == null ? "\"" : "$0";
                         default -> found.group("null") == null ? "$0" : " ";
                       });
       line.replace(0, line.length(), undone);

@@ -58,6 +58,14 @@ final class Decoration {
     return !cell.isEmpty() && cell.codePoints().noneMatch(Character::isLetter);
   }
 
+  static boolean isNumber(String cell) {
+    return isFigure(cell) && hasDigit(cell);
+  }
+
+  static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
+  }
+
   Kind of(List<String> cells) {
     boolean fullWidth = cells.size() == names.size();
     if (fullWidth && allRows) {
@@ -91,7 +99,7 @@ final class Decoration {
   }
 
   /** A line drawn under the header or above the totals. */
-  private static boolean isRule(List<String> cells) {
+  static boolean isRule(List<String> cells) {
     for (String cell : cells) {
       if (!cell.isEmpty()
           && (Character.isLetterOrDigit(cell.charAt(0)) || !RULE.matcher(cell).matches())) {

@@ -32,7 +32,7 @@ final class StrayQuotes {
         ErrorCode.BAD_INPUT,
         """
         A quoted cell has no closing quote, or text follows it. Inside quotes, write "" for ". \
-        If the exporter does not, add --quotes loose; if it never quotes a cell, --quotes none.""");
+        If the exporter writes \\", add --escapes; if a bare ", --quotes loose; if it never quotes a cell, --quotes none.""");
   }
 
   /** Learns from each line whether the file writes a space after the commas between its cells. */

@@ -8,17 +8,21 @@ import org.apache.commons.csv.CSVFormat;
  *
  * @param delimiters those that a file may have
  * @param columns the names of the columns, if files have no header
- * @param escapes whether tab-separated files write {@code \n} for a line break, as databases do
- * @param allRows whether rows that look like totals or like another header are records
+ * @param headerLine the line on which the header begins, or 0 if the user has not said
+ * @param headerRows how many rows the header takes. The first names the columns
+ * @param escapes whether files write {@code \n} for a line break, as databases do
+ * @param allRows whether rows that look like totals, another header or a whole table are records
  */
 public record CsvOptions(
     List<Character> delimiters,
     List<String> columns,
+    int headerLine,
+    int headerRows,
     Quotes quotes,
     boolean escapes,
     boolean allRows) {
   public static final CsvOptions DEFAULT =
-      new CsvOptions(List.of(',', ';', '\t', '|'), List.of(), Quotes.CHECKED, false, false);
+      new CsvOptions(List.of(',', ';', '\t', '|'), List.of(), 0, 1, Quotes.CHECKED, false, false);
 
   /** What a double quote means. */
   public enum Quotes {
@@ -32,16 +36,22 @@ public record CsvOptions(
     NONE
   }
 
-  public boolean hasEscapes(char delimiter) {
-    return escapes && delimiter == '\t';
+  /** Whether the user has said something that holds only for CSV. */
+  public boolean areGiven() {
+    return !equals(
+        new CsvOptions(DEFAULT.delimiters, List.of(), 0, 1, DEFAULT.quotes, false, allRows));
   }
 
+  /** Databases that escape tabs quote nothing, unless they are told to. */
   public CSVFormat format(char delimiter) {
-    CSVFormat.Builder format =
-        CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true);
-    if (hasEscapes(delimiter)) {
-      return format.setQuote(null).setEscape('\\').get();
-    }
-    return (quotes == Quotes.NONE ? format.setQuote(null) : format).get();
+    boolean quoted =
+        quotes != Quotes.NONE && !(escapes && delimiter == '\t' && quotes == Quotes.CHECKED);
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(delimiter)
+        .setIgnoreSurroundingSpaces(true)
+        .setQuote(quoted ? Character.valueOf('"') : null)
+        .setEscape(escapes ? Character.valueOf('\\') : null)
+        .get();
   }
 }

@@ -6,17 +6,14 @@ import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.HexFormat;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipUtils;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.ProxyInputStream;
 
 /** A text file, perhaps in gzip, whose encoding is settled. */
 public record EncodedFile(PinnedFile file, Charset encoding) {
@@ -50,8 +47,27 @@ public record EncodedFile(PinnedFile file, Charset encoding) {
     }
   }
 
+  /** Refuses a file of zeros, which is what a copy leaves that broke off before its first byte. */
+  public boolean isBlank() throws IOException {
+    boolean zeros = false;
+    try (TextFile text = open()) {
+      for (int next = text.read(); next >= 0; next = text.read()) {
+        text.beginEntry();
+        zeros |= next == 0;
+        if (next > ' ') {
+          return false;
+        }
+      }
+    }
+    if (zeros) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "The file has only zero bytes. Get a whole copy.");
+    }
+    return true;
+  }
+
   private static BOMInputStream bytes(PinnedFile file) throws IOException {
-    InputStream bytes = new BufferedInputStream(file.open());
+    BufferedInputStream bytes = new BufferedInputStream(file.open());
     try {
       bytes.mark(4);
       String magic = HexFormat.of().formatHex(bytes.readNBytes(4));
@@ -66,34 +82,12 @@ public record EncodedFile(PinnedFile file, Charset encoding) {
           magic.startsWith(GZIP)
               || (GZIP.startsWith(magic) && GzipUtils.isCompressedFileName(file.path().toString()));
       return BOMInputStream.builder()
-          .setInputStream(packed ? unpacked(bytes) : bytes)
+          .setInputStream(packed ? new GzipStream(bytes) : bytes)
           .setByteOrderMarks(ByteOrderMark.UTF_8, UTF_16LE, UTF_16BE)
           .get();
     } catch (IOException | RuntimeException e) {
       bytes.close();
       throw e;
     }
-  }
-
-  private static InputStream unpacked(InputStream gzip) {
-    try {
-      return new ProxyInputStream(
-          GzipCompressorInputStream.builder()
-              .setInputStream(gzip)
-              .setDecompressConcatenated(true)
-              .get()) {
-        @Override
-        protected void handleIOException(IOException e) {
-          throw damagedGzip(e);
-        }
-      };
-    } catch (IOException e) {
-      throw damagedGzip(e);
-    }
-  }
-
-  private static NearjoinException damagedGzip(IOException cause) {
-    return new NearjoinException(
-        ErrorCode.BAD_INPUT, "The gzip file is cut short or damaged. Get a whole copy.", cause);
   }
 }

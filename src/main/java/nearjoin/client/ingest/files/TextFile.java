@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
+import java.util.Map;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
@@ -23,12 +24,25 @@ public final class TextFile extends Reader {
   /** Parsers read ahead, so the limit here is loose. The exact one is {@link ValidRecord}'s. */
   private static final int MAX_ENTRY_CHARS = 2 * ValidRecord.MAX_INPUT_BYTES;
 
+  /** Files that are called by the first name are often in the second, which has letters there. */
+  private static final Map<String, String> OF_WINDOWS =
+      Map.of(
+          "ISO-8859-2", "windows-1250",
+          "ISO-8859-5", "windows-1251",
+          "ISO-8859-6", "windows-1256",
+          "ISO-8859-7", "windows-1253",
+          "ISO-8859-8", "windows-1255",
+          "ISO-8859-9", "windows-1254",
+          "ISO-8859-13", "windows-1257");
+
   private final Charset encoding;
+  private final boolean isUnicode;
   private final Reader text;
   private long entryChars;
 
   TextFile(InputStream bytes, Charset encoding) {
     this.encoding = encoding;
+    isUnicode = encoding.name().contains("UTF-");
     text =
         new InputStreamReader(
             bytes,
@@ -71,7 +85,19 @@ public final class TextFile extends Reader {
           and has no byte order mark, name that, as in --encoding windows-1252."""
               .formatted(encoding));
     }
+    if (!isUnicode && piece.chars().anyMatch(TextFile::isHighControl)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          """
+          In %s, bytes of this line are control characters, which nobody types. The file is in \
+          another encoding, such as --encoding %s."""
+              .formatted(encoding, OF_WINDOWS.getOrDefault(encoding.name(), "windows-1252")));
+    }
     return piece;
+  }
+
+  private static boolean isHighControl(int character) {
+    return character >= 0x80 && character < 0xA0;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package nearjoin.client.ingest.guards;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.rows.CellRules;
@@ -13,6 +15,7 @@ import nearjoin.records.tokens.ValidRecord;
 /**
  * Finds fields in which {@code --dates} rewrote some values, and left others that look alike. They
  * hold numbers such as a parcel's, or dates in the other order, so the rewritten ones are wrong.
+ * Also finds dates that it had to leave, for lack of their century.
  */
 public final class DateColumns {
   /** Three numbers, which may have letters or a fourth part, as in {@code 10-12-045A}. */
@@ -29,6 +32,7 @@ public final class DateColumns {
   private final String unit;
   private final Map<String, Seen> dates = new HashMap<>();
   private final Map<String, Seen> others = new HashMap<>();
+  private final Set<String> lackingCentury = new HashSet<>();
 
   /** {@code unit} is what the numbers of records count: lines or rows. */
   public DateColumns(CellRules rules, String unit) {
@@ -49,7 +53,13 @@ public final class DateColumns {
   }
 
   private Optional<String> add(String field, Seen seen) {
-    if (!LIKE_A_DATE.matcher(seen.value).matches() || rules.in(field).dates() == null) {
+    if (rules.yearsFrom() == null && CellRules.lacksCentury(seen.value) && isDated(field)) {
+      return Optional.of(
+              "'%s' on %s %d is %s, with a year of two digits. %s"
+                  .formatted(field, unit, seen.line, seen.value, CellRules.CENTURY_ADVICE))
+          .filter(_ -> lackingCentury.add(field));
+    }
+    if (!LIKE_A_DATE.matcher(seen.value).matches() || !isDated(field)) {
       return Optional.empty();
     }
     boolean isDate = YEAR_FIRST.matcher(seen.value).matches();
@@ -73,7 +83,12 @@ public final class DateColumns {
             .formatted(field, unit, date.line, other.value, other.line, otherwise));
   }
 
-  private static boolean isDateInEitherOrder(String value) {
+  private boolean isDated(String field) {
+    return rules.in(field).dates() != null;
+  }
+
+  private boolean isDateInEitherOrder(String written) {
+    String value = rules.withCentury(written);
     return Stream.of(DateOrder.values()).anyMatch(order -> order.toIso(value).isPresent());
   }
 }

@@ -3,7 +3,9 @@ package nearjoin.client.ingest.guards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.CellRules.DateOrder;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -18,6 +20,7 @@ public final class DateOrderCheck {
   /** One column's dates. A stray is a date only in the other order. */
   private static final class Tally {
     final Findings strays = new Findings();
+    final Findings lackingCentury = new Findings();
     long onlyInOrder;
     boolean rewritten;
 
@@ -47,6 +50,8 @@ public final class DateOrderCheck {
       tally.onlyInOrder += inOther ? 0 : 1;
     } else if (inOther) {
       tally.strays.add("%.40s in the row '%s'".formatted(cell, id));
+    } else if (CellRules.lacksCentury(cell)) {
+      tally.lackingCentury.add("%.40s in the row '%s'".formatted(cell, id));
     }
   }
 
@@ -55,6 +60,7 @@ public final class DateOrderCheck {
     List<String> notes = new ArrayList<>();
     tallies.forEach(
         (field, tally) -> {
+          judgeShortYears(field, tally).ifPresent(notes::add);
           String strays = String.join(", ", tally.strays.lines());
           if (tally.isInDoubt()) {
             throw new NearjoinException(
@@ -70,5 +76,18 @@ public final class DateOrderCheck {
           }
         });
     return notes;
+  }
+
+  /** A few among whole dates are typing errors, which must stop nothing. */
+  private static Optional<String> judgeShortYears(String field, Tally tally) {
+    long count = tally.lackingCentury.count();
+    String message =
+        "In '%s', some years have two digits: %s. %s"
+            .formatted(
+                field, String.join(", ", tally.lackingCentury.lines()), CellRules.CENTURY_ADVICE);
+    if (count > (tally.rewritten ? FEW_STRAYS : 0)) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, message + " Nothing was changed.");
+    }
+    return count == 0 ? Optional.empty() : Optional.of(message);
   }
 }

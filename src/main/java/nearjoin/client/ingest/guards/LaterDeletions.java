@@ -18,7 +18,7 @@ public record LaterDeletions(Set<String> ids, boolean complete) {
     return new LaterDeletions(ids, office.listDeleted(sequence, ids::add));
   }
 
-  boolean mayInclude(String id) {
+  public boolean mayInclude(String id) {
     return !complete || ids.contains(id);
   }
 }

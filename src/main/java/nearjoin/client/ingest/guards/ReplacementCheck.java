@@ -10,12 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.ingest.guards.ReplacementCheck.Change.Kind;
 import nearjoin.client.ingest.rows.ChangeSink;
 import nearjoin.client.ingest.rows.JsonText;
-import nearjoin.common.json.Json;
-import nearjoin.records.sources.RecordHistory;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -27,57 +26,49 @@ public final class ReplacementCheck implements ChangeSink {
   /** Once so many ids of the file are found in the office, more would tell nothing new. */
   private static final int ENOUGH_HELD = 2_000;
 
-  /**
-   * A record that the file would add, replace or delete.
-   *
-   * @param beyondOptions whether no other reading of the same row explains it
-   */
-  record Change(String id, Kind kind, boolean beyondOptions) {
+  /** A record that the file would add, replace or delete. */
+  public record Change(String id, Kind kind) {
     enum Kind {
       ADDITION,
       REPLACEMENT,
       DELETION
     }
-  }
 
-  /** Picks the changes that count, from those of one batch. */
-  public interface Filter {
-    Filter ALL = (changes, _) -> changes;
-
-    List<Change> select(List<Change> changes, RecordHistory history);
+    public boolean replaces() {
+      return kind == Kind.REPLACEMENT;
+    }
   }
 
   /** What is kept of the office's answer, whose records may be far larger than the file's. */
-  private record Answer(
-      List<Change> changes,
-      List<TableComparison.Replacement> replacements,
-      RecordHistory history) {}
+  private record Answer(List<Change> changes, List<TableComparison.Replacement> replacements) {}
 
   private final OfficeClient office;
   private final boolean findsAllChanges;
   private final Map<String, Long> scope;
-  private final Filter filter;
+  private final Predicate<Change> filter;
   private final TableComparison tables = new TableComparison();
 
   /** Null stands for a deletion. */
   private final Map<String, @Nullable ValidRecord> batch = new LinkedHashMap<>();
 
   private int batchBytes;
-  private long rows;
   private long changed;
   private String firstChanged = "";
 
   public ReplacementCheck(OfficeClient office, boolean findsAllChanges) {
-    this(office, findsAllChanges, Map.of(), Filter.ALL);
+    this(office, findsAllChanges, Map.of(), _ -> true);
   }
 
   /** Counts only the changes that the office reports in that scope, and that the filter picks. */
-  public ReplacementCheck(OfficeClient office, Map<String, Long> scope, Filter filter) {
+  public ReplacementCheck(OfficeClient office, Map<String, Long> scope, Predicate<Change> filter) {
     this(office, true, scope, filter);
   }
 
   private ReplacementCheck(
-      OfficeClient office, boolean findsAllChanges, Map<String, Long> scope, Filter filter) {
+      OfficeClient office,
+      boolean findsAllChanges,
+      Map<String, Long> scope,
+      Predicate<Change> filter) {
     this.scope = scope;
     this.filter = filter;
     this.office = office;
@@ -99,11 +90,6 @@ public final class ReplacementCheck implements ChangeSink {
     }
   }
 
-  /** How many records and deletions were compared. */
-  public long rows() {
-    return rows;
-  }
-
   /** How many records the file would add, replace or delete, if all were asked for. */
   public long changed() {
     return changed;
@@ -122,7 +108,7 @@ public final class ReplacementCheck implements ChangeSink {
       return;
     }
     Answer answer = office.differences(batch, scope, this::read);
-    List<Change> counted = filter.select(answer.changes, answer.history);
+    List<Change> counted = answer.changes.stream().filter(filter).toList();
     if (changed == 0 && !counted.isEmpty()) {
       firstChanged = counted.getFirst().id;
     }
@@ -135,41 +121,35 @@ public final class ReplacementCheck implements ChangeSink {
   }
 
   private void add(String id, @Nullable ValidRecord record) throws InterruptedException {
-    rows++;
     batch.put(id, record);
     if (batch.size() == BATCH_IDS || batchBytes > BATCH_BYTES) {
       finish();
     }
   }
 
-  /** The answer has {@code records}, which differ, {@code absent} ids, and perhaps a history. */
+  /** The answer has {@code records}, which differ, and {@code absent} ids. */
   private Answer read(InputStream body) throws IOException {
     List<Change> changes = new ArrayList<>();
     List<TableComparison.Replacement> replacements = new ArrayList<>();
-    RecordHistory history = RecordHistory.UNKNOWN;
     try (JsonParser parser = JsonText.FACTORY.createParser(body)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.START_OBJECT && "history".equals(parser.currentName())) {
-          history = Json.MAPPER.readValue(JsonText.ofValue(parser), RecordHistory.class);
-        } else if (token == JsonToken.START_OBJECT
-            && parser.getParsingContext().getNestingDepth() > 1) {
+        if (token == JsonToken.START_OBJECT && parser.getParsingContext().getNestingDepth() > 1) {
           ValidRecord held = ValidRecord.parse(JsonText.ofValue(parser).getBytes(UTF_8));
           ValidRecord next = batch.get(held.id());
           if (next == null) {
-            changes.add(new Change(held.id(), Kind.DELETION, true));
+            changes.add(new Change(held.id(), Kind.DELETION));
           } else {
-            boolean beyondOptions = Novelty.differsBeyondOptions(held, next);
-            changes.add(new Change(held.id(), Kind.REPLACEMENT, beyondOptions));
+            changes.add(new Change(held.id(), Kind.REPLACEMENT));
             replacements.add(tables.compare(held, next));
           }
         } else if (token == JsonToken.VALUE_STRING) {
           ValidRecord added = batch.get(parser.getText());
           if (added != null) {
-            changes.add(new Change(added.id(), Kind.ADDITION, !Novelty.mayHaveBeenAFooter(added)));
+            changes.add(new Change(added.id(), Kind.ADDITION));
           }
         }
       }
     }
-    return new Answer(changes, replacements, history);
+    return new Answer(changes, replacements);
   }
 }

@@ -1,6 +1,7 @@
 package nearjoin.client.ingest.guards;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,12 @@ public final class SpellingNotes {
                       .collect(Collectors.joining(" "))));
     }
     fields.forEach((field, seen) -> about(field, seen).forEach(notes::add));
+    fields.forEach((field, seen) -> aboutCounting(field, seen).forEach(notes::add));
+    if (rules.dates() != null
+        && !fields.isEmpty()
+        && fields.values().stream().noneMatch(seen -> seen.containsKey(Spelling.ISO_DATE))) {
+      notes.add("--dates changed no cell of the sample. It reads whole cells such as 03/04/2019.");
+    }
     return notes.lines();
   }
 
@@ -73,6 +80,14 @@ public final class SpellingNotes {
           %s: '%s' has dates such as %s. Where day and month could be swapped, they match only \
           dates that are written alike. Say which comes first: --dates dmy, or --dates mdy."""
               .formatted(date.office, field, date.value));
+    }
+    Example shortYear = seen.get(Spelling.SHORT_YEAR);
+    if (shortYear != null && rules.dates() == null) {
+      notes.add(
+          """
+          %s: '%s' has %s. If that is a date, it matches only those that are written alike. \
+          Give the order and the century, as in --dates dmy --years-from 1950."""
+              .formatted(shortYear.office, field, shortYear.value));
     }
     Example day = seen.get(Spelling.DAY_NUMBER);
     Example iso = seen.get(Spelling.ISO_DATE);
@@ -101,6 +116,38 @@ public final class SpellingNotes {
           If the zeros mean nothing, load again with --strip-zeros '%2$s'."""
               .formatted(padded.office, field, padded.value, bare.office, bare.value));
     }
+    return notes;
+  }
+
+  /** On values that count in another way than their column's options or form suggest. */
+  private List<String> aboutCounting(String field, Map<Spelling, Example> seen) {
+    Map<Spelling, String> advice = new EnumMap<>(Spelling.class);
+    if (rules.in(field).dates() != null) {
+      advice.put(
+          Spelling.DATE_IN_TEXT,
+          "has %s where --dates left it as written: it reads only whole cells such as 03/04/2019.");
+    }
+    if (rules.decimalComma()) {
+      advice.put(
+          Spelling.AMOUNT_IN_TEXT,
+          "has %s among other text, where --decimal-comma left it as written.");
+    }
+    if (!seen.containsKey(Spelling.NO_TRUTH_LETTER)) {
+      advice.put(
+          Spelling.TRUTH_LETTER,
+          "has only letters such as %s. If they mean true and false, load again with --booleans '%s'.");
+    }
+    advice.put(
+        Spelling.MANY_DECIMALS,
+        "has many decimal numbers, which count as words. If they are coordinates, load again with --exclude '%2$s'.");
+    List<String> notes = new ArrayList<>();
+    advice.forEach(
+        (spelling, text) -> {
+          Example example = seen.get(spelling);
+          if (example != null) {
+            notes.add(example.office + ": '" + field + "' " + text.formatted(example.value, field));
+          }
+        });
     return notes;
   }
 

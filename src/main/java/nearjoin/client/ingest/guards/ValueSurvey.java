@@ -1,15 +1,21 @@
 package nearjoin.client.ingest.guards;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import nearjoin.client.ingest.rows.CellRules;
 import nearjoin.client.ingest.rows.CellRules.DateOrder;
 import nearjoin.records.tokens.Fields;
+import nearjoin.records.tokens.MatchSettings;
+import nearjoin.records.tokens.Threshold;
+import nearjoin.records.tokens.Tokeniser;
 import nearjoin.records.tokens.ValidRecord;
 
 /** Looks through a sample of one office's records for spellings that can be read in two ways. */
@@ -28,6 +34,14 @@ public final class ValueSurvey {
   private static final Pattern DECIMAL_COMMA =
       Pattern.compile("-?([0-9.]+,[0-9]{1,2}|[0-9]{1,3}(\\.[0-9]{3}){2,}|[0-9]{4,},[0-9]+)");
 
+  private static final Pattern DAY_OR_MONTH =
+      Pattern.compile(
+          "(?<![-/.0-9])(0?[1-9]|1[0-2])([-/.] ?)(0?[1-9]|1[0-2])\\2(1[5-9]|2[01])[0-9]{2}(?![-/0-9])");
+  private static final Pattern GROUP_IN_TEXT =
+      Pattern.compile("(?<![.,0-9])[1-9][0-9]{0,2}[.,][0-9]{3}(?![.,]?[0-9])");
+  private static final Pattern FINE_FRACTION = Pattern.compile("[0-9]\\.[0-9]{3}");
+  private static final int MANY = 12;
+
   /** What a field's values were seen to be. */
   enum Spelling {
     ISO_DATE,
@@ -39,7 +53,16 @@ public final class ValueSurvey {
     GROUP_OR_FRACTION,
     ZERO_PADDED,
     /** The example is the shortest. */
-    UNPADDED
+    UNPADDED,
+    SHORT_YEAR,
+    /** With other text in its cell, or in a form that {@code --dates} does not read. */
+    DATE_IN_TEXT,
+    AMOUNT_IN_TEXT,
+    /** Some value is {@code t} or {@code f}. */
+    TRUTH_LETTER,
+    NO_TRUTH_LETTER,
+    /** A shape in a form that tokens do not leave out. */
+    MANY_DECIMALS
   }
 
   /** By the field's name in lower case, an example of each spelling. */
@@ -50,23 +73,43 @@ public final class ValueSurvey {
 
   public void add(ValidRecord record) {
     if (++records <= FIRST_RECORDS || records % THEN_ONE_IN == 0) {
-      Fields.valuesByField(record.fields())
-          .forEach((field, values) -> values.forEach(value -> add(field, value)));
+      Fields.valuesByField(record.fields()).forEach((field, values) -> add(record, field, values));
     }
   }
 
-  private void add(String field, String value) {
+  private void add(ValidRecord record, String field, List<String> values) {
+    String name = field.toLowerCase(Locale.ROOT);
+    Map<Spelling, String> seen = fields.getOrDefault(name, new EnumMap<>(Spelling.class));
+    if (fields.size() < MAX_FIELDS) {
+      fields.put(name, seen);
+    }
+    values.forEach(value -> add(seen, value));
+    if (hasManyDecimals(values) && !seen.containsKey(Spelling.MANY_DECIMALS) && !field.isBlank()) {
+      var alone = new MatchSettings(Threshold.DEFAULT, "words", List.of(field));
+      if (hasManyDecimals(new Tokeniser(alone).tokenise(record.fields()).tokens())) {
+        seen.put(Spelling.MANY_DECIMALS, "");
+      }
+    }
+  }
+
+  private static boolean hasManyDecimals(List<String> texts) {
+    return texts.stream().flatMap(text -> FINE_FRACTION.matcher(text).results()).limit(MANY).count()
+        == MANY;
+  }
+
+  private void add(Map<Spelling, String> seen, String value) {
     if (NULL_WORDS.contains(value)) {
       nullWords.add(value);
     }
-    if (value.isEmpty()
-        || value.charAt(0) > '9'
-        || value.length() > 32
-        || fields.size() > MAX_FIELDS) {
+    if (value.isEmpty()) {
       return;
     }
-    Map<Spelling, String> seen =
-        fields.computeIfAbsent(field.toLowerCase(Locale.ROOT), _ -> new EnumMap<>(Spelling.class));
+    boolean truth = value.equals("t") || value.equals("f");
+    seen.putIfAbsent(truth ? Spelling.TRUTH_LETTER : Spelling.NO_TRUTH_LETTER, truth ? value : "");
+    if (value.charAt(0) > '9' || value.length() > 32) {
+      addText(seen, value);
+      return;
+    }
     long readings =
         Stream.of(DateOrder.values()).flatMap(it -> it.toIso(value).stream()).distinct().count();
     if (DIGITS.matcher(value).matches()) {
@@ -86,6 +129,21 @@ public final class ValueSurvey {
       seen.putIfAbsent(Spelling.GROUP_OR_FRACTION, value);
     } else if (DECIMAL_COMMA.matcher(value).matches()) {
       seen.putIfAbsent(Spelling.DECIMAL_COMMA, value);
+    } else if (CellRules.lacksCentury(value)) {
+      seen.putIfAbsent(Spelling.SHORT_YEAR, value);
+    } else {
+      addText(seen, value);
+    }
+  }
+
+  private static void addText(Map<Spelling, String> seen, String value) {
+    Matcher found = DAY_OR_MONTH.matcher(value);
+    if (found.find()) {
+      seen.putIfAbsent(Spelling.DATE_IN_TEXT, found.group());
+    }
+    if (value.chars().anyMatch(Character::isLetter)
+        && found.reset().usePattern(GROUP_IN_TEXT).find()) {
+      seen.putIfAbsent(Spelling.AMOUNT_IN_TEXT, found.group());
     }
   }
 }

@@ -17,8 +17,8 @@ final class GeoJson {
   static final String FEATURES = "features";
 
   private static final String PROPERTIES = "properties";
-  private static final String OWN_ID = "feature.id";
-  private static final String PROPERTY_ID = "properties.id";
+  static final String OWN_ID = "feature.id";
+  static final String PROPERTY_ID = "properties.id";
 
   /** They are alike in all of a file's features, and would make those alike. */
   private static final List<String> ENVELOPE =

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
+import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.TextFile;
 import nearjoin.client.ingest.rows.JsonText;
 import nearjoin.common.error.ErrorCode;
@@ -27,10 +28,13 @@ public final class JsonDocumentReader implements EntryReader<ValidRecord> {
   private final JsonParser parser;
   private final JsonOutlines outlines;
   private final JsonRecords records;
+  private final FileOptions options;
   private boolean atStart = true;
   private long line = 1;
 
-  JsonDocumentReader(EncodedFile source, JsonRecords records) throws IOException {
+  JsonDocumentReader(EncodedFile source, JsonRecords records, FileOptions options)
+      throws IOException {
+    this.options = options;
     this.records = records;
     file = source.open();
     parser = JsonText.FACTORY.createParser(file);
@@ -110,22 +114,32 @@ public final class JsonDocumentReader implements EntryReader<ValidRecord> {
       if (outline.isCollection()) {
         return null;
       }
-      requireNoWrapper(outline);
+      if (atStart
+          && outline.last()
+          && !GeoJson.FEATURE.equals(outline.type())
+          && !options.csv().allRows()) {
+        return onlyRecord(outline);
+      }
     }
     return JsonText.ofValue(parser);
   }
 
-  private void requireNoWrapper(JsonOutlines.Outline outline) {
-    if (atStart
-        && outline.last()
-        && outline.list() != null
-        && !GeoJson.FEATURE.equals(outline.type())) {
+  /** A file that is one object is far more often a table in some wrapping than one record. */
+  private String onlyRecord(JsonOutlines.Outline outline) throws IOException {
+    if (outline.list() != null) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
           """
           The file is one object, with a list under '%.40s'. If the list holds the records, save \
-          it alone; if the object is one record, put it between [ and ]."""
+          it alone; if the object is one record, add --all-rows."""
               .formatted(outline.list()));
     }
+    String text = options.rows().id().numbersRows() ? null : JsonText.ofValue(parser);
+    if (text == null || NestedTable.mayBeIn(text)) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT,
+          "The file is one object, which may be a whole table. " + JsonRecords.IF_A_TABLE);
+    }
+    return text;
   }
 }

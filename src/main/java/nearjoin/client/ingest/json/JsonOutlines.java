@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Set;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.TextFile;
 import nearjoin.client.ingest.rows.JsonText;
@@ -20,6 +21,7 @@ final class JsonOutlines implements Closeable {
   /**
    * One outermost object.
    *
+   * @param ofEsri whether it has a member that only Esri's sets of features have
    * @param list the first member that holds a list of objects or of rows
    * @param last whether nothing follows it
    */
@@ -27,13 +29,17 @@ final class JsonOutlines implements Closeable {
       @Nullable String type,
       int members,
       boolean hasFeatures,
+      boolean ofEsri,
       @Nullable String list,
       boolean last) {
     boolean isCollection() {
-      return (hasFeatures && GeoJson.COLLECTION.equals(type))
+      return (hasFeatures && (ofEsri || GeoJson.COLLECTION.equals(type)))
           || (members == 1 && GeoJson.FEATURES.equals(list));
     }
   }
+
+  private static final Set<String> OF_ESRI =
+      Set.of("objectIdFieldName", "displayFieldName", "geometryType", "exceededTransferLimit");
 
   private final TextFile file;
   private final JsonParser parser;
@@ -62,18 +68,20 @@ final class JsonOutlines implements Closeable {
     String member = null;
     int members = 0;
     boolean hasFeatures = false;
+    boolean ofEsri = false;
     for (JsonToken token = advance(); token != null && depth() > 0; token = advance()) {
       if (depth() == 1 && token == JsonToken.FIELD_NAME) {
         member = parser.currentName();
         members++;
         hasFeatures |= member.equals(GeoJson.FEATURES);
+        ofEsri |= OF_ESRI.contains(member);
       } else if (depth() == 1 && token == JsonToken.VALUE_STRING && "type".equals(member)) {
         type = parser.getText();
       } else if (list == null && beginsItem(token)) {
         list = member;
       }
     }
-    return new Outline(type, members, hasFeatures, list, advance() == null);
+    return new Outline(type, members, hasFeatures, ofEsri, list, advance() == null);
   }
 
   @Override

@@ -3,31 +3,40 @@ package nearjoin.client.ingest.json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import nearjoin.client.ingest.files.EncodedFile;
 import nearjoin.client.ingest.files.EntryReader;
+import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.LineEntryReader;
 import nearjoin.client.ingest.files.TextFile;
-import nearjoin.client.ingest.rows.RowOptions;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.records.tokens.ValidRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The records of a JSON file, in any of its layouts. */
 public final class JsonReader implements EntryReader<ValidRecord> {
+  private static final Pattern START = Pattern.compile("\\s*(\\[\\s*[{\\]]|\\{\\s*[\"}])");
+  private static final int HEAD_CHARS = 4096;
+
   private final JsonRecords records;
   private final EntryReader<ValidRecord> entries;
 
   /**
    * @param document whether the file's name says that it is not one record a line
    */
-  public JsonReader(EncodedFile file, boolean document, RowOptions options) throws IOException {
+  public JsonReader(EncodedFile file, boolean document, FileOptions options) throws IOException {
     records = new JsonRecords(options);
     if (document || JsonDocumentReader.isNeededFor(file)) {
-      entries = new JsonDocumentReader(file, records);
+      entries = new JsonDocumentReader(file, records, options);
     } else {
       TextFile text = file.open();
       entries = new LineEntryReader<>(text, line -> records.parserOf(line, text));
     }
+  }
+
+  /** For a file whose name does not say. */
+  public static boolean seemsToBeIn(EncodedFile file) throws IOException {
+    return START.matcher(file.head(HEAD_CHARS)).lookingAt();
   }
 
   @Override

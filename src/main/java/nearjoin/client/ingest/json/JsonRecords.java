@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import nearjoin.client.ingest.files.EntryReader.IdSource;
+import nearjoin.client.ingest.files.FileOptions;
 import nearjoin.client.ingest.files.TextFile;
 import nearjoin.client.ingest.rows.Columns;
 import nearjoin.client.ingest.rows.IdRule;
@@ -31,7 +32,16 @@ final class JsonRecords {
   private static final List<String> OWN_ID = List.of(ValidRecord.ID);
   private static final int MAX_NOTES = 20;
 
+  static final String IF_A_TABLE =
+      "If it is, save its rows as a list of objects, or one a line; if it is one record, add --all-rows.";
+
   private final RowOptions options;
+
+  /** Without an id, nothing shows that an object is a record and not a page of them. */
+  private final boolean doubtsTables;
+
+  /** The columns that the options name, and that may lie below the top level. */
+  private final List<String> paths;
 
   /** Last comes the records' own id, since --id-column may be meant for a folder's other files. */
   private final List<List<String>> keys;
@@ -42,8 +52,15 @@ final class JsonRecords {
   private @Nullable List<String> fileKey;
   private long count;
 
-  JsonRecords(RowOptions options) {
-    this.options = options;
+  JsonRecords(FileOptions fileOptions) {
+    options = fileOptions.rows();
+    doubtsTables = options.id().numbersRows() && !fileOptions.csv().allRows();
+    paths =
+        Stream.concat(
+                options.id().keys().stream().flatMap(List::stream), options.namedColumns().stream())
+            .filter(name -> name.contains("."))
+            .filter(name -> !Columns.isAmong(name, List.of(GeoJson.OWN_ID, GeoJson.PROPERTY_ID)))
+            .toList();
     keys = Stream.concat(options.id().keys().stream(), Stream.of(OWN_ID)).toList();
     unseenFields.addAll(options.namedColumns());
   }
@@ -84,7 +101,7 @@ final class JsonRecords {
     Map<String, Object> members = JsonText.members(json);
     try {
       if (members != null) {
-        GeoJson.flatten(members, options.id());
+        flatten(members);
         fileKey = keyOf(members.keySet()).orElse(null);
       }
     } catch (NearjoinException reportedWhenParsed) {
@@ -97,12 +114,16 @@ final class JsonRecords {
 
   private ValidRecord parse(String json, List<String> key, long number) {
     boolean plain = options.equals(RowOptions.DEFAULT);
-    boolean asItIs = plain && json.contains("\"id\"") && !json.contains(GeoJson.FEATURE);
+    boolean asItIs =
+        plain
+            && json.contains("\"id\"")
+            && !json.contains(GeoJson.FEATURE)
+            && !json.contains(NestedMembers.ATTRIBUTES);
     Map<String, Object> members = asItIs ? null : JsonText.members(json);
     if (members == null) {
       return ValidRecord.parse(json.getBytes(UTF_8));
     }
-    boolean feature = GeoJson.flatten(members, options.id());
+    boolean feature = flatten(members);
     if (plain && !feature && members.containsKey(ValidRecord.ID)) {
       return ValidRecord.parse(json.getBytes(UTF_8));
     }
@@ -127,11 +148,26 @@ final class JsonRecords {
             && key.size() == 1
             && Columns.isAmong(ValidRecord.ID, key);
     ValidRecord record = toRecord(members, key, number);
+    if (doubtsTables && !feature && NestedTable.mayBeIn(new String(record.fields(), UTF_8))) {
+      throw refusal("The object may hold a whole table. " + IF_A_TABLE);
+    }
     return ownId
             && members.get(ValidRecord.ID) instanceof String id
             && id.strip().equals(record.id())
         ? new ValidRecord(ValidRecord.checkId(id), record.fields())
         : record;
+  }
+
+  /** Returns whether the object is a feature. A path may begin at it, or at its properties. */
+  private boolean flatten(Map<String, Object> members) {
+    boolean ofEsri = NestedMembers.isEsriFeature(members);
+    NestedMembers.lift(members, paths);
+    if (ofEsri) {
+      NestedMembers.flattenEsriFeature(members);
+    }
+    boolean feature = ofEsri || GeoJson.flatten(members, options.id());
+    NestedMembers.lift(members, paths);
+    return feature;
   }
 
   private ValidRecord toRecord(Map<String, Object> members, List<String> key, long number) {
@@ -159,17 +195,22 @@ final class JsonRecords {
         .findFirst();
   }
 
-  private static String idPart(Object value) {
+  private static String idPart(Object written) {
+    Object value = NestedMembers.withoutTypeWrapper(written);
     String text = JsonText.plain(value);
     if (value instanceof RawValue && !text.matches("-?[0-9]+")) {
-      throw refusal("An id is text or a whole number.");
+      throw refusal(
+          "An id is text or a whole number."
+              + (text.startsWith("{")
+                  ? " Name one within an object by its path, as in --id-column parcel.number."
+                  : ""));
     }
     return text;
   }
 
   private NearjoinException noId() {
     return refusal(
-        "The record has no field %s. Name the one that holds its id with --id-column."
+        "The record has no field %s. Name the one that holds its id with --id-column, or if that is nested, its path, such as parcel.number."
             .formatted(options.id().wanted()));
   }
 

@@ -2,9 +2,11 @@ package nearjoin.client.ingest.rows;
 
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +15,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nulls the cells that mean "no value"
  * @param dateColumns those that hold dates; if none is named, any column may
+ * @param yearsFrom the first of the hundred years in which those of two digits lie
  * @param decimalComma whether {@code 1.250} is 1250, and {@code 1,250} is 1.25
  * @param zerosStripped the columns in which {@code 06520} is {@code 6520}
+ * @param booleans the columns in which {@code t} is {@code true}
  */
 public record CellRules(
     List<String> nulls,
     @Nullable DateOrder dates,
     List<String> dateColumns,
+    @Nullable Integer yearsFrom,
     boolean decimalComma,
-    List<String> zerosStripped) {
-  public static final CellRules NONE = new CellRules(List.of(), null, List.of(), false, List.of());
+    List<String> zerosStripped,
+    List<String> booleans) {
+  public static final CellRules NONE =
+      new CellRules(List.of(), null, List.of(), null, false, List.of(), List.of());
+
+  /** For a message on a date that {@link #lacksCentury}. */
+  public static final String CENTURY_ADVICE =
+      "Say which hundred years are meant, as in --years-from 1950, or if it is no date, name the columns that hold dates with --date-columns.";
+
+  private static final String MONTHS = "JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC";
+  private static final Pattern SHORT_YEAR =
+      Pattern.compile(
+          "(?i)([0-9]{1,2}([-/.])[0-9]{1,2}\\2|[0-9]{1,2}([-/. ])(?<month>"
+              + MONTHS
+              + ")\\3)"
+              + "(?<year>[0-9]{2})(?<time>([ T][0-9]{1,2}:.*)?)");
 
   /** The years are those that tokens take for dates. A time may follow. */
   private static final Pattern YEAR_LAST =
@@ -32,6 +51,7 @@ public record CellRules(
   private static final Pattern AMOUNT =
       Pattern.compile(
           "([-+\\p{Sc} ]*)([0-9]+|[1-9][0-9]{0,2}(?:\\.[0-9]{3})+)(?:,([0-9]+))?([\\p{Sc}%\\h]*)");
+  private static final Pattern TRUTH = Pattern.compile("(?i)t|f|y|n|yes|no");
   private static final Pattern PADDED = Pattern.compile("0+([0-9]+)");
 
   /** Which of a date's first two numbers is the day. */
@@ -63,23 +83,28 @@ public record CellRules(
         nulls,
         dated ? dates : null,
         dated ? dateColumns : List.of(),
+        yearsFrom,
         decimalComma,
-        Columns.isAmong(column, zerosStripped) ? zerosStripped : List.of());
+        Columns.isAmong(column, zerosStripped) ? zerosStripped : List.of(),
+        Columns.isAmong(column, booleans) ? booleans : List.of());
   }
 
   /** Of one column's rules, those that may change an id. */
   CellRules ofId() {
-    return new CellRules(List.of(), null, List.of(), false, zerosStripped);
+    return new CellRules(List.of(), null, List.of(), null, false, zerosStripped, List.of());
   }
 
   CellRules withoutDecimalComma() {
-    return new CellRules(nulls, dates, dateColumns, false, zerosStripped);
+    return new CellRules(nulls, dates, dateColumns, yearsFrom, false, zerosStripped, booleans);
   }
 
   /** Call it on one column's rules. Empty for no value. */
   String apply(String cell) {
     if (nulls.contains(cell)) {
       return "";
+    }
+    if (!booleans.isEmpty() && TRUTH.matcher(cell).matches()) {
+      return Boolean.toString("tTyY".indexOf(cell.charAt(0)) >= 0);
     }
     if (zerosStripped.isEmpty() && dates == null && !decimalComma) {
       return cell;
@@ -92,6 +117,33 @@ public record CellRules(
       String fraction = found.group(3) == null ? "" : "." + found.group(3);
       return found.group(1) + found.group(2).replace(".", "") + fraction + found.group(4);
     }
-    return dates == null ? cell : dates.toIso(cell).orElse(cell);
+    return dates == null ? cell : dates.toIso(withCentury(cell)).orElse(cell);
+  }
+
+  /** Whether the cell is a real day, in either order, with a year of two digits. */
+  public static boolean lacksCentury(String cell) {
+    String whole = withCentury(cell, DateOrder.DMY, 2000);
+    return !whole.equals(cell)
+        && Stream.of(DateOrder.values()).anyMatch(order -> order.toIso(whole).isPresent());
+  }
+
+  /** The cell as written, or with four digits for its year if the user has said which. */
+  public String withCentury(String cell) {
+    return yearsFrom == null || dates == null ? cell : withCentury(cell, dates, yearsFrom);
+  }
+
+  private static String withCentury(String cell, DateOrder order, int from) {
+    Matcher date = SHORT_YEAR.matcher(cell);
+    if (!date.matches()) {
+      return cell;
+    }
+    int year = from + Math.floorMod(Integer.parseInt(date.group("year")) - from, 100);
+    String start = date.group(1);
+    if (date.group("month") != null) {
+      String day = start.substring(0, date.start(3));
+      int month = MONTHS.indexOf(date.group("month").toUpperCase(Locale.ROOT)) / 4 + 1;
+      start = order == DateOrder.DMY ? day + "/" + month + "/" : month + "/" + day + "/";
+    }
+    return start + year + date.group("time");
   }
 }

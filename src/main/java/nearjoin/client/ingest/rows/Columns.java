@@ -1,5 +1,6 @@
 package nearjoin.client.ingest.rows;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -117,6 +118,8 @@ public final class Columns {
       }
       if (value instanceof String cell) {
         value = rules.apply(cell);
+      } else if (value instanceof RawValue && rules.nulls().contains(JsonText.plain(value))) {
+        value = null;
       } else if (value != null && !rules.equals(CellRules.NONE)) {
         value = JsonText.withStrings(value, rules::apply);
       }
@@ -139,7 +142,7 @@ public final class Columns {
           value,
           cell -> {
             if (!field.rules.nulls().contains(cell)) {
-              viewer.accept(field.name, cell);
+              viewer.accept(field.name, field.rules.withCentury(cell));
             }
             return cell;
           });

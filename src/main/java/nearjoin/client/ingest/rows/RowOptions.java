@@ -12,14 +12,9 @@ public record RowOptions(IdRule id, List<String> excluded, CellRules cells) {
   public static final RowOptions DEFAULT =
       new RowOptions(IdRule.DEFAULT, List.of(), CellRules.NONE);
 
-  /** Whether ids may lose their zeros. A JSON record without the key falls back on its own id. */
-  public boolean stripsIds() {
-    return cells.zerosStripped().stream().anyMatch(it -> id.names(it) || IdRule.DEFAULT.names(it));
-  }
-
   /** The columns that the options name, apart from the key. */
   public List<String> namedColumns() {
-    return Stream.of(excluded, cells.zerosStripped(), cells.dateColumns())
+    return Stream.of(excluded, cells.zerosStripped(), cells.dateColumns(), cells.booleans())
         .flatMap(List::stream)
         .toList();
   }

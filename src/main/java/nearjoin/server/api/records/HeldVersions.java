@@ -6,13 +6,11 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import nearjoin.common.json.Json;
-import nearjoin.records.sources.RecordHistory;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.Version;
 import nearjoin.records.tokens.Fields;
@@ -30,10 +28,8 @@ final class HeldVersions {
    *
    * @param digests by id
    * @param after if given, only versions with higher sequence numbers are of interest
-   * @param heldBy asks for the {@link RecordHistory} of the ids, as of this sequence number
    */
-  private record Question(
-      Map<String, String> digests, @Nullable Long after, @Nullable Long heldBy) {}
+  private record Question(Map<String, String> digests, @Nullable Long after) {}
 
   private HeldVersions() {}
 
@@ -64,23 +60,16 @@ final class HeldVersions {
     JsonGenerator json = Json.MAPPER.createGenerator(out);
     json.writeStartObject();
     json.writeArrayFieldStart("records");
-    Map<String, Long> sequences = new HashMap<>();
     for (String id : differing) {
       Version held = store.get(id).orElse(null);
       if (held == null) {
         absent.add(id);
       } else {
-        sequences.put(id, held.sequence());
         json.writeRawValue(new String(new ValidRecord(held.id(), held.fields()).toJson(), UTF_8));
       }
     }
     json.writeEndArray();
     json.writeObjectField("absent", absent);
-    Long heldBy = question.heldBy;
-    if (heldBy != null) {
-      json.writeObjectField(
-          "history", RecordHistory.of(store, question.digests.keySet(), heldBy, sequences));
-    }
     json.writeEndObject();
     json.flush();
   }

@@ -1,0 +1,15 @@
+# 462. A second header row became a record, and a pair
+
+**How it showed.** Taiwan's sales repeat their header in English on line 2. Every office got that record, and they all matched.
+
+**Cause.** A first row without digits was doubted only under `--columns` and `--row-numbers`.
+
+**Fix.** `SecondHeader` checks every table, for up to three such rows, and also knows units and types such as `m2`. `--header-rows` settles it, and refuses to drop a row that has a number or an id.
+
+**Tried or considered.** Dropping the row unasked would lose a record such as `main,unknown`.
+
+**Cost.** Such a first record needs `--all-rows`. In a table without any digit, a translated header still passes.
+
+**Test.** Rows of `LoadAmbiguityTest`.
+
+Status: fixed

@@ -1,0 +1,13 @@
+# 467. A `.txt` file was refused, even with `--office`
+
+**How it showed.** `load` said that it was no `.csv` file, though the manual says that one file may have any name.
+
+**Cause.** The extension chose the reader.
+
+**Fix.** Under an unknown extension, a file that begins as JSON does is JSON, and any other is CSV.
+
+**Tried or considered.** In a folder such files are still left out, or `README.txt` would be an office.
+
+**Test.** `LoadCommandTest.oneFileMayHaveAnyName`.
+
+Status: fixed

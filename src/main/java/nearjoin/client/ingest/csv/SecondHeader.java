@@ -1,0 +1,87 @@
+package nearjoin.client.ingest.csv;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import nearjoin.client.ingest.files.FileOptions;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+
+/**
+ * Refuses a first record that may be more of the header, such as its translation or its units.
+ * Every office's file would have the same one, and they would all match. The sign is that it has no
+ * number, and words where the rows below have digits.
+ */
+final class SecondHeader {
+  private static final int MOST_ROWS = 3;
+
+  private SecondHeader() {}
+
+  /** {@code top} has the file's first rows, under any delimiter. */
+  static void refuse(CsvHeader header, List<CsvHeader> top, FileOptions options) {
+    List<String> nulls = options.rows().cells().nulls();
+    List<CsvHeader> rows =
+        header.rowsBelow(top).stream()
+            .filter(row -> header.fits(row.names()) && !Decoration.isRule(row.names()))
+            .filter(row -> !header.isRepeatedBy(header.fitted(row.names())))
+            .skip(options.csv().headerRows() - 1L)
+            .toList();
+    List<List<String>> cells =
+        rows.stream()
+            .map(row -> header.fitted(row.names()))
+            .map(row -> row.stream().map(cell -> nulls.contains(cell) ? "" : cell).toList())
+            .toList();
+    for (int count = 1; count <= MOST_ROWS && count < cells.size(); count++) {
+      List<List<String>> below = cells.subList(count, cells.size());
+      if (cells.subList(0, count).stream().allMatch(row -> standsOut(row, below))) {
+        throw refusal(header, rows.getFirst().line(), options.csv().headerRows() + count);
+      }
+    }
+  }
+
+  private static boolean standsOut(List<String> row, List<List<String>> below) {
+    if (row.stream().anyMatch(Decoration::isNumber)) {
+      return false;
+    }
+    Set<String> wordsAboveNumbers = new HashSet<>();
+    int cellsAgainst = 0;
+    boolean likeARecord = false;
+    for (int at = 0; at < row.size(); at++) {
+      List<String> column = filledCells(below, at);
+      if (row.get(at).isEmpty() || !nearlyAll(column, Decoration::hasDigit)) {
+        continue;
+      }
+      boolean numbers = nearlyAll(column, Decoration::isNumber);
+      if (numbers) {
+        wordsAboveNumbers.add(row.get(at));
+      }
+      if (numbers || !Decoration.hasDigit(row.get(at))) {
+        cellsAgainst += column.size();
+      } else {
+        likeARecord = true;
+      }
+    }
+    // A record such as "A7,unknown,unknown" has an id like the others, and repeats its word.
+    return wordsAboveNumbers.size() > 1 || (cellsAgainst > 1 && !likeARecord);
+  }
+
+  private static List<String> filledCells(List<List<String>> rows, int column) {
+    return rows.stream().map(row -> row.get(column)).filter(cell -> !cell.isEmpty()).toList();
+  }
+
+  private static boolean nearlyAll(List<String> cells, Predicate<String> test) {
+    return !cells.isEmpty() && 5 * cells.stream().filter(test).count() >= 4L * cells.size();
+  }
+
+  private static NearjoinException refusal(CsvHeader header, long line, int headerRows) {
+    String remedy =
+        header.line() == 0
+            ? "If it is, add --header-line " + line
+            : "If the header goes on there, add --header-rows %d; if line %d is a title, --header-line %d"
+                .formatted(headerRows, header.line(), line);
+    return new NearjoinException(
+        ErrorCode.BAD_INPUT,
+        "Line %d looks like a header. %s; if it is a record, --all-rows.".formatted(line, remedy));
+  }
+}

@@ -1,0 +1,79 @@
+package nearjoin.client.ingest.json;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import nearjoin.client.ingest.rows.Columns;
+import nearjoin.client.ingest.rows.JsonText;
+import nearjoin.common.json.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Makes columns of what lies below a record's top level. It changes {@link JsonText#members}. */
+final class NestedMembers {
+  static final String ATTRIBUTES = "attributes";
+  private static final Set<String> OF_ESRI_FEATURE = Set.of(ATTRIBUTES, "geometry", "centroid");
+
+  private NestedMembers() {}
+
+  static boolean isEsriFeature(Map<String, Object> members) {
+    return OF_ESRI_FEATURE.containsAll(members.keySet()) && of(members.get(ATTRIBUTES)) != null;
+  }
+
+  /** Its attributes are its columns. */
+  static void flattenEsriFeature(Map<String, Object> members) {
+    Map<String, Object> attributes = of(members.remove(ATTRIBUTES));
+    if (attributes != null) {
+      attributes.forEach(
+          (name, value) -> members.put(Columns.freeName(name, members.keySet()), value));
+    }
+  }
+
+  /** Moves the value at each path, such as {@code parcel.number}, to a member of that name. */
+  static void lift(Map<String, Object> members, List<String> paths) {
+    for (String path : paths) {
+      Object value = Columns.isAmong(path, members.keySet()) ? null : remove(members, path);
+      if (value != null) {
+        members.put(path, value);
+      }
+    }
+  }
+
+  /** MongoDB wraps a value in an object that names its type, such as {@code {"$oid": "65a1"}}. */
+  static Object withoutTypeWrapper(Object value) {
+    Map<String, Object> wrapper = of(value);
+    return wrapper != null
+            && wrapper.size() == 1
+            && wrapper.keySet().iterator().next().startsWith("$")
+        ? wrapper.values().iterator().next()
+        : value;
+  }
+
+  private static @Nullable Object remove(Map<String, Object> members, String path) {
+    for (Map.Entry<String, Object> member : members.entrySet()) {
+      String name = member.getKey();
+      if (name.equalsIgnoreCase(path)) {
+        return members.remove(name);
+      }
+      boolean leadsOn = path.regionMatches(true, 0, name + ".", 0, name.length() + 1);
+      Map<String, Object> inner = leadsOn ? of(member.getValue()) : null;
+      Object found = inner == null ? null : remove(inner, path.substring(name.length() + 1));
+      if (inner != null && found != null) {
+        member.setValue(inner.isEmpty() ? "" : objectOf(inner));
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private static RawValue objectOf(Map<String, Object> members) {
+    var object = Json.object();
+    members.values().removeIf(""::equals);
+    members.forEach(object::putPOJO);
+    return new RawValue(JsonText.encodable(object.toString()));
+  }
+
+  private static @Nullable Map<String, Object> of(@Nullable Object value) {
+    return value instanceof RawValue raw ? JsonText.members(raw.rawValue().toString()) : null;
+  }
+}
