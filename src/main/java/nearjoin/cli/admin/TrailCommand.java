@@ -42,6 +42,11 @@ public final class TrailCommand extends ClusterCall {
       description = "With --office: only reads of this record.")
   @Nullable String id;
 
+  @Option(
+      names = "--accept-gaps",
+      description = "Exit 0 although a node may have lost entries with a disk.")
+  boolean acceptGaps;
+
   @Override
   public void execute(Terminal terminal, ClusterClient client) throws InterruptedException {
     JsonNode members = client.voters().get(Target.of("members"));
@@ -56,7 +61,7 @@ public final class TrailCommand extends ClusterCall {
     if (office != null && !nodes.contains(office)) {
       terminal.progress("The cluster has no office '" + office + "' now.");
     }
-    Replies<Long> replies;
+    Replies<Boolean> replies;
     try (TrailOutput output = new TrailOutput(json.wanted)) {
       replies = Parallel.askEach(nodes, node -> copyEntries(client, node, output));
       output.print(
@@ -79,10 +84,18 @@ public final class TrailCommand extends ClusterCall {
           "This lacks the trails of %s, retired within --since. Read the folder 'trail' there."
               .formatted(String.join(", ", retired)));
     }
+    List<String> withGaps =
+        nodes.stream().filter(it -> replies.answers().getOrDefault(it, false)).toList();
+    if (!withGaps.isEmpty() && !acceptGaps) {
+      throw new NearjoinException(
+          ErrorCode.UNREACHABLE,
+          "The trail of %s may have lost entries with a disk, in the times shown as gaps. Use --accept-gaps, or a shorter --since."
+              .formatted(String.join(", ", withGaps)));
+    }
   }
 
-  /** Returns how many there were. */
-  private long copyEntries(ClusterClient client, String node, TrailOutput output)
+  /** Returns whether a gap is among them. */
+  private boolean copyEntries(ClusterClient client, String node, TrailOutput output)
       throws InterruptedException {
     Target target =
         Target.of("trail")
@@ -93,11 +106,13 @@ public final class TrailCommand extends ClusterCall {
     try (InputStream lines = client.office(node).connection().once().stream(target)) {
       MappingIterator<ObjectNode> entries =
           Json.MAPPER.readerFor(ObjectNode.class).readValues(lines);
-      long count = 0;
-      for (; entries.hasNextValue(); count++) {
-        output.add(entries.nextValue().put("node", node));
+      boolean hasGap = false;
+      while (entries.hasNextValue()) {
+        ObjectNode entry = entries.nextValue();
+        hasGap |= entry.has("missing_since");
+        output.add(entry.put("node", node));
       }
-      return count;
+      return hasGap;
     } catch (IOException e) {
       throw new NearjoinException(ErrorCode.UNREACHABLE, "The trail of " + node + " broke off.", e);
     }

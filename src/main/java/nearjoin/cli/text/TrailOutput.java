@@ -109,13 +109,20 @@ public final class TrailOutput implements Closeable {
         entry.path("node").asText(),
         entry.path("by").asText(),
         entry.path("from").asText(),
-        entry.has("read")
-            ? "read " + records(entry.path("read"))
-            : "%s %s (%s)"
-                .formatted(
-                    entry.path("call").asText(),
-                    entry.path("body"),
-                    entry.path("status").asText(NO_ANSWER)));
+        what(entry));
+  }
+
+  private static String what(JsonNode entry) {
+    if (entry.has("missing_since")) {
+      return "GAP: entries since " + entry.path("missing_since").asText() + " may be missing";
+    }
+    return entry.has("read")
+        ? "read " + records(entry.path("read"))
+        : "%s %s (%s)"
+            .formatted(
+                entry.path("call").asText(),
+                entry.path("body"),
+                entry.path("status").asText(NO_ANSWER));
   }
 
   private static String records(JsonNode idsByOffice) {

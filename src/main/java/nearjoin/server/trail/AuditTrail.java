@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -23,7 +24,8 @@ import nearjoin.server.trail.TrailCopy.Prefix;
 
 /**
  * A node's trail, on both its disks. An entry counts once either has it, and the trail is all that
- * they have together. What one lacks is copied from the other by {@link #catchUp}.
+ * they have together. What one lacks is copied from the other by {@link #catchUp}. If entries may
+ * have gone with a lost disk, the trail gets a lasting entry that says so.
  */
 public final class AuditTrail {
   private static final System.Logger LOG = System.getLogger(AuditTrail.class.getName());
@@ -42,7 +44,14 @@ public final class AuditTrail {
    */
   private final ConcurrentMap<String, Long> unequal = new ConcurrentSkipListMap<>();
 
-  private boolean listed;
+  /** Guarded by {@link #appending}, as is the next. */
+  private final LossWatch losses;
+
+  /** Whether the loss that the copies now show is in the trail. */
+  private boolean lossIsStated;
+
+  /** Whether {@link #unequal} has had every day since a copy was last found replaced. */
+  private volatile boolean listed;
 
   private record Day(Prefix first, Prefix second) {}
 
@@ -62,6 +71,7 @@ public final class AuditTrail {
     this.first = first;
     this.second = second;
     this.onGap = onGap;
+    losses = new LossWatch(first, second);
   }
 
   /** Returns once the entry is synced. Throws {@code DISK_FAILED} if neither disk takes it. */
@@ -69,6 +79,7 @@ public final class AuditTrail {
     List<String> line = List.of(new String(Json.bytes(entry), UTF_8));
     List<Exception> failures = new ArrayList<>();
     List<TrailCopy> failed = new ArrayList<>();
+    boolean isNewGap = false;
     appending.lock();
     try {
       for (TrailCopy copy : List.of(first, second)) {
@@ -82,10 +93,16 @@ public final class AuditTrail {
       if (failed.size() == 1) {
         failed.getFirst().noteMissed(dayOf(entry.at()));
       }
+      if (!failed.isEmpty()) {
+        isNewGap = noteGap(dayOf(entry.at()));
+      } else if (losses.isCheckpointDue()) {
+        // A copy that was replaced while this process ran shows only in its files.
+        noteGap(dayOf(entry.at()));
+      }
     } finally {
       appending.unlock();
     }
-    if (!failures.isEmpty() && noteGap(dayOf(entry.at()))) {
+    if (isNewGap) {
       LOG.log(Level.WARNING, "A copy of the audit trail cannot be written: " + failures);
     }
     if (failures.size() == 2) {
@@ -102,7 +119,23 @@ public final class AuditTrail {
    * answer come last. Throws {@code DISK_FAILED} at the end if neither copy gave a day whole.
    */
   public void readSince(Instant since, Reader reader) throws IOException {
+    Optional<Instant> hidden;
+    appending.lock();
+    try {
+      stateLoss();
+      hidden = Optional.empty();
+    } catch (IOException | NearjoinException _) {
+      hidden = losses.hiddenSince();
+    } finally {
+      appending.unlock();
+    }
     new TrailReading(since, reader, this::noteGap).read(first, second);
+    if (hidden.isPresent()) {
+      throw new NearjoinException(
+          ErrorCode.DISK_FAILED,
+          "Neither disk of this node can give the whole audit trail since %s: one cannot be read, and the other may have missed entries."
+              .formatted(hidden.get()));
+    }
   }
 
   /**
@@ -112,7 +145,15 @@ public final class AuditTrail {
    * @return false if a copy has missed another entry meanwhile
    */
   public boolean catchUp() {
-    listDaysOnce();
+    appending.lock();
+    try {
+      stateLoss();
+    } catch (IOException | NearjoinException e) {
+      throw cannotCatchUp(e);
+    } finally {
+      appending.unlock();
+    }
+    listDays();
     Exception failure = null;
     for (Map.Entry<String, Long> gap : new TreeMap<>(unequal).entrySet()) {
       try {
@@ -126,7 +167,34 @@ public final class AuditTrail {
     if (failure != null) {
       throw cannotCatchUp(failure);
     }
-    return unequal.isEmpty();
+    return checkpointIfEqual();
+  }
+
+  private void stateLoss() throws IOException {
+    if (losses.showsReplacement()) {
+      listed = false;
+      Optional<Instant> since = losses.lostSince();
+      if (since.isPresent() && !lossIsStated) {
+        add(TrailEntry.gap(since.get()));
+        lossIsStated = true;
+      }
+    }
+  }
+
+  private boolean checkpointIfEqual() {
+    appending.lock();
+    try {
+      if (!unequal.isEmpty() || !listed) {
+        return false;
+      }
+      losses.noteEqual();
+      lossIsStated = false;
+      return true;
+    } catch (IOException | NearjoinException e) {
+      throw cannotCatchUp(e);
+    } finally {
+      appending.unlock();
+    }
   }
 
   /** Returns whether it is the day's first since its last repair. */
@@ -138,7 +206,7 @@ public final class AuditTrail {
     return isNew;
   }
 
-  private void listDaysOnce() {
+  private void listDays() {
     try {
       if (!listed) {
         for (TrailCopy copy : List.of(first, second)) {

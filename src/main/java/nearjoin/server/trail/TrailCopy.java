@@ -63,6 +63,15 @@ class TrailCopy {
     }
   }
 
+  Checkpoint checkpoint() {
+    return Checkpoint.read(folder);
+  }
+
+  void save(Checkpoint checkpoint) throws IOException {
+    PrivateFiles.protectFolder(folder);
+    checkpoint.write(folder);
+  }
+
   void noteMissed(String day) {
     missed.merge(day, 1L, Long::sum);
   }

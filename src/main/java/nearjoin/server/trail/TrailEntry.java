@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param body what a change asked for
  * @param read the ids of the records that were shown, by office
  * @param change a random name, shared by the entries from before a change and after it
+ * @param missingSince marks a gap: entries from then up to this one may have been lost
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TrailEntry(
@@ -31,25 +32,30 @@ public record TrailEntry(
     @Nullable Integer status,
     @Nullable JsonNode body,
     @Nullable Map<String, List<String>> read,
-    @Nullable String change) {
+    @Nullable String change,
+    @Nullable Instant missingSince) {
 
   public static TrailEntry of(String by, String from, String call) {
-    return new TrailEntry(now(), by, from, call, null, null, null, null);
+    return new TrailEntry(now(), by, from, call, null, null, null, null, null);
+  }
+
+  static TrailEntry gap(Instant since) {
+    return new TrailEntry(now(), "", "", "GAP", null, null, null, null, since);
   }
 
   /** The entry from before a change. */
   public TrailEntry announcing(@Nullable JsonNode requestBody) {
     return new TrailEntry(
-        now(), by, from, call, null, requestBody, null, UUID.randomUUID().toString());
+        now(), by, from, call, null, requestBody, null, UUID.randomUUID().toString(), null);
   }
 
   public TrailEntry answered(int answerStatus, @Nullable JsonNode requestBody) {
-    return new TrailEntry(now(), by, from, call, answerStatus, requestBody, null, change);
+    return new TrailEntry(now(), by, from, call, answerStatus, requestBody, null, change, null);
   }
 
   /** An office without ids stands for all its records, as in a backup. */
   public TrailEntry reading(Map<String, List<String>> idsByOffice) {
-    return new TrailEntry(now(), by, from, call, null, null, idsByOffice, null);
+    return new TrailEntry(now(), by, from, call, null, null, idsByOffice, null, null);
   }
 
   /** The entry as far as it concerns one office's records, or one of them. */
@@ -60,7 +66,7 @@ public record TrailEntry(
     }
     List<String> kept = id.map(List::of).orElse(ids);
     return Optional.of(
-        new TrailEntry(at, by, from, call, status, body, Map.of(office, kept), change));
+        new TrailEntry(at, by, from, call, status, body, Map.of(office, kept), change, null));
   }
 
   private static Instant now() {

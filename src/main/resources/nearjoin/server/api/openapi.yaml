@@ -945,7 +945,7 @@ paths:
           description: One entry a line, day by day. Changes that have no status yet come last.
           content:
             application/jsonl:
-              schema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, change: {type: string, description: "In the files, ties a change's announcement to its answer."}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}}}
+              schema: {type: object, properties: {at: {type: string, format: date-time}, by: {type: string}, from: {type: string}, call: {type: string}, status: {type: integer}, change: {type: string, description: "In the files, ties a change's announcement to its answer."}, body: {type: object}, read: {type: object, description: "Ids by office. No ids means all, as in a backup."}, missing_since: {type: string, format: date-time, description: "Marks a gap, whatever the filters. Entries from then up to this one may have been lost with a disk."}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/pairs:
     get:

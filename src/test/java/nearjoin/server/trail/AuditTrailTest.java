@@ -10,10 +10,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import nearjoin.common.error.NearjoinException;
-import nearjoin.issues.ExpectedToFail;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,8 +89,9 @@ class AuditTrailTest {
 
     assertThatThrownBy(this::open).hasMessageContaining("cannot be made equal");
 
-    breakDown(data);
-    assertThat(calls()).containsExactly("today");
+    assertThat(mirror.resolve(AuditTrail.dayOf(Instant.now()) + ".jsonl"))
+        .content()
+        .contains("today");
   }
 
   @Test
@@ -186,7 +188,6 @@ class AuditTrailTest {
 
   @Test
   void aCopyThatHasMissedEntriesStandsInForNoOther() throws IOException {
-    Files.createDirectory(mirror);
     breakDown(mirror);
     trail.add(refusal("only in data"));
     mend(mirror);
@@ -199,7 +200,6 @@ class AuditTrailTest {
     assertThat(calls()).containsExactly("only in data");
   }
 
-  @ExpectedToFail(bug = 411)
   @Test
   void norAfterARestart() throws IOException {
     trail.add(refusal("both"));
@@ -211,6 +211,63 @@ class AuditTrailTest {
     trail = new AuditTrail(data, mirror, gaps::incrementAndGet);
 
     assertThatThrownBy(this::calls).hasMessageContaining("Neither disk");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void entriesThatWentWithADiskLeaveALastingGap(boolean restarts) throws IOException {
+    Instant before = Instant.now();
+    trail.add(refusal("both"));
+    breakDown(mirror);
+    trail.add(refusal("only in data"));
+    mend(mirror);
+    trail.add(refusal("both again"));
+    Files.move(data, folder.resolve("lost"));
+
+    if (restarts) {
+      trail = new AuditTrail(data, mirror, gaps::incrementAndGet);
+    }
+    trail.add(refusal("on the new disk"));
+    assertThat(gapsSince()).singleElement().matches(since -> !since.isAfter(before));
+    trail.catchUp();
+    open();
+
+    assertThat(gapsSince()).hasSize(1);
+    assertEachCopyHas("both", "both again", "on the new disk");
+  }
+
+  @Test
+  void soDoThoseOfADiskThatWentBack() throws IOException {
+    trail.add(refusal("both"));
+    Path old = folder.resolve("snapshot");
+    PathUtils.copyDirectory(data, old);
+    open();
+    open();
+    breakDown(mirror);
+    trail.add(refusal("only in data"));
+    mend(mirror);
+    Files.move(data, folder.resolve("lost"));
+    Files.move(old, data);
+
+    open();
+
+    assertThat(gapsSince()).hasSize(1);
+  }
+
+  @Test
+  void noGapIsStatedWhileTheOtherCopyIsKnownToBeComplete() throws IOException {
+    trail.add(refusal("one"));
+    breakDown(mirror);
+    trail.add(refusal("two"));
+    mend(mirror);
+    open();
+    Files.move(data, folder.resolve("lost"));
+    trail.add(refusal("three"));
+    trail.catchUp();
+    open();
+
+    assertThat(gapsSince()).isEmpty();
+    assertEachCopyHas("one", "two", "three");
   }
 
   @Test
@@ -322,7 +379,14 @@ class AuditTrailTest {
   }
 
   private List<String> calls() throws IOException {
-    return entries().stream().map(TrailEntry::call).toList();
+    return entries().stream()
+        .filter(it -> it.missingSince() == null)
+        .map(TrailEntry::call)
+        .toList();
+  }
+
+  private List<Instant> gapsSince() throws IOException {
+    return entries().stream().map(TrailEntry::missingSince).filter(Objects::nonNull).toList();
   }
 
   private List<TrailEntry> entries() throws IOException {

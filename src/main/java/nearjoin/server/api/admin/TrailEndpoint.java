@@ -38,10 +38,14 @@ public final class TrailEndpoint {
             trail.readSince(
                 since,
                 entry -> {
+                  // What a gap lacks may have passed any filter.
+                  boolean isGap = entry.missingSince() != null;
                   Optional<TrailEntry> part =
-                      office.isEmpty() ? Optional.of(entry) : entry.about(office.get(), id);
+                      office.isEmpty() || isGap
+                          ? Optional.of(entry)
+                          : entry.about(office.get(), id);
                   if (part.isPresent()
-                      && request.query("by").stream().allMatch(entry.by()::equals)) {
+                      && (isGap || request.query("by").stream().allMatch(entry.by()::equals))) {
                     out.write(Json.bytes(part.get()));
                     out.write('\n');
                   }
