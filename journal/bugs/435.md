@@ -7,10 +7,12 @@ By the code, so can one beyond the first 5,000 such records of a cluster, or of 
 
 Cause: one partner is stored for such a record, and the run with its pairs need not be kept.
 
-Why it stays: the fix of 428 was the attempt. All pairs of a cluster do not fit in the log. The way left is a finding that names no partner, but the API and the page both need one. That was not tried.
+Fix: a finding names a partner only if that is stored, or the verdict was on a pair. Otherwise `other_office` and `other_id` are null, the page says "a member of its cluster", and an export leaves them empty.
 
-Cost: none, as nothing was changed.
+Considered: looking the partner up in the last run in which the verdict held. That run is not kept for ever, so the finding would change with age. All pairs of a cluster do not fit in the log.
 
-Test: `FindingsTest.alsoOnceThatPairIsCleared`, expected to fail.
+Cost: a client of `GET /v1/findings` must accept null there.
 
-Status: open
+Test: `FindingsTest.onceThatPairIsClearedItNamesNoneThatItMayNeverHaveMatched`, which fails on 0.5.0. It replaces a test that demanded a true partner.
+
+Status: fixed

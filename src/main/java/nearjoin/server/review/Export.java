@@ -217,8 +217,8 @@ public record Export(String fileName, PairFormat format, long heapBytes, Content
           List.of(
               it.office(),
               it.id(),
-              it.otherOffice(),
-              it.otherId(),
+              Objects.requireNonNullElse(it.otherOffice(), ""),
+              Objects.requireNonNullElse(it.otherId(), ""),
               label(state),
               verdict.note(),
               verdict.by(),

@@ -10,6 +10,7 @@ import nearjoin.cluster.verdicts.model.Verdict;
 import nearjoin.cluster.verdicts.store.RunVerdicts;
 import nearjoin.cluster.verdicts.store.SegmentVerdicts;
 import nearjoin.server.review.Window.Page;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of confirmed duplicates, each as a task for its own office. Nobody closes a finding:
@@ -29,14 +30,15 @@ public record Findings(Review review, Optional<String> office) {
   /**
    * A record, with one that it duplicates.
    *
+   * @param otherOffice null, like the id, if none of a fixed record's former partners is known
    * @param records how many the verdict is about
    */
   public record Finding(
       State state,
       String office,
       String id,
-      String otherOffice,
-      String otherId,
+      @Nullable String otherOffice,
+      @Nullable String otherId,
       int records,
       Verdict verdict,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String rule) {}

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
 import nearjoin.cluster.verdicts.findings.FormerFinding;
+import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.store.FormerFindings;
 import nearjoin.cluster.verdicts.store.Indexed;
 import nearjoin.cluster.verdicts.store.VerdictReader;
@@ -40,12 +41,13 @@ final class LapsedFindings implements FindingsByOffice.Source {
                 office,
                 _ -> found.index().list(found.reader(), office, state == Findings.State.FIXED))
             .apply(index);
+    Subject.Name other = former.other();
     return new Finding(
         state,
         office,
         former.record().id(),
-        former.other().office(),
-        former.other().id(),
+        other == null ? null : other.office(),
+        other == null ? null : other.id(),
         former.records(),
         former.verdict(),
         former.rule());

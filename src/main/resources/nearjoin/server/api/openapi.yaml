@@ -1764,8 +1764,8 @@ components:
         state: {enum: [confirmed, reopened, fixed]}
         office: {type: string}
         id: {type: string}
-        other_office: {type: string}
-        other_id: {type: string}
+        other_office: {type: [string, "null"], description: "Null, like `other_id`, if none of a fixed record's former partners is known."}
+        other_id: {type: [string, "null"]}
         records: {type: integer}
         rule: {type: string}
         verdict: {$ref: "#/components/schemas/Verdict"}

@@ -107,7 +107,7 @@ public final class StoredWords {
         .changedAfter(0)
         .filter(it -> it.size() > 2)
         .flatMap(it -> it.standing().stream())
-        .allMatch(it -> it.aftermath().knowsPartners());
+        .allMatch(it -> it.lapseFacts().knowsPartners());
   }
 
   /** Release 0.4.0 looks up each history by the first of these. */

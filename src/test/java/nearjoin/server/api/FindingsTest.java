@@ -12,7 +12,6 @@ import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.store.VerdictStore;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Role;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.records.tokens.MatchSettings;
 import nearjoin.records.tokens.Threshold;
 import nearjoin.server.node.SideBySide;
@@ -539,9 +538,8 @@ class FindingsTest {
     assertThat(partnerOfTheHub()).matches("bridge|copy.*");
   }
 
-  @ExpectedToFail(bug = 435)
   @Test
-  void alsoOnceThatPairIsCleared() throws Exception {
+  void onceThatPairIsClearedItNamesNoneThatItMayNeverHaveMatched() throws Exception {
     deleteAConfirmedHub(16);
     JsonNode named = cluster.get("findings?state=fixed").at("/items/0");
     cluster.call(
@@ -550,10 +548,12 @@ class FindingsTest {
             .formatted(named.path("other_office").asText(), named.path("other_id").asText()),
         "{'finding':'distinct'}");
 
-    assertThat(partnerOfTheHub()).matches("bridge|copy.*");
+    JsonNode finding = cluster.get("findings?state=fixed").at("/items/0");
+    assertThat(finding.path("id").asText()).isEqualTo("hub");
+    assertThat(finding.path("other_office").isNull()).isTrue();
+ assertThat(finding.path("other_id").isNull()).isTrue();
   }
 
-  @ExpectedToFail(bug = 436)
   @Test
   void aRunKeepsItsReopenedFindingsWhenTheirVerdictReturnsInALaterOne() throws Exception {
     confirmOnePair();
@@ -563,6 +563,48 @@ class FindingsTest {
     cluster.nodes.completeRun("a");
     assertThat(fixed()).isEmpty();
 
+    assertThat(reopenedIn(3)).containsExactly("p0", "p0");
+  }
+
+  @Test
+  void eachRunKeepsItsFindingsThroughTwoLapsesAndANewConfirmation() throws Exception {
+    confirmOnePair();
+    for (String text : List.of("quite another text", WORDS, WORDS + " once", WORDS)) {
+      cluster.put("a", "p0", "parcel", text);
+      cluster.nodes.completeRun("a");
+      var _ = fixed();
+    }
+    cluster.call(
+        cluster.secret, "PUT verdicts?run=6&" + P0_P0, "{'finding':'duplicate','note':'again'}");
+    awaitNothingPendingIn(5);
+
+    assertThat(cluster.get("findings?state=fixed&run=3").findValuesAsText("id"))
+        .containsExactly("p0", "p0");
+    assertThat(reopenedIn(5)).containsExactly("p0", "p0");
+    for (long run : List.of(2L, 4L, 6L)) {
+      assertThat(reopenedIn(run)).isEmpty();
+      assertThat(cluster.get("findings?state=fixed&run=" + run).path("items")).isEmpty();
+    }
+  }
+
+  @Test
+  void confirmingTheRestoredTextOnAnInterimResultLeavesTheCompleteRunsFindings() throws Exception {
+    confirmOnePair();
+    cluster.put("a", "p0", "parcel", WORDS + " once");
+    cluster.nodes.completeRun("a");
+    cluster.put("a", "p0", "parcel", WORDS);
+    cluster.put("a", "new", "parcel", "The sign that both have been heard");
+    cluster.put("b", "new", "parcel", "The sign that both have been heard");
+    cluster.awaitInterimWithout("c", 6);
+    String interim = "interim=" + cluster.get("interim").at("/interim/id").asText();
+    assertThat(reopenedIn(3)).containsExactly("p0", "p0");
+
+    cluster.call(
+        cluster.secret,
+        "PUT verdicts?" + interim + "&" + P0_P0,
+        "{'finding':'duplicate','note':'again'}");
+
+    awaitNothingPendingIn(3);
     assertThat(reopenedIn(3)).containsExactly("p0", "p0");
   }
 

@@ -86,7 +86,7 @@ final class JudgedTokens {
 
   /** Learns a confirmed cluster's pairs now, since an erasure may leave no result that has them. */
   void recordPartners(Word word) {
-    if (word.confirms() && dossier.size() > 2 && !word.aftermath().knowsPartners()) {
+    if (word.confirms() && dossier.size() > 2 && !word.lapseFacts().knowsPartners()) {
       holding(word)
           .reduce((_, later) -> later)
           .map(it -> new Matches(dossier, word).partnersIn(List.of(it)))
@@ -158,7 +158,7 @@ final class JudgedTokens {
                     unchanged
                         ? Optional.of(new BitSet())
                         : new Corrections(answers, new Matches(dossier, word), run, before)
-                            .among(word.aftermath(), whole ? confirmedRules : List.of()));
+                            .among(word.lapseFacts(), whole ? confirmedRules : List.of()));
     waits |= corrected.isEmpty();
     corrected.ifPresent(it -> learnt.add(word.noting(run.number(), new Fact.Corrected(it))));
   }

@@ -53,7 +53,7 @@ final class UncarriedVerdicts {
         it ->
             it.verdict() != null
                 && (it.lapse().isEmpty()
-                    || it.aftermath().hasEverParted()
+                    || it.lapseFacts().hasEverParted()
                     || (before == null
                         ? it.unexaminedLapse().isPresent()
                         : !comparable && it.confirms()));

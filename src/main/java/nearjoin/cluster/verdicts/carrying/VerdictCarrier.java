@@ -144,11 +144,11 @@ public final class VerdictCarrier {
     List<VerdictEvent> events = new ArrayList<>();
     for (Word word : dossier.standing()) {
       if (word.verdict() != null) {
-        Course course = new Course(dossier, word, readable);
+        VerdictTracker tracker = new VerdictTracker(dossier, word, readable);
         // Who is excused is told by places among all members, so those come first.
-        course.next().filter(_ -> !tokens.locate(word)).ifPresent(events::add);
-        course.findCorrected(tokens);
-        if (course.awaitsALaterRun() || Course.mayMatchAgainUnseen(word)) {
+        tracker.next().filter(_ -> !tokens.locate(word)).ifPresent(events::add);
+        tracker.findCorrected(tokens);
+        if (tracker.awaitsALaterRun() || VerdictTracker.mayMatchAgainUnseen(word)) {
           watched.add(dossier.anchor());
         }
       }

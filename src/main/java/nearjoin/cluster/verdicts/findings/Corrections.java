@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import nearjoin.cluster.resultstore.StoreContext;
 import nearjoin.cluster.resultstore.TokenHashes;
-import nearjoin.cluster.verdicts.model.Aftermath;
+import nearjoin.cluster.verdicts.model.LapseFacts;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.records.store.Position;
@@ -40,12 +40,12 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
    * Those that the run has parted and that match none of their partners under the rules before, or
    * under the last that had the verdict. Empty until the offices have answered.
    */
-  public Optional<BitSet> among(Aftermath aftermath, List<MatchSettings> confirmedRules) {
-    BitSet parted = (BitSet) aftermath.partedIn(run.number()).clone();
+  public Optional<BitSet> among(LapseFacts lapseFacts, List<MatchSettings> confirmedRules) {
+    BitSet parted = (BitSet) lapseFacts.partedIn(run.number()).clone();
     parted.stream().filter(it -> !remains(it)).boxed().toList().forEach(parted::clear);
     Optional<BitSet> corrected = unmatched(parted, before.rules());
     if (matches.offices().anyMatch(this::hasJustGone)) {
-      return combined(corrected, changedBesideTheGone(parted, aftermath), BitSet::and);
+      return combined(corrected, changedBesideTheGone(parted, lapseFacts), BitSet::and);
     }
     return confirmedRules.isEmpty()
         ? corrected
@@ -70,7 +70,7 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
    * Nobody can compare a record with one that has gone. So it counts only if it was deleted, or had
    * a partner among the rest, and was either edited or had no other.
    */
-  private Optional<BitSet> changedBesideTheGone(BitSet places, Aftermath aftermath) {
+  private Optional<BitSet> changedBesideTheGone(BitSet places, LapseFacts lapseFacts) {
     BitSet changed = new BitSet();
     for (MatchSettings rule : before.rules()) {
       List<long[]> then = tokens(rule, before.cutoffs()).orElse(null);
@@ -85,7 +85,7 @@ public record Corrections(OfficeAnswers answers, Matches matches, RunSubjects ru
       for (int at : places.stream().filter(it -> then.get(it).length > 0).toArray()) {
         boolean edited = !Arrays.equals(then.get(at), now.get(at));
         boolean allRemain =
-            aftermath.partnersOf(at).filter(it -> it.stream().allMatch(this::remains)).isPresent();
+            lapseFacts.partnersOf(at).filter(it -> it.stream().allMatch(this::remains)).isPresent();
         if (now.get(at).length == 0 || (!alone.get(at) && (edited || allRemain))) {
           changed.set(at);
         }

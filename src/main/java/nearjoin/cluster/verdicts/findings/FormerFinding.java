@@ -2,17 +2,19 @@ package nearjoin.cluster.verdicts.findings;
 
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record whose confirmation as a duplicate has lapsed.
  *
- * @param other one that it was confirmed with. It is the record itself unless it may be listed
+ * @param other one that it was confirmed with and is known to have matched, if it is fixed or
+ *     reopened
  * @param records how many the verdict was about
  * @param since for one that is fixed or parted, the first run in which it can have been
  */
 public record FormerFinding(
     Subject.Name record,
-    Subject.Name other,
+    Subject.@Nullable Name other,
     int records,
     Verdict verdict,
     String rule,

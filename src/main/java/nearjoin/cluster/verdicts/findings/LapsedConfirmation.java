@@ -15,6 +15,7 @@ import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Subject;
 import nearjoin.cluster.verdicts.model.Word;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what has become of one lapsed confirmation's records in one run. For one thread. */
 public final class LapsedConfirmation {
@@ -107,30 +108,32 @@ public final class LapsedConfirmation {
     return open.filter(
             it -> overrulingsOf(own).stream().noneMatch(one -> one.members().contains(it.other())))
         .map(it -> finding(own, it.other(), it.rule(), Outcome.REOPENED, 0))
-        .orElseGet(() -> finding(own, own, rule, Outcome.OVERRULED, 0));
+        .orElseGet(() -> finding(own, null, rule, Outcome.OVERRULED, 0));
   }
 
   private FormerFinding unmatched(int place) {
     Subject.Name own = matches.names().get(place);
     Optional<Subject.Name> other =
-        word.aftermath().isExcused(place) ? Optional.empty() : confirmedWith(place);
+        word.lapseFacts().isExcused(place) ? Optional.empty() : confirmedWith(place);
     long parted = partedSince.applyAsLong(place);
     if (other.isEmpty()) {
-      return finding(own, own, rule, Outcome.VOID, 0);
+      return finding(own, null, rule, Outcome.VOID, 0);
     } else if (parted > 0) {
-      return finding(own, own, rule, Outcome.PARTED, parted);
+      return finding(own, null, rule, Outcome.PARTED, parted);
     }
-    long since = Math.max(word.heldBefore(), word.aftermath().lastMatched(place, run.number()) + 1);
+    long since =
+        Math.max(word.heldBefore(), word.lapseFacts().lastMatched(place, run.number()) + 1);
     String under =
-        word.aftermath().heldUnder().stream()
+        word.lapseFacts().heldUnder().stream()
             .filter(run.result().rules()::contains)
             .filter(it -> matches.exception(own, other.get(), it, run.number()).isEmpty())
             .findFirst()
             .orElse(rule);
-    return finding(own, other.get(), under, Outcome.FIXED, since);
+    Subject.Name partner = other.filter(it -> matches.isKnownPartner(place, it)).orElse(null);
+    return finding(own, partner, under, Outcome.FIXED, since);
   }
 
-  /** A partner on which no auditor has said otherwise, before the lapse or since. */
+  /** A possible partner on which no auditor has said otherwise, before the lapse or since. */
   private Optional<Subject.Name> confirmedWith(int place) {
     Subject.Name own = matches.names().get(place);
     List<Overruling> later = overrulingsOf(own);
@@ -169,7 +172,7 @@ public final class LapsedConfirmation {
   }
 
   private FormerFinding finding(
-      Subject.Name own, Subject.Name other, String under, Outcome outcome, long since) {
+      Subject.Name own, Subject.@Nullable Name other, String under, Outcome outcome, long since) {
     return new FormerFinding(
         own, other, dossier.size(), Objects.requireNonNull(word.verdict()), under, outcome, since);
   }

@@ -17,9 +17,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import nearjoin.cluster.verdicts.model.Aftermath;
 import nearjoin.cluster.verdicts.model.Dossier;
 import nearjoin.cluster.verdicts.model.Fact;
+import nearjoin.cluster.verdicts.model.LapseFacts;
 import nearjoin.cluster.verdicts.model.RunSubjects;
 import nearjoin.cluster.verdicts.model.Sighting;
 import nearjoin.cluster.verdicts.model.Subject;
@@ -127,10 +127,10 @@ public final class Matches {
             .filter(_ -> mayBeParted(word.heldSince(), run, it -> run.incarnation(it) != 0))
             .map(VerdictEvent::run)
             .orElse(0L);
-    Aftermath aftermath = word.aftermath();
+    LapseFacts lapseFacts = word.lapseFacts();
     return at -> {
-      long parted = Math.max(all, aftermath.lastParted(at, run.number()));
-      return parted > aftermath.lastMatched(at, run.number()) ? parted : 0;
+      long parted = Math.max(all, lapseFacts.lastParted(at, run.number()));
+      return parted > lapseFacts.lastMatched(at, run.number()) ? parted : 0;
     };
   }
 
@@ -195,15 +195,23 @@ public final class Matches {
    */
   Stream<Subject.Name> formerPartners(int place, List<Subject.Name> among) {
     String office = names.get(place).office();
-    return word.aftermath()
+    return word.lapseFacts()
         .partnersOf(place)
         .map(it -> it.stream().map(names::get))
         .orElseGet(
             () ->
                 Stream.concat(
-                    word.aftermath().onePartnerOf(place).map(names::get).stream(),
+                    word.lapseFacts().onePartnerOf(place).map(names::get).stream(),
                     (office.equals(names.getFirst().office()) ? among.reversed() : among).stream()))
         .filter(it -> !it.office().equals(office));
+  }
+
+  /** Takes one of the {@link #formerPartners}. */
+  boolean isKnownPartner(int place, Subject.Name other) {
+    LapseFacts facts = word.lapseFacts();
+    return dossier.size() == 2
+        || facts.partnersOf(place).isPresent()
+        || facts.onePartnerOf(place).map(names::get).filter(other::equals).isPresent();
   }
 
   /**
@@ -261,7 +269,7 @@ public final class Matches {
 
   /** Under each rule under which the cluster's verdict last held. */
   private Stream<Optional<Words>> exceptions(Subject.Name a, Subject.Name b) {
-    List<String> rules = word.aftermath().heldUnder();
+    List<String> rules = word.lapseFacts().heldUnder();
     return rules.isEmpty()
         ? Stream.of(exception(a, b, word.event().rule(), word.run()))
         : rules.stream()

@@ -223,10 +223,10 @@ public sealed interface Fact {
   /**
    * What became of a lapsed confirmation's records, by their places among {@link Dossier#names}.
    */
-  sealed interface OfAftermath extends Fact {}
+  sealed interface OfLapse extends Fact {}
 
   /** The records that had no finding, and so none to fix. */
-  record Excused(BitSet places) implements OfAftermath {
+  record Excused(BitSet places) implements OfLapse {
     private static final int KIND = 5;
 
     @Override
@@ -241,7 +241,7 @@ public sealed interface Fact {
    * @param places the records that lost their last match there, perhaps through the new terms alone
    * @param matching those that have one there
    */
-  record Parted(BitSet places, BitSet matching) implements OfAftermath {
+  record Parted(BitSet places, BitSet matching) implements OfLapse {
     private static final int KIND = 8;
 
     @Override
@@ -251,7 +251,7 @@ public sealed interface Fact {
   }
 
   /** Those that the event's run has {@link Parted}, and that earlier terms would have too. */
-  record Corrected(BitSet places) implements OfAftermath {
+  record Corrected(BitSet places) implements OfLapse {
     private static final int KIND = 9;
 
     @Override
@@ -261,7 +261,7 @@ public sealed interface Fact {
   }
 
   /** The partners that some of a cluster's records had. For the others, any member may be one. */
-  record FewPartners(SortedMap<Integer, List<Integer>> byPlace) implements OfAftermath {
+  record FewPartners(SortedMap<Integer, List<Integer>> byPlace) implements OfLapse {
     private static final int KIND = 10;
 
     @Override
@@ -282,7 +282,7 @@ public sealed interface Fact {
   }
 
   /** One partner each of records that {@link FewPartners} leaves out, for a finding to name. */
-  record OnePartner(SortedMap<Integer, Integer> byPlace) implements OfAftermath {
+  record OnePartner(SortedMap<Integer, Integer> byPlace) implements OfLapse {
     private static final int KIND = 16;
 
     @Override
@@ -301,7 +301,7 @@ public sealed interface Fact {
   }
 
   /** The last run in which a verdict was seen to hold. */
-  record LastHeld(long run) implements OfAftermath {
+  record LastHeld(long run) implements OfLapse {
     private static final int KIND = 15;
 
     @Override
@@ -311,7 +311,7 @@ public sealed interface Fact {
   }
 
   /** The rules under which a cluster's verdict last held, if it had passed to several. */
-  record HeldUnder(List<String> rules) implements OfAftermath {
+  record HeldUnder(List<String> rules) implements OfLapse {
     private static final int KIND = 11;
 
     @Override

@@ -181,7 +181,7 @@ public record VerdictEvent(
     return facts.isEmpty()
         || !facts.stream()
             .allMatch(
-                it -> it.isADigest() || it instanceof Fact.OfAftermath || it instanceof Fact.About);
+                it -> it.isADigest() || it instanceof Fact.OfLapse || it instanceof Fact.About);
   }
 
   public <T extends Fact> Optional<T> fact(Class<T> type) {

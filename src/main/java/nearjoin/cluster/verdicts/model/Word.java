@@ -23,18 +23,18 @@ public final class Word {
   private final long serial;
   private @Nullable Verdict verdict;
   private Fact.@Nullable Basis basis;
-  private final Map<Reading, Long> digests = new HashMap<>();
+  private final Map<Reading, Long> digests;
   private Fact.@Nullable ByField byField;
-  private final Map<Versions, Boolean> compared = new HashMap<>();
+  private final Map<Versions, Boolean> compared;
 
   /** Its own versions, and those to which 0.4.0 carried it without noting the reading. */
-  private final Set<Long> underAnyReading = new HashSet<>();
+  private final Set<Long> underAnyReading;
 
   /** Its own versions, and those to which its history says that it was carried. */
-  private final Set<Long> announced = new HashSet<>();
+  private final Set<Long> announced;
 
   private VerdictHistory.@Nullable Numbered lapse;
-  private Aftermath aftermath = new Aftermath();
+  private LapseFacts lapseFacts = new LapseFacts();
   private boolean erased;
 
   /** The run in which it was given, or last returned. */
@@ -49,6 +49,9 @@ public final class Word {
   /** The latest run when one of its records was erased, if it had not lapsed by then. */
   private long heldUntil;
 
+  /** Its lapses that have ended, and those of the words to the same effect that it has replaced. */
+  private final List<EndedLapse> endedLapses = new ArrayList<>();
+
   /** Whether a subject has the tokens that a word is about. */
   public enum Fit {
     HOLDS,
@@ -59,6 +62,9 @@ public final class Word {
   /** From one run on, and up to but not in another. */
   private record Span(long since, long before) {}
 
+  /** A word as it was while it had lapsed, which was so up to but not in a run. */
+  private record EndedLapse(Word word, long before) {}
+
   private record Versions(Reading reading, long hash) {}
 
   Word(VerdictHistory.Numbered given) {
@@ -66,9 +72,42 @@ public final class Word {
     serial = given.serial();
     verdict = event.verdict();
     basis = event.fact(Fact.Basis.class).filter(Fact.Basis::isKnown).orElse(null);
-    underAnyReading.add(event.versions());
-    announced.add(event.versions());
+    digests = new HashMap<>();
+    compared = new HashMap<>();
+    underAnyReading = new HashSet<>(Set.of(event.versions()));
+    announced = new HashSet<>(Set.of(event.versions()));
     heldSince = run();
+  }
+
+  /** A copy that keeps the present lapse, and shares what is yet to be learnt of the tokens. */
+  private Word(Word lapsed) {
+    event = lapsed.event;
+    serial = lapsed.serial;
+    verdict = lapsed.verdict;
+    basis = lapsed.basis;
+    digests = lapsed.digests;
+    byField = lapsed.byField;
+    compared = lapsed.compared;
+    underAnyReading = lapsed.underAnyReading;
+    announced = lapsed.announced;
+    lapse = lapsed.lapse;
+    lapseFacts = lapsed.lapseFacts;
+    erased = lapsed.erased;
+    heldSince = lapsed.heldSince;
+    heldEarlier.addAll(lapsed.heldEarlier);
+    lastBeforeEdits.addAll(lapsed.lastBeforeEdits);
+    heldUntil = lapsed.heldUntil;
+  }
+
+  /** The word with the lapse that it had in a run, though it may have returned since. */
+  Word asOf(long run) {
+    return hasLapsedBy(run)
+        ? this
+        : endedLapses.reversed().stream()
+            .filter(it -> it.word().hasLapsedBy(run) && run < it.before())
+            .map(EndedLapse::word)
+            .findFirst()
+            .orElse(this);
   }
 
   public VerdictEvent event() {
@@ -146,7 +185,7 @@ public final class Word {
 
   /** That of a confirmation, until the leader has logged whom new terms may have parted since. */
   public Optional<VerdictEvent> unexaminedLapse() {
-    return bareLapse().filter(_ -> confirms() && !aftermath.tellsOfAnyRun());
+    return bareLapse().filter(_ -> confirms() && !lapseFacts.tellsOfAnyRun());
   }
 
   public boolean hasLapsedBy(long run) {
@@ -159,7 +198,7 @@ public final class Word {
 
   /** For one that has lapsed, the last run in which it is known to have held. */
   public long lastHeld() {
-    return Math.max(heldSince, aftermath.lastHeld());
+    return Math.max(heldSince, lapseFacts.lastHeld());
   }
 
   public List<Long> lastBeforeEdits() {
@@ -184,8 +223,8 @@ public final class Word {
     return spans().anyMatch(it -> it.since() < run && run <= it.before());
   }
 
-  public Aftermath aftermath() {
-    return aftermath;
+  public LapseFacts lapseFacts() {
+    return lapseFacts;
   }
 
   public boolean isAnnouncedOn(long versions) {
@@ -248,6 +287,10 @@ public final class Word {
           .spans()
           .forEach(it -> heldEarlier.add(new Span(it.since(), Math.min(it.before(), run()))));
     }
+    if (finding() != null && replaced.finding() == finding() && !isContested()) {
+      endedLapses.addAll(replaced.endedLapses);
+      keepLapseOf(replaced, run());
+    }
     if (basis == null) {
       underAnyReading.addAll(replaced.announced);
       return;
@@ -284,15 +327,16 @@ public final class Word {
       }
     }
     if (!later.isHidden()) {
+      keepLapseOf(this, later.run());
       if (carries && lapse != null) {
         heldEarlier.add(new Span(heldSince, heldBefore()));
-        if (aftermath.lastHeld() > 0 && !aftermath.hasEverParted()) {
-          lastBeforeEdits.add(aftermath.lastHeld());
+        if (lapseFacts.lastHeld() > 0 && !lapseFacts.hasEverParted()) {
+          lastBeforeEdits.add(lapseFacts.lastHeld());
         }
         heldSince = later.run();
       }
       lapse = carries ? null : numbered;
-      aftermath = aftermath.anew();
+      lapseFacts = lapseFacts.anew();
     }
     for (Fact fact : later.facts()) {
       switch (fact) {
@@ -301,7 +345,7 @@ public final class Word {
         case Fact.ByField found -> byField = found;
         case Fact.Compared(Reading reading, long versions, boolean same) ->
             compared.put(new Versions(reading, versions), same);
-        case Fact.OfAftermath found -> aftermath.add(later.run(), found);
+        case Fact.OfLapse found -> lapseFacts.add(later.run(), found);
         case Fact.Assigned _,
             Fact.Members _,
             Fact.About _,
@@ -328,6 +372,12 @@ public final class Word {
 
   public VerdictEvent lapsedIn(RunSubjects run, List<Fact> facts) {
     return next(VerdictEvent.Kind.LAPSED, event.versions(), 0, run, facts);
+  }
+
+  private void keepLapseOf(Word word, long before) {
+    if (word.lapse != null) {
+      endedLapses.add(new EndedLapse(new Word(word), before));
+    }
   }
 
   private Stream<Span> spans() {

@@ -94,11 +94,11 @@ public final class Words {
   /** Newest first: one for each line of rules, and so nearly always one or none. */
   public List<Word> lastThatMayHold(Sighting sighting) {
     Predicate<Word> mayHold = it -> it.fit(sighting) != Word.Fit.DIFFERS;
-    List<Word> last = lastOfEachLine(mayHold);
+    List<Word> last = lastOfEachLine(standing, mayHold);
     if (last.stream().noneMatch(Words::isABareAssignment)) {
       return last;
     }
-    List<Word> below = lastOfEachLine(it -> !isABareAssignment(it) && mayHold.test(it));
+    List<Word> below = lastOfEachLine(standing, it -> !isABareAssignment(it) && mayHold.test(it));
     return below.stream()
             .anyMatch(it -> it.finding() != null || it.fit(sighting) == Word.Fit.UNKNOWN)
         ? below
@@ -116,13 +116,15 @@ public final class Words {
   /**
    * Of the words with a finding, the one that held last as of a run, or else the newest. A later
    * run's confirmation does not count. It overrules no earlier one, and may be about another text.
+   * The word has the lapse that it had in that run.
    */
   public Optional<Word> lastFinding(long run) {
     Predicate<Word> counts =
         it -> it.finding() != null && (!it.confirms() || it.run() <= run || it.hasLapsedBy(run));
     ToLongFunction<Word> end = it -> it.hasLapsedBy(run) ? it.heldBefore() : Long.MAX_VALUE;
-    long last = standing.stream().filter(counts).mapToLong(end).max().orElse(0);
-    return lastOfEachLine(it -> counts.test(it) && end.applyAsLong(it) == last).stream()
+    List<Word> then = standing.stream().map(it -> it.asOf(run)).toList();
+    long last = then.stream().filter(counts).mapToLong(end).max().orElse(0);
+    return lastOfEachLine(then, it -> counts.test(it) && end.applyAsLong(it) == last).stream()
         .max(Comparator.comparingInt(this::closeness));
   }
 
@@ -137,9 +139,9 @@ public final class Words {
   }
 
   /** Newest first: the chosen words that no other of them follows. */
-  private List<Word> lastOfEachLine(Predicate<Word> chosen) {
+  private List<Word> lastOfEachLine(List<Word> words, Predicate<Word> chosen) {
     List<Word> last = new ArrayList<>();
-    for (Word word : standing.reversed()) {
+    for (Word word : words.reversed()) {
       if (last.stream().noneMatch(it -> follows(it, word)) && chosen.test(word)) {
         last.add(word);
       }

@@ -118,7 +118,7 @@ function panes(page) {
       linkTo({ finding: nameOf(it) }),
       it === open,
       div("title", span("id", it.id), span("muted", it.office), ruleBadge(it.rule)),
-      div("muted", `duplicates ${it.other_office} ${it.other_id}`),
+      div("muted", `duplicates ${partnerOf(it)}`),
     ),
   );
   const heading = el(
@@ -138,6 +138,11 @@ function panes(page) {
     ),
     open ? details(open, page) : chosen && notice("That finding is no longer on this page."),
   ];
+}
+
+/** @param {Finding} finding */
+function partnerOf({ other_office, other_id }) {
+  return other_id === null ? "a member of its cluster" : `${other_office} ${other_id}`;
 }
 
 /**
@@ -162,8 +167,8 @@ function details(
     ...result,
     office_a: office,
     id_a: id,
-    office_b: other_office,
-    id_b: other_id,
+    office_b: other_office ?? undefined,
+    id_b: other_id ?? undefined,
     rule,
   };
   return el(

@@ -84,8 +84,8 @@
  * @property {"confirmed" | "reopened" | "fixed"} state
  * @property {string} office
  * @property {string} id
- * @property {string} other_office
- * @property {string} other_id
+ * @property {string | null} other_office
+ * @property {string | null} other_id
  * @property {number} records
  * @property {Verdict} verdict
  */

@@ -22,8 +22,8 @@ import nearjoin.cluster.verdicts.model.Word.Fit;
 import nearjoin.records.store.Position;
 import nearjoin.records.tokens.MatchSettings;
 
-/** How one verdict fares through the kept runs, and what its history has yet to say about that. */
-final class Course {
+/** Follows one verdict through the kept runs, and finds the events that its history lacks. */
+final class VerdictTracker {
   private final Dossier dossier;
   private final Word word;
   private final ReadableResults results;
@@ -33,7 +33,7 @@ final class Course {
 
   private final Map<Integer, List<Sighting>> sightings = new HashMap<>();
 
-  Course(Dossier dossier, Word word, ReadableResults results) {
+  VerdictTracker(Dossier dossier, Word word, ReadableResults results) {
     this.dossier = dossier;
     this.word = word;
     this.results = results;
@@ -47,7 +47,7 @@ final class Course {
 
   /** Parted records of a cluster may match again in another, where nothing leads to this word. */
   static boolean mayMatchAgainUnseen(Word word) {
-    return word.event().size() > 2 && word.aftermath().hasEverParted();
+    return word.event().size() > 2 && word.lapseFacts().hasEverParted();
   }
 
   /** The next event that is due. */
@@ -85,7 +85,7 @@ final class Course {
   void findCorrected(JudgedTokens tokens) {
     for (int at = 0; at < kept.size(); at++) {
       RunSubjects run = kept.get(at);
-      if (word.aftermath().isOpenIn(run.number())) {
+      if (word.lapseFacts().isOpenIn(run.number())) {
         long before =
             !word.hasLapsedBy(run.number() - 1)
                 ? word.lastHeld()
@@ -218,7 +218,7 @@ final class Course {
 
   /** Once the confirmed terms are back, a parted record that still has no match has been fixed. */
   private Optional<VerdictEvent> returnOfTerms(RunSubjects run) {
-    if (!word.aftermath().hasEverParted() || word.aftermath().tellsOf(run.number())) {
+    if (!word.lapseFacts().hasEverParted() || word.lapseFacts().tellsOf(run.number())) {
       return Optional.empty();
     }
     Matches matches = new Matches(dossier, word);
@@ -245,7 +245,7 @@ final class Course {
     if (!word.confirms()
         || !word.hasLapsedBy(before.number())
         || word.heldBefore() > run.number()
-        || word.aftermath().tellsOf(run.number())) {
+        || word.lapseFacts().tellsOf(run.number())) {
       return Optional.empty();
     }
     Matches matches = new Matches(dossier, word);

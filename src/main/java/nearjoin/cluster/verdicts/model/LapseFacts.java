@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * others is fixed unless this says otherwise. Records go by their places among {@link
  * Dossier#names}.
  */
-public final class Aftermath {
+public final class LapseFacts {
   private final BitSet excused = new BitSet();
   private final NavigableMap<Long, Fact.Parted> parted = new TreeMap<>();
   private final Map<Long, BitSet> corrected = new HashMap<>();
@@ -25,14 +25,14 @@ public final class Aftermath {
   private long lastHeld;
 
   /** For a word that has lapsed or returned. Only its records' partners stay known. */
-  Aftermath anew() {
-    Aftermath next = new Aftermath();
+  LapseFacts anew() {
+    LapseFacts next = new LapseFacts();
     next.partners = partners;
     next.onePartner = onePartner;
     return next;
   }
 
-  void add(long run, Fact.OfAftermath fact) {
+  void add(long run, Fact.OfLapse fact) {
     switch (fact) {
       case Fact.Excused(BitSet places) -> excused.or(places);
       case Fact.Parted found -> parted.put(run, found);
