@@ -6,11 +6,14 @@
 
 **Cause.** A changed rule starts from nothing, and an interim result has only pairs that were verified under the run's own rules.
 
-**Why it stays.** A pair's score under other fields or another tokeniser needs the absent office's records. Showing the old score would break the promise that an interim result has only verified pairs with exact scores, so no fix exists there.
-A rule that differs only in its name or threshold could take over the old pairs. That was not tried.
+**Fix.** If a published rule gives every pair the score that the new one does, so that only the name or threshold differs, the interim result takes its pairs that have an end in an absent office and reach the new threshold (`FormerRule`). That office is then as of the last complete run, as after any other night.
 
-**Cost.** None, as nothing was changed.
+A score under other fields, another tokeniser or other coverage needs the absent office's records, and showing the old one would break the promise of exact scores. For those rules, and for a lowered threshold, the label now says that even old pairs may be missing (`rules_afresh`).
 
-**Test.** `NewClustersTest.anAbsentOfficesPairsAreInTheInterimResultAfterAChangeOfRules`, expected to fail.
+**Considered.** Treating the former rule's result as the base, with every office afresh. Its blocks are counted under the old threshold, so the whole result would have been rebuilt for each interim one.
 
-Status: open
+**Cost.** None on the wire. Pairs from blocks are listed, up to a million.
+
+**Test.** `NewClustersTest.anAbsentOfficesPairsAreInTheInterimResultAfterAChangeOfRules`, which fails on 0.5.0, and the test after it.
+
+Status: fixed

@@ -31,7 +31,12 @@ public interface OpenRuns {
   void report(Status standing);
 
   /** A published run, with what its {@link Join.Outcome} left. */
-  record Base(long run, Result result, byte[] checkpoint, Map<String, BaseCutoff> cutoffs) {}
+  record Base(
+      long run,
+      MatchSettings settings,
+      Result result,
+      byte[] checkpoint,
+      Map<String, BaseCutoff> cutoffs) {}
 
   /**
    * An office's cutoff in the base.

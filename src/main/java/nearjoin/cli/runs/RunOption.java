@@ -49,6 +49,16 @@ public final class RunOption {
             .path("lacking_cells")
             .propertyStream()
             .map(cell -> cell.getKey() + " (at " + cell.getValue().asText() + ")"));
+    if (!label.path("rules_afresh").isEmpty()) {
+      printList(
+          terminal,
+          "Even their old pairs may be missing, after a change of: ",
+          label
+              .path("rules_afresh")
+              .valueStream()
+              .map(JsonNode::asText)
+              .map(rule -> rule.isEmpty() ? "the settings" : "rule " + rule));
+    }
     return Target.of(resource).with("interim", label.path("id").asText());
   }
 

@@ -46,7 +46,13 @@ record LoggedOpenRuns(
               .log()
               .read(state -> CheckpointTie.checkpointOf(run, Protocol.SIGNATURES, state))
               .map(
-                  checkpoint -> new Base(run, base.result(), checkpoint, cutoffsOf(base.report())));
+                  checkpoint ->
+                      new Base(
+                          run,
+                          base.report().settings(),
+                          base.result(),
+                          checkpoint,
+                          cutoffsOf(base.report())));
         });
   }
 

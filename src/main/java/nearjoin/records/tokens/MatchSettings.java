@@ -104,6 +104,28 @@ public record MatchSettings(
         && revision == other.revision;
   }
 
+  /**
+   * Of a cluster's rules, one that gives every pair of records the score that this rule does. Of
+   * several, that with the lowest threshold.
+   */
+  public Optional<MatchSettings> scoringAlikeIn(MatchSettings cluster) {
+    return cluster.byRule().stream()
+        .filter(it -> makesTheTokensOf(it) && limits().equals(it.limits()))
+        .reduce((one, other) -> one.threshold.isAtMost(other.threshold) ? one : other);
+  }
+
+  /** The names of this cluster's rules that may have pairs which no earlier rule has scored. */
+  public List<String> rulesUnscoredBy(MatchSettings earlier) {
+    return byRule().stream()
+        .filter(
+            own ->
+                own.scoringAlikeIn(earlier)
+                    .filter(it -> it.threshold.isAtMost(own.threshold))
+                    .isEmpty())
+        .map(MatchSettings::rule)
+        .toList();
+  }
+
   /** Each rule's own settings, in the rules' order. Without rules, these settings alone. */
   public List<MatchSettings> byRule() {
     return rules.isEmpty() ? List.of(this) : rules.stream().map(it -> it.settingsIn(this)).toList();
@@ -166,6 +188,10 @@ public record MatchSettings(
   private static boolean readsCanonically(Values values, List<Rule> rules) {
     return values == Values.CANONICAL
         || rules.stream().anyMatch(it -> it.values() == Values.CANONICAL);
+  }
+
+  private Optional<Coverage> limits() {
+    return Optional.ofNullable(coverage).filter(it -> !it.coversAll());
   }
 
   static String tokeniserOf(int gramLength) {

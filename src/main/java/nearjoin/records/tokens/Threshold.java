@@ -33,6 +33,10 @@ public record Threshold(@JsonProperty("p") int p, @JsonProperty("q") int q) {
     return overlap > 0 && (long) q * overlap >= (long) p * union;
   }
 
+  boolean isAtMost(Threshold other) {
+    return isMetBy(other.p, other.q);
+  }
+
   @Override
   public String toString() {
     return BigDecimal.valueOf(p).divide(BigDecimal.valueOf(q)).toPlainString();

@@ -13,6 +13,7 @@ import nearjoin.server.node.voter.PinnedInterim;
  *
  * @param id names this state of it, since its clusters are numbered anew as it grows
  * @param lackingCells the owner of each cell whose pairs may be missing
+ * @param rulesAfresh those that have changed so that it may lack an absent office's old pairs too
  * @param losses the accepted ones, which only its summary states
  */
 public record InterimLabel(
@@ -22,6 +23,7 @@ public record InterimLabel(
     Instant madeAt,
     List<String> lackingOffices,
     SortedMap<Integer, String> lackingCells,
+    List<String> rulesAfresh,
     @JsonIgnore List<AcceptedLoss> losses) {
   private static final int DIGEST_CHARACTERS = 12;
 
@@ -34,6 +36,7 @@ public record InterimLabel(
         Instant.ofEpochMilli(facts.atMillis()),
         facts.lackingOffices(),
         facts.lackingCells(),
+        interim.rulesAfresh(),
         interim.losses());
   }
 }

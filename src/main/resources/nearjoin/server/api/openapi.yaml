@@ -1708,6 +1708,7 @@ components:
         made_at: {type: string, format: date-time}
         lacking_offices: {type: array, items: {type: string}}
         lacking_cells: {type: object, description: "Each cell's owner.", additionalProperties: {type: string}}
+        rules_afresh: {type: array, description: "The rules that have changed so that even an absent office's old pairs may be missing. Without rules, the name is empty.", items: {type: string}}
     Summary:
       allOf:
         - {$ref: "#/components/schemas/Run"}

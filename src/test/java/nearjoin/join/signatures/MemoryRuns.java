@@ -98,7 +98,9 @@ final class MemoryRuns implements OpenRuns {
               Map<String, BaseCutoff> cutoffs = new TreeMap<>();
               run.cutoffs()
                   .forEach((office, at) -> cutoffs.put(office, new BaseCutoff(at, at.sequence())));
-              base = new Base(run.number(), result, completed.outcome().checkpoint(), cutoffs);
+              base =
+                  new Base(
+                      run.number(), settings, result, completed.outcome().checkpoint(), cutoffs);
               published.add(new Published(run, settings, result, completed.outcome().notes()));
               open.removeIf(other -> other.number() <= run.number());
             });

@@ -551,7 +551,7 @@ class FindingsTest {
     JsonNode finding = cluster.get("findings?state=fixed").at("/items/0");
     assertThat(finding.path("id").asText()).isEqualTo("hub");
     assertThat(finding.path("other_office").isNull()).isTrue();
- assertThat(finding.path("other_id").isNull()).isTrue();
+    assertThat(finding.path("other_id").isNull()).isTrue();
   }
 
   @Test

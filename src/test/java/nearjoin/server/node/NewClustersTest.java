@@ -5,6 +5,7 @@ import static nearjoin.server.node.TestCluster.persistently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -14,7 +15,6 @@ import nearjoin.cluster.log.Settings;
 import nearjoin.cluster.resultstore.TokenDigests;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.net.transport.MemoryNetwork.Verdict;
 import nearjoin.records.store.Change;
 import nearjoin.records.tokens.MatchSettings;
@@ -179,7 +179,6 @@ class NewClustersTest extends ScheduledCluster {
     }
   }
 
-  @ExpectedToFail(bug = 444)
   @Test
   void anAbsentOfficesPairsAreInTheInterimResultAfterAChangeOfRules() throws Exception {
     try (TestCluster cluster = afterTwoNights()) {
@@ -191,6 +190,41 @@ class NewClustersTest extends ScheduledCluster {
 
       Result interim = persistently(cluster.node("a")::openInterim).result();
       assertThat(interim.clusters().count()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void butNotThoseBelowARaisedThresholdAndTheLabelNamesARuleThatReadsOtherwise() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 6, 3).up()) {
+      schedule(cluster, 7);
+      for (String office : List.of("d", "e", "f")) {
+        put(cluster, office, "close", "ada lovelace", "north field");
+      }
+      put(cluster, "d", "far", "one two three four five", "six");
+      put(cluster, "e", "far", "one two three four five", "");
+      assertThat(night(cluster).facts().pairs()).isEqualTo(4);
+      Rule owners = new Rule("owners", Map.of(), Map.of(), List.of("owner"), null, null, null);
+      change(cluster, old -> old.withRules(List.of(TRIED, owners)));
+      put(cluster, "f", "close", "corrected since", "");
+      cluster.stop("e");
+      beginNight(cluster);
+      await(
+          "it lacks only e",
+          () ->
+              hasInterim(cluster)
+                  && cluster.node("a").openInterim().facts().lackingOffices().equals(List.of("e")));
+
+      PinnedInterim interim = persistently(cluster.node("a")::openInterim);
+      Result tried = interim.result().ofRule("tried");
+      List<String> pairs = new ArrayList<>();
+      tried.forEachPair(
+          (a, b, _, _) ->
+              pairs.add(
+                  tried.records().office(a) + tried.records().office(b) + tried.records().id(a)));
+      assertThat(pairs).containsExactlyInAnyOrder("declose", "efclose");
+      assertThat(interim.result().ofRule("owners").summary().pairs()).isZero();
+      assertThat(interim.rulesAfresh()).containsExactly("owners");
+      assertThat(interim.facts().behind()).isEqualTo(Map.of("e", 1L));
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BasePairs {
   /** A block holds its pairs at no cost. Listed, those of a large one would fill the heap. */
-  private static final long MOST_FROM_BLOCKS = 1_000_000;
+  static final long MOST_FROM_BLOCKS = 1_000_000;
 
   private final BaseNames names;
   private final Result base;

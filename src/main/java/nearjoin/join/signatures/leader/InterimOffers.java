@@ -42,7 +42,7 @@ final class InterimOffers {
       return;
     }
     long run = window.runs().getLast().number();
-    long baseRun = rules.stream().mapToLong(rule -> rule.base.run()).max().orElseThrow();
+    long baseRun = rules.stream().mapToLong(RuleSession::interimBase).max().orElseThrow();
     SortedMap<String, Long> behind = new TreeMap<>();
     SortedSet<String> lacking = new TreeSet<>();
     rules.forEach(rule -> lacking.addAll(rule.cells.awaited().keySet()));

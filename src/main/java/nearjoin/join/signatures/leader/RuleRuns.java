@@ -44,6 +44,7 @@ record RuleRuns(OpenRuns all, MatchSettings rule, int slot) implements OpenRuns 
             base ->
                 new Base(
                     base.run(),
+                    base.settings(),
                     base.result().ofRule(rule.rule()),
                     base.checkpoint(),
                     base.cutoffs()));

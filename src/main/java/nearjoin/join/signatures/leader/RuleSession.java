@@ -2,6 +2,8 @@ package nearjoin.join.signatures.leader;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -25,6 +27,9 @@ final class RuleSession implements AutoCloseable {
   final SuccessorFetcher successors;
   private final RuleRuns runs;
 
+  /** Only for a rule that starts from nothing. */
+  private final Optional<FormerRule> former;
+
   /** For each office, the cuts of the open runs that its statement covers. */
   List<List<LoggedCutoff>> covered = List.of();
 
@@ -42,6 +47,7 @@ final class RuleSession implements AutoCloseable {
     this.base = base;
     this.accounts = accounts;
     rule = runs.rule().rule();
+    former = base.run() == 0 ? FormerRule.of(runs.all(), runs.rule()) : Optional.empty();
     idFetcher = new IdFetcher(node, mailbox, accounts, base, this::noteChange);
     successors =
         new SuccessorFetcher(node, mailbox, accounts, base, () -> changedSinceInterim = true);
@@ -72,6 +78,11 @@ final class RuleSession implements AutoCloseable {
                         && idFetcher.hasAll(office, covered.get(office).get(index)));
   }
 
+  /** The run as of which an interim result has an office that has reached no open one, or 0. */
+  long interimBase() {
+    return former.map(it -> it.base().run()).orElse(base.run());
+  }
+
   /**
    * How many of the open runs an interim result can have the office as of. One that is afresh stays
    * as of the base until it has said which of its published pairs still hold.
@@ -81,7 +92,7 @@ final class RuleSession implements AutoCloseable {
       return 0;
     }
     List<LoggedCutoff> own = covered.get(office);
-    if (base.run() == 0) {
+    if (interimBase() == 0) {
       return own.size();
     }
     // A corrected record's published pair would go before its new one is verified and named.
@@ -101,8 +112,15 @@ final class RuleSession implements AutoCloseable {
   /** With each office as of so many of the open runs. */
   ResultDelta interimDelta(int[] reached) {
     List<List<LoggedCutoff>> cuts = cuts(office -> reached[office]);
-    return new DeltaBuilder(accounts, base, BaseNames.inInterim(accounts, base, cuts), cuts)
-        .build();
+    ResultDelta delta =
+        new DeltaBuilder(accounts, base, BaseNames.inInterim(accounts, base, cuts), cuts).build();
+    List<String> offices = accounts.offices.stream().map(it -> it.office).toList();
+    Set<String> absent =
+        IntStream.range(0, reached.length)
+            .filter(it -> reached[it] == 0)
+            .mapToObj(offices::get)
+            .collect(Collectors.toSet());
+    return former.map(it -> it.withPairsOf(absent, offices, delta)).orElse(delta);
   }
 
   static Map<String, ResultDelta> byRule(

@@ -16,13 +16,15 @@ import nearjoin.results.query.Result;
  *
  * @param report of the run that it is for, with the cutoff as of which it has each office
  * @param nightBefore the run against which its pairs are new, or 0
+ * @param rulesAfresh those under which no published run has scored the absent offices' pairs
  */
 public record PinnedInterim(
     InterimResult facts,
     RunReport report,
     Result result,
     long nightBefore,
-    List<AcceptedLoss> losses) {
+    List<AcceptedLoss> losses,
+    List<String> rulesAfresh) {
 
   /**
    * False once anything may have withdrawn it: a publication, an erasure, a retirement or a loss. A

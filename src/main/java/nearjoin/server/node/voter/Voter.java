@@ -1,6 +1,7 @@
 package nearjoin.server.node.voter;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import nearjoin.cluster.backup.VoterBackup;
@@ -175,7 +176,12 @@ public final class Voter implements AutoCloseable {
                     interim.report(),
                     result,
                     state.nightBefore(interim),
-                    state.lossesIn(interim.report())));
+                    state.lossesIn(interim.report()),
+                    state
+                        .runs()
+                        .latestComplete()
+                        .map(it -> interim.report().settings().rulesUnscoredBy(it.settings()))
+                        .orElse(List.of())));
   }
 
   @Override

@@ -56,7 +56,8 @@ export function listing(items, noun) {
 }
 
 /** @param {Interim} interim */
-export function incomplete({ run, made_at, lacking_offices, lacking_cells }) {
+export function incomplete({ run, made_at, lacking_offices, lacking_cells, rules_afresh = [] }) {
+  const changed = rules_afresh.map((rule) => (rule ? `rule ${rule}` : "the settings"));
   const cells = Object.entries(lacking_cells).map(([cell, owner]) => `${cell} (at ${owner})`);
   return el(
     "div",
@@ -67,6 +68,8 @@ export function incomplete({ run, made_at, lacking_offices, lacking_cells }) {
     lacking_offices.length > 0 &&
       div("", "Offices that it lacks: ", listing(lacking_offices, "office")),
     cells.length > 0 && div("", "Cells that it lacks: ", listing(cells, "cell")),
+    changed.length > 0 &&
+      div("", `Even their old pairs may be missing, after a change of: ${changed.join(", ")}`),
   );
 }
 

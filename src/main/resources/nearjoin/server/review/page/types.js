@@ -56,6 +56,7 @@
  * @property {string} made_at
  * @property {string[]} lacking_offices
  * @property {Record<string, string>} lacking_cells each cell's owner
+ * @property {string[]} rules_afresh
  */
 
 /** @typedef {{name: string, role: string, offices: string[]}} Me */
