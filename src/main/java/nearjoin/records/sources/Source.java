@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import nearjoin.records.sources.legacy.SequenceRanges;
 import org.jspecify.annotations.Nullable;
 
 /**

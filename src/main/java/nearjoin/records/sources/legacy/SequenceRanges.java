@@ -1,4 +1,4 @@
-package nearjoin.records.sources;
+package nearjoin.records.sources.legacy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -31,7 +31,7 @@ public final class SequenceRanges {
     return boundsBelow(sequence) % 2 == 1;
   }
 
-  long last() {
+  public long last() {
     return bounds.length == 0 ? 0 : bounds[bounds.length - 1];
   }
 
