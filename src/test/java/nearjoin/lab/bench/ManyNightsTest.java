@@ -8,17 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import nearjoin.config.Timing;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.lab.bench.NightLog.Night;
 import nearjoin.lab.local.LocalCluster;
 import nearjoin.lab.local.LocalPlan;
@@ -28,6 +29,7 @@ import nearjoin.lab.oracle.Pair;
 import nearjoin.lab.workload.DayFolders;
 import nearjoin.lab.workload.DayKind;
 import nearjoin.lab.workload.Profile;
+import nearjoin.lab.workload.SyntheticRecord;
 import nearjoin.lab.workload.Workload;
 import nearjoin.lab.workload.WorkloadSpec;
 import nearjoin.net.transport.Link;
@@ -75,7 +77,6 @@ class ManyNightsTest {
   }
 
   /** In place of the test above, since a process can claim its namespace only once. */
-  @ExpectedToFail(bug = 159)
   @Test
   @EnabledIfSystemProperty(named = "hundred.calm.nights", matches = "true")
   void diskStaysLevelOverAHundredCalmNightsOfCorrections() throws Exception {
@@ -116,7 +117,9 @@ class ManyNightsTest {
         }
       }
       printIdleTraffic(packets);
+      operator.down();
       requireLevel(log.nights());
+      requireSteadyDisk(log.nights(), protocol);
     }
   }
 
@@ -193,7 +196,6 @@ class ManyNightsTest {
         .filteredOn(night -> night.kind().equals(NO_CHANGE.toString()))
         .allMatch(n -> n.bytes() <= QUIET_NIGHT_BYTES_PER_OFFICE * n.run().path("cutoff").size());
     requireLevel("disk for each record", nights, Night::diskPerRecord);
-    requireSteadyDisk(nights);
     requireLevel(
         "bytes for each record",
         plain.stream().filter(night -> night.mode().equals("changes only")).toList(),
@@ -209,8 +211,11 @@ class ManyNightsTest {
     assertThat(last).as(what).isLessThanOrEqualTo(LEVEL * middle);
   }
 
-  /** Compares the halves of the later nights that have the last one's offices, to see any trend. */
-  private static void requireSteadyDisk(List<Night> nights) {
+  /**
+   * Compares the halves of the later nights that have the last one's offices, to see any trend.
+   * Corrected records compress worse, so the growth that a new cluster shows too does not count.
+   */
+  private void requireSteadyDisk(List<Night> nights, String protocol) throws IOException {
     int offices = nights.getLast().run().path("cutoff").size();
     List<Night> alike =
         nights.subList(nights.size() / 3, nights.size()).stream()
@@ -221,7 +226,39 @@ class ManyNightsTest {
     System.out.printf(
         "Mean disk from night %d on, by halves: %.2f, %.2f%n",
         alike.getFirst().number(), earlier, later);
-    assertThat(later).as("disk with the same offices").isLessThanOrEqualTo(STEADY_DISK * earlier);
+    double ofTheRecords =
+        diskOfANewCluster(alike.get(alike.size() * 3 / 4), protocol)
+            - diskOfANewCluster(alike.get(alike.size() / 4), protocol);
+    System.out.printf("A new cluster's disk grows by %.2f between them.%n", ofTheRecords);
+    assertThat(later - ofTheRecords)
+        .as("disk with the same offices")
+        .isLessThanOrEqualTo(STEADY_DISK * earlier);
+  }
+
+  /** Bytes a record, after one run on the night's live records. */
+  private double diskOfANewCluster(Night night, String protocol) throws IOException {
+    Path control = folder.resolve("control-" + night.number());
+    Path files = Files.createDirectories(control.resolve("days/day-0"));
+    List<String> offices =
+        night.run().path("cutoff").propertyStream().map(Map.Entry::getKey).toList();
+    for (String name : offices) {
+      int office = workload.offices().indexOf(name);
+      List<SyntheticRecord> live =
+          workload
+              .liveIndexes(office, night.number())
+              .mapToObj(index -> workload.record(office, index, night.number()))
+              .toList();
+      Files.write(files.resolve(name + ".jsonl"), SyntheticRecord.jsonLines(live));
+    }
+    LocalCluster.create(control.resolve("cluster"), LocalPlan.of(offices));
+    try (Operator operator = new Operator(control.resolve("cluster"), control.resolve("days"))) {
+      operator.up();
+      operator.ask("settings", "--protocol", protocol);
+      operator.load(0, offices);
+      long records = operator.ask("run").path("records").asLong();
+      assertThat(records).isEqualTo(night.run().path("records").asLong());
+      return NightLog.disk(operator, records).values().stream().mapToDouble(it -> it).sum();
+    }
   }
 
   private static double meanOfThird(int third, List<Night> nights, ToDoubleFunction<Night> cost) {

@@ -16,13 +16,13 @@ final class NightLog {
    * @param disk bytes for each live record, by part of the nodes' folders; mirrors equal the stores
    */
   record Night(
-      int number, String kind, String event, JsonNode run, long bytes, Map<String, Long> disk) {
+      int number, String kind, String event, JsonNode run, long bytes, Map<String, Double> disk) {
     double bytesPerRecord() {
       return (double) bytes / run.path("records").asLong();
     }
 
-    long diskPerRecord() {
-      return disk.values().stream().mapToLong(Long::longValue).sum();
+    double diskPerRecord() {
+      return disk.values().stream().mapToDouble(Double::doubleValue).sum();
     }
 
     String mode() {
@@ -42,12 +42,13 @@ final class NightLog {
   }
 
   void add(int number, String kind, String event, JsonNode run, long bytes) throws IOException {
-    Night night = new Night(number, kind, event, run, bytes, disk(run.path("records").asLong()));
+    Night night =
+        new Night(number, kind, event, run, bytes, disk(operator, run.path("records").asLong()));
     nights.add(night);
     List<Object> cells = new ArrayList<>(List.of(number, kind, event));
     List.of("records", "pairs", "new_pairs", "gone_pairs").forEach(f -> cells.add(run.path(f)));
     cells.addAll(List.of(bytes, run.path("bytes_moved"), run.path("seconds")));
-    cells.addAll(night.disk().values());
+    night.disk().values().forEach(each -> cells.add("%.1f".formatted(each)));
     cells.add(night.mode());
     List.of("shards_rebuilt", "offices_afresh")
         .forEach(note -> cells.add(run.path("notes").path(note).asText()));
@@ -60,14 +61,14 @@ final class NightLog {
     return List.copyOf(nights);
   }
 
-  private Map<String, Long> disk(long records) throws IOException {
-    Map<String, Long> disk = new LinkedHashMap<>();
+  static Map<String, Double> disk(Operator operator, long records) throws IOException {
+    Map<String, Double> disk = new LinkedHashMap<>();
     for (String part : PARTS) {
       long bytes = 0;
       for (String office : operator.members()) {
         bytes += Usage.sizeOf(operator.folder(office, part));
       }
-      disk.put(part, bytes / records);
+      disk.put(part, (double) bytes / records);
     }
     return disk;
   }
