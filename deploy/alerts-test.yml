@@ -21,6 +21,14 @@ tests:
       - {alertname: CertificateExpiring, eval_time: 20m, exp_alerts: [{exp_labels: {}}]}
   - interval: 1m
     input_series:
+      - {series: 'nearjoin_credential_expiry_timestamp_seconds{credential="feed", instance="north"}', values: 2592600x30}
+      - {series: 'nearjoin_credential_expiry_timestamp_seconds{credential="feed", instance="west"}', values: 2592600x30}
+      - {series: 'nearjoin_credential_expiry_timestamp_seconds{credential="ada", instance="west"}', values: 9000000x30}
+    alert_rule_test:
+      - {alertname: CredentialExpiring, eval_time: 5m}
+      - {alertname: CredentialExpiring, eval_time: 20m, exp_alerts: [{exp_labels: {credential: feed}}]}
+  - interval: 1m
+    input_series:
       - {series: 'nearjoin_source_failing{source="deeds"}', values: 1x90}
     alert_rule_test:
       - {alertname: SourceFailing, eval_time: 30m}

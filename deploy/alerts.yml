@@ -14,6 +14,8 @@ groups:
         for: 10m
       - alert: CertificateExpiring
         expr: nearjoin_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+      - alert: CredentialExpiring
+        expr: min by (credential) (nearjoin_credential_expiry_timestamp_seconds) - time() < 30 * 86400
       - alert: SourceFailing
         expr: nearjoin_source_failing == 1
         for: 1h

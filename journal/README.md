@@ -90,6 +90,7 @@ Suspected bugs that were tried are listed [together](leads.md) and by area: [acc
 | [Revising the tokeniser](revising-the-tokeniser.md) | A revision in the settings, which follows the cluster version |
 | [Whose a record is](own-records.md) | `sync` deletes only its own, and `load` guards later corrections |
 | [The write guard](write-guard.md) | The store checks a write's conditions, and logs a version's source with it |
+| [A credential's terms, and its renewal](credential-terms.md) | A renewal keeps the name, so that one revocation ends every secret |
 | [Erasing a record](erasure.md) | It fails every unfinished run, and names the nodes that it missed |
 | [Bulk writes](bulk-writes.md) | A request is saved up to its first bad line |
 | [Client retries](client-retries.md) | Attempt numbers keep a late write from undoing a newer one |

@@ -14,14 +14,23 @@ It is also refused, with a code that means "try again", if a write that arrived 
 Dating a request on a used connection from the answer before it would refuse a plain program that writes one record twice through a pool. Acknowledging an overtaken write without saving it would lose one that really came later.
 Refusing a long upload for the writes beside it [starved it](295.md).
 
-**Why the rest has no fix.** Take two histories. In the first, a client sends A, a proxy or a cut link holds all of it, the client gives up, sends B, and gets its answer; then A is delivered on a connection that stays open.
+**Why no node can see the rest.** Take two histories. In the first, a client sends A, a proxy or a cut link holds all of it, the client gives up, sends B, and gets its answer; then A is delivered on a connection that stays open.
 In the second, the client sends B, gets its answer, and then sends A. The node receives the same bytes on the same connections at the same times. The second must save A, or no record could be written twice; so the first saves it too.
 Refusing A once does not help: a proxy may repeat it as a client would, and every write would fail once. A node that wakes with A and B waiting, either on a connection that was open before, is in the same place, since a socket does not say when its bytes came.
-Only something in the request can tell the histories apart, which is what a token is. Requiring one would stop every program written for 0.4.0.
+Only something in the request can tell the histories apart, which is what a token is.
+
+**Second fix: demand the token.** Without one, a write is taken only if it creates a record or changes nothing. Any other gets 428 with a fresh token, which a client that gave up never uses. This is a [term of the credential](../credential-terms.md), so programs with older credentials go on.
+A 307 to a URL with the token would spare most clients a change, but `curl --fail` exits 0 on it with nothing saved.
+
+Refusing overwrites alone was not enough: a late create undoes a deletion that found nothing. So that deletion is logged, once, as a tombstone. It holds a hash in place of the id: erasure skips the log of an office that has no version of a record, and would have left the id there.
+A repeat logs nothing, since a repeated write must not move the sequence number. The fence is now asked inside the commit, or a line that was refused would count as written, and cost a waiting writer its token.
+Compaction drops deletions after a few quick runs, so the last 48,000 are also kept in memory. Keeping all for ever would grow the log and the heap without bound.
 
 **Cost.** One more round trip for each write or batch of the commands, up to 6 MB of heap, and fewer large writes at once in a small heap. Without a token, a client that half-closes gets `SUPERSEDED`, writers of one record at one time may have to try again, and so may a write on a connection that was opened ahead of need.
 Eight writers with a new connection for each request were told to try again in 191 of 1,200 writes to one record, and in 7 of 1,200 to fifty records; each was measured once. A paused node that woke with two open connections kept the later write in 30 of 30 trials.
 
-**Test.** `WriteGuardTest` and `LateWriteTest`, which fail with the checks taken out. The last has both histories, the first as expected to fail. `known_L7_late_write_undoes_a_later_one` exits 0.
+A program with a new credential needs a second call for each overwrite, or takes a token first.
 
-Status: open. It remains for a write without a token whose first sign reaches the node after the later write's, on a connection that stays open. No fix exists for that. An upload that never stalls is let through too, if it is chunked, since its lines may be new, or once 32,000 ids of later writes have come. Beyond 5 MiB, the node sees that its client has closed only at its end.
+**Test.** `RequiredTokenTest` and `OnlyCreatesTest`; for plain writes, `WriteGuardTest` and `LateWriteTest`.
+
+Status: fixed. Credentials with plain writes keep the first fix alone, and `status` names them. A create still lands if it is held up for longer than the office keeps its runs, and also past a restart or 48,000 later deletions.

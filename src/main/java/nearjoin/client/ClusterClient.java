@@ -136,6 +136,10 @@ public final class ClusterClient implements AutoCloseable {
     return voters;
   }
 
+  void switchTo(String secret) {
+    http.switchTo(secret);
+  }
+
   public RunsClient runs() {
     return new RunsClient(voters);
   }

@@ -44,6 +44,10 @@ public final class Connection {
     return new Connection(http, nodes, other, hasStandIn);
   }
 
+  Connection showing(String secret) {
+    return new Connection(http.showing(secret), nodes, patience, hasStandIn);
+  }
+
   public Connection once() {
     return with(patience.once());
   }

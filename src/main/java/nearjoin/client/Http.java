@@ -31,19 +31,38 @@ final class Http implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private final HttpClient client;
-  private final String secret;
+  private volatile String secret;
 
   Http(String secret, @Nullable SSLContext trust) {
-    if (!secret.matches("[!-~]+")) {
-      throw new NearjoinException(
-          ErrorCode.BAD_INPUT, "A credential's secret is one word, on a line of its own.");
-    }
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     this.client = (trust == null ? builder : builder.sslContext(trust)).build();
-    this.secret = secret;
+    this.secret = checked(secret);
+  }
+
+  private Http(HttpClient client, String secret) {
+    this.client = client;
+    this.secret = checked(secret);
+  }
+
+  /** For the requests that begin from now on. */
+  void switchTo(String next) {
+    secret = checked(next);
+  }
+
+  /** The same connections, under another secret. */
+  Http showing(String other) {
+    return new Http(client, other);
+  }
+
+  private static String checked(String secret) {
+    if (!secret.matches("[!-~]+")) {
+      throw new NearjoinException(
+          ErrorCode.BAD_INPUT, "A credential's secret is one word, on a line of its own.");
+    }
+    return secret;
   }
 
   SilenceWatch watchOn(URI node, Patience patience, boolean download) {

@@ -42,6 +42,10 @@ public final class InProcessCluster implements AutoCloseable {
     }
   }
 
+  public Node node(String office) {
+    return nodes.stream().filter(node -> node.office().equals(office)).findFirst().orElseThrow();
+  }
+
   /** Runs a command as the admin. */
   public Cli.Outcome run(Object... arguments) {
     List<Object> words = new ArrayList<>(List.of(arguments));

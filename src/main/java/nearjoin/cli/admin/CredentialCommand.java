@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import nearjoin.cli.command.ClusterOptions;
@@ -23,7 +24,9 @@ import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,13 +36,19 @@ import picocli.CommandLine.Parameters;
 /** The cluster's credentials, or those in one node's file. */
 @Command(
     name = "credential",
-    description = "Add, list or revoke credentials: the cluster's, or those in a node's FILE.",
+    description =
+        "Add, list, change, renew or revoke credentials: the cluster's, or those in a node's FILE.",
     subcommands = {
       CredentialCommand.Add.class,
       CredentialCommand.ListAll.class,
+      CredentialCommand.Change.class,
+      CredentialCommand.Renew.class,
+      CredentialCommand.RenewOwn.class,
       CredentialCommand.Revoke.class
     })
 public final class CredentialCommand {
+  private static final String REPEAT = " To tell them now, repeat this command.";
+
   private CredentialCommand() {}
 
   /** The arguments that name a credential. */
@@ -62,11 +71,57 @@ public final class CredentialCommand {
       return words.size() == 2 ? Optional.of(Path.of(words.getFirst())) : Optional.empty();
     }
 
-    /** Returns the offices that could not be told. */
-    List<String> change(ClusterClient client, String method, Object body)
-        throws InterruptedException {
-      JsonNode answer = client.voters().send(method, Target.of("credentials", name()), body);
-      return answer.path("not_told").valueStream().map(JsonNode::asText).toList();
+    Target target() {
+      return Target.of("credentials", name());
+    }
+
+    JsonNode send(String method, Target target, Object body)
+        throws IOException, InterruptedException {
+      try (ClusterClient client = cluster.client()) {
+        return client.voters().send(method, target, body);
+      }
+    }
+
+    void printSecret(Terminal terminal, String secret) {
+      json.print(terminal, Map.of("name", name(), "secret", secret), () -> terminal.line(secret));
+    }
+
+    /**
+     * @param done what the cluster has done all the same
+     */
+    static void requireAllTold(JsonNode answer, String done, String advice) {
+      List<String> notTold = answer.path("not_told").valueStream().map(JsonNode::asText).toList();
+      if (!notTold.isEmpty()) {
+        throw new NearjoinException(
+            ErrorCode.UNREACHABLE,
+            "%s, but these offices could not be told: %s. Each learns of it when it next checks with the voters.%s"
+                .formatted(done, String.join(", ", notTold), advice));
+      }
+    }
+  }
+
+  /** What a credential may do within its role. */
+  static final class TermOptions {
+    @Option(
+        names = "--plain-writes",
+        negatable = true,
+        description = "Let it replace and delete records without a fencing token. Default: no.")
+    @Nullable Boolean plainWrites;
+
+    @Option(
+        names = "--self-renewal",
+        negatable = true,
+        description = "Let a writer renew it, as sync does. Default: yes.")
+    @Nullable Boolean renewsItself;
+
+    Terms.Change change() {
+      return new Terms.Change(plainWrites, renewsItself);
+    }
+
+    ObjectNode addTo(ObjectNode body) {
+      Optional.ofNullable(plainWrites).ifPresent(it -> body.put("plain_writes", it));
+      Optional.ofNullable(renewsItself).ifPresent(it -> body.put("renews_itself", it));
+      return body;
     }
   }
 
@@ -91,31 +146,132 @@ public final class CredentialCommand {
         description = "Such as 90d. Default: 365d; in a FILE, never.")
     @Nullable Duration lifetime;
 
+    @Mixin TermOptions terms;
+
     @Override
     public void execute(Terminal terminal) throws IOException, InterruptedException {
-      String secret = file().isPresent() ? addToFile(file().get()) : addToCluster();
-      json.print(terminal, Map.of("name", name(), "secret", secret), () -> terminal.line(secret));
+      printSecret(terminal, file().isPresent() ? addToFile(file().get()) : addToCluster(terminal));
     }
 
     private String addToFile(Path file) throws IOException {
       Long expiry = lifetime == null ? null : Instant.now().plus(lifetime).toEpochMilli();
-      return CredentialFile.add(file, Credential.of(name(), role, offices, expiry));
+      Duration renewed = Objects.requireNonNullElse(lifetime, Terms.DEFAULT_LIFETIME);
+      return CredentialFile.add(
+          file,
+          Credential.of(name(), role, offices, expiry)
+              .with(Terms.of(role, renewed, terms.change())));
     }
 
-    private String addToCluster() throws IOException, InterruptedException {
+    private String addToCluster(Terminal terminal) throws IOException, InterruptedException {
       String secret = HashedCredential.newSecret();
-      ObjectNode body =
-          Json.object()
-              .put("role", role.label())
-              .put("sha256", HashedCredential.hash(secret))
-              .put("lifetime_seconds", lifetime == null ? null : lifetime.toSeconds())
-              .putPOJO("offices", offices);
-      try (ClusterClient client = cluster.client()) {
-        // An office that was not told asks the voters when it is first shown the secret.
-        change(client, "PUT", body);
+      ObjectNode body = newSecretBody(secret, lifetime).put("role", role.label());
+      // An office that was not told asks the voters when it is first shown the secret.
+      JsonNode answer = send("PUT", target(), terms.addTo(body.putPOJO("offices", offices)));
+      if (terms.plainWrites == null
+          && answer.at("/credential/plain_writes").asBoolean(role.writesRecords())) {
+        terminal.progress(
+            "Not every node has this release yet, so %s has plain writes. After the upgrade, run: nearjoin credential change %s --no-plain-writes"
+                .formatted(name(), name()));
       }
       return secret;
     }
+  }
+
+  @Command(name = "change", description = "Change a credential's terms. Its secret stays.")
+  static final class Change extends OnName {
+    @Mixin TermOptions terms;
+
+    @Override
+    public void execute(Terminal terminal) throws IOException, InterruptedException {
+      ObjectNode body = terms.addTo(Json.object());
+      if (body.isEmpty()) {
+        throw new NearjoinException(
+            ErrorCode.BAD_INPUT, "Give --[no-]plain-writes or --[no-]self-renewal.");
+      } else if (file().isPresent()) {
+        CredentialFile.change(file().get(), name(), terms.change());
+      } else {
+        requireAllTold(send("PATCH", target(), body), name() + " is changed", REPEAT);
+      }
+      json.print(
+          terminal, Map.of("changed", name()), () -> terminal.line("Changed " + name() + "."));
+    }
+  }
+
+  @Command(
+      name = "renew",
+      description = "Give a credential a new secret and expiry, and print the secret, once.")
+  static final class Renew extends OnName {
+    @Option(
+        names = "--expires",
+        paramLabel = "TIME",
+        description = "Such as 90d. Default: as long as its last secret was made for.")
+    @Nullable Duration lifetime;
+
+    @Option(
+        names = "--overlap",
+        paramLabel = "TIME",
+        description =
+            "How long earlier secrets still work, but not past their expiry. Default: 60d.")
+    @Nullable Duration overlap;
+
+    @Override
+    public void execute(Terminal terminal) throws IOException, InterruptedException {
+      String secret = HashedCredential.newSecret();
+      if (file().isPresent()) {
+        Renewal renewal =
+            Renewal.of(HashedCredential.hash(secret), Instant.now(), lifetime, overlap);
+        CredentialFile.renew(file().get(), name(), renewal);
+        printSecret(terminal, secret);
+        return;
+      }
+      ObjectNode body =
+          newSecretBody(secret, lifetime)
+              .put("overlap_seconds", overlap == null ? null : overlap.toSeconds());
+      JsonNode answer = send("POST", Target.of("credentials", name(), "renewal"), body);
+      printSecret(terminal, secret);
+      if (overlap != null) {
+        terminal.flush();
+        requireAllTold(answer, "The new secret works and the overlap is set", "");
+      }
+    }
+  }
+
+  @Command(
+      name = "renew-own",
+      description =
+          "As a writer, renew the secret in --credential-file if it is due, as sync does.")
+  static final class RenewOwn extends Subcommand {
+    @Option(names = "--now", description = "Even if it is not due.")
+    boolean now;
+
+    @Mixin ClusterOptions cluster;
+    @Mixin JsonOption json;
+
+    @Override
+    public void execute(Terminal terminal) throws IOException, InterruptedException {
+      try (ClusterClient client = cluster.client()) {
+        Optional<Instant> end =
+            cluster
+                .renewer(client)
+                .orElseThrow(
+                    () ->
+                        new NearjoinException(
+                            ErrorCode.BAD_INPUT, "Name the secret's file by --credential-file."))
+                .renew(now);
+        json.print(
+            terminal,
+            Json.object().putPOJO("expires_at", end.orElse(null)),
+            () ->
+                terminal.line(
+                    end.map(at -> "It expires at " + at + ".").orElse("It never expires.")));
+      }
+    }
+  }
+
+  private static ObjectNode newSecretBody(String secret, @Nullable Duration lifetime) {
+    return Json.object()
+        .put("sha256", HashedCredential.hash(secret))
+        .put("lifetime_seconds", lifetime == null ? null : lifetime.toSeconds());
   }
 
   @Command(name = "list", description = "List the credentials. Secrets cannot be shown again.")
@@ -128,7 +284,7 @@ public final class CredentialCommand {
 
     @Override
     public void execute(Terminal terminal) throws IOException, InterruptedException {
-      Table table = new Table("NAME", "ROLE", "OFFICES", "EXPIRES");
+      Table table = new Table("NAME", "ROLE", "OFFICES", "EXPIRES", "PLAIN WRITES");
       if (file != null) {
         List<Credential> held = CredentialFile.list(file);
         for (Credential it : held) {
@@ -136,7 +292,8 @@ public final class CredentialCommand {
               it.name(),
               it.role().label(),
               String.join(",", it.scope()),
-              it.expiry().map(Instant::toString).orElse("never"));
+              it.expiry().map(Instant::toString).orElse("never"),
+              it.writesPlainly() ? "yes" : "");
         }
         json.print(terminal, Map.of("credentials", held), () -> table.print(terminal));
         return;
@@ -151,7 +308,8 @@ public final class CredentialCommand {
                   .valueStream()
                   .map(JsonNode::asText)
                   .collect(Collectors.joining(",")),
-              it.path("expires_at").asText());
+              it.path("expires_at").asText(),
+              it.path("plain_writes").asBoolean() ? "yes" : "");
         }
         json.print(terminal, answer, () -> table.print(terminal));
       }
@@ -175,13 +333,9 @@ public final class CredentialCommand {
       try (ClusterClient client = cluster.client()) {
         boolean known =
             client.voters().get(Target.of("credentials")).findValuesAsText("name").contains(name());
-        List<String> notTold = change(client, "DELETE", Map.of());
-        if (!notTold.isEmpty()) {
-          throw new NearjoinException(
-              ErrorCode.UNREACHABLE,
-              "The cluster no longer has %s, but these offices could not be told: %s. Each learns of it when it next checks with the voters. To tell them now, repeat this command."
-                  .formatted(name(), String.join(", ", notTold)));
-        } else if (!known) {
+        JsonNode answer = client.voters().send("DELETE", target(), Map.of());
+        requireAllTold(answer, "The cluster no longer has " + name(), REPEAT);
+        if (!known) {
           throw new NearjoinException(
               ErrorCode.NOT_FOUND,
               "The cluster has no credential named %s, and every office knows that. For one in a node's file, name the FILE."

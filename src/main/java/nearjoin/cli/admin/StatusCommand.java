@@ -24,7 +24,8 @@ import picocli.CommandLine.Option;
 public final class StatusCommand extends ClusterCall {
   @Option(
       names = "--check",
-      description = "Exit 10 unless there is a leader and no node has a problem or a warning.")
+      description =
+          "Exit 10 unless there is a leader, no node has a problem or a warning, and no credential expires within 30 days.")
   boolean check;
 
   @Override
@@ -49,6 +50,7 @@ public final class StatusCommand extends ClusterCall {
 
   private static boolean isHealthy(JsonNode status) {
     return status.hasNonNull("leader")
+        && status.path("credentials").valueStream().noneMatch(it -> it.hasNonNull("expires_at"))
         && status
             .path("nodes")
             .valueStream()

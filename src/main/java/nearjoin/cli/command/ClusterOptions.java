@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.CredentialRenewer;
 import nearjoin.client.Patience;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -57,6 +58,21 @@ public final class ClusterOptions {
   /** The cluster's processes, if the folder is one that {@code cluster up} made. */
   public Optional<LocalNodes> local() throws IOException {
     return folder == null ? Optional.empty() : LabExtension.localNodes(folder);
+  }
+
+  /** Empty unless the secret is in a file that can be read again, as a pipe cannot. */
+  public Optional<CredentialRenewer> renewer(ClusterClient client) {
+    return Optional.ofNullable(credentialFile)
+        .filter(Files::isRegularFile)
+        .map(file -> new CredentialRenewer(client, file));
+  }
+
+  /** For a writer that runs unattended: keeps its credential from expiring, until it is closed. */
+  public CredentialRenewer.Running renewing(ClusterClient client) throws InterruptedException {
+    Optional<CredentialRenewer> renewer = renewer(client);
+    return renewer.isPresent()
+        ? renewer.get().keepRenewing(RootCommand.terminalOf(spec)::progress)
+        : () -> {};
   }
 
   public ClusterClient client() throws IOException {

@@ -23,7 +23,7 @@ public final class ExitCode {
 
   public static int of(ErrorCode code) {
     return switch (code) {
-      case BAD_INPUT -> BAD_INPUT;
+      case BAD_INPUT, FENCING_TOKEN_REQUIRED -> BAD_INPUT;
       case NOT_FOUND -> NOT_FOUND;
       case NOT_ALLOWED -> NOT_ALLOWED;
       case UNREACHABLE, NOT_READY, NOT_LEADER, SUPERSEDED -> UNAVAILABLE;

@@ -17,6 +17,7 @@ import nearjoin.cli.text.Terminal;
 import nearjoin.cli.text.Ticker;
 import nearjoin.cli.text.Units;
 import nearjoin.client.ClusterClient;
+import nearjoin.client.CredentialRenewer;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.sync.Pass;
 import nearjoin.client.sync.SourceClient;
@@ -104,7 +105,8 @@ public final class SyncCommand extends Subcommand {
     NativeCode.prepare();
     List<SourceTable> sources =
         config == null ? List.of(rows.source(pause)) : SourcesFile.read(config, rows.maxAge, pause);
-    try (ClusterClient client = cluster.client()) {
+    try (ClusterClient client = cluster.client();
+        CredentialRenewer.Running _ = dryRun ? () -> {} : cluster.renewing(client)) {
       OfficeClient target = client.office(office);
       runRound(sources, target, terminal, true);
       while (pause != null) {

@@ -1,6 +1,7 @@
 package nearjoin.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
 
 /** The credentials that the whole cluster accepts, by name. */
 public final class CredentialTable {
@@ -72,6 +74,48 @@ public final class CredentialTable {
     byName.putIfAbsent(name, added);
   }
 
+  void change(Entry.ChangeCredential entry, Roster roster) {
+    replace(require(entry.name()).with(entry.change()), roster);
+  }
+
+  /** The same secret again changes nothing, so that a request can be repeated. */
+  void renew(Entry.RenewCredential entry, Roster roster) {
+    HashedCredential held = require(entry.name());
+    Renewal renewal = entry.renewal();
+    if (held.sha256().equals(renewal.sha256())) {
+      return;
+    } else if (entry.askedBy() != null
+        && !(held.sha256().equals(entry.askedBy())
+            && held.credential().mayRenewItself()
+            && held.credential()
+                .expiry()
+                .filter(Instant.ofEpochMilli(renewal.atMillis())::isAfter)
+                .isEmpty())) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "Only the newest secret of a writer renews it, before its expiry, and unless an admin has ruled that out.");
+    } else if (byName.values().stream().anyMatch(it -> it.hasSecret(renewal.sha256()))) {
+      throw new NearjoinException(ErrorCode.BAD_INPUT, "That secret is in use. Make another.");
+    }
+    replace(held.renewed(renewal), roster);
+  }
+
+  /** Offices must hear of it as of a revocation, since it may take a right or a secret away. */
+  private void replace(HashedCredential next, Roster roster) {
+    if (!next.equals(byName.put(next.credential().name(), next))) {
+      debts.add(holdersOf(next.credential(), roster));
+    }
+  }
+
+  public HashedCredential require(String name) {
+    HashedCredential held = byName.get(name);
+    if (held == null) {
+      throw new NearjoinException(
+          ErrorCode.NOT_FOUND, "The cluster has no credential named " + name + ".");
+    }
+    return held;
+  }
+
   void revoke(String name, Roster roster) {
     HashedCredential revoked = byName.remove(name);
     if (revoked != null && roster.clusterVersion() >= Release.SECOND_VERSION) {
@@ -82,7 +126,7 @@ public final class CredentialTable {
   /** Throws if the call's credential was one of these, and has been revoked. */
   ClientCall.Origin requireHolder(ClientCall.Origin origin) {
     String hash = origin.credential();
-    if (hash != null && byName.values().stream().noneMatch(it -> it.sha256().equals(hash))) {
+    if (hash != null && byName.values().stream().noneMatch(it -> it.hasSecret(hash))) {
       throw new NearjoinException(ErrorCode.NOT_ALLOWED, "The credential has been revoked.");
     }
     return origin;

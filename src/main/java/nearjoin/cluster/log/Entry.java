@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import nearjoin.common.codec.Hashes;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
+import nearjoin.config.access.Terms;
 import nearjoin.records.sources.InputReport;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
@@ -183,7 +185,35 @@ public sealed interface Entry {
   record Revoke(@JsonProperty("serial") String serial) implements Entry {}
 
   @JsonTypeName("AddCredential")
-  record AddCredential(@JsonProperty("added") HashedCredential added) implements Entry {}
+  record AddCredential(@JsonProperty("added") HashedCredential added) implements Entry {
+    @Override
+    public int sinceVersion() {
+      return added.needsThirdVersion() ? Release.THIRD_VERSION : Release.FIRST_VERSION;
+    }
+  }
+
+  @JsonTypeName("ChangeCredential")
+  record ChangeCredential(
+      @JsonProperty("name") String name, @JsonProperty("change") Terms.Change change)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
+
+  /** {@code askedBy} is the hash of the holder's secret, or null if an admin asks. */
+  @JsonTypeName("RenewCredential")
+  record RenewCredential(
+      @JsonProperty("name") String name,
+      @JsonProperty("askedBy") @Nullable String askedBy,
+      @JsonProperty("renewal") Renewal renewal)
+      implements Entry {
+    @Override
+    public int sinceVersion() {
+      return Release.THIRD_VERSION;
+    }
+  }
 
   @JsonTypeName("RevokeCredential")
   record RevokeCredential(@JsonProperty("name") String name) implements Entry {}

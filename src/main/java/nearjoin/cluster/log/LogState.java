@@ -349,6 +349,8 @@ public final class LogState {
       case Entry.RosterDelivered(Set<String> offices, long version) ->
           members.told(offices, version);
       case Entry.AddCredential(HashedCredential added) -> credentials.add(added);
+      case Entry.ChangeCredential changed -> credentials.change(changed, roster);
+      case Entry.RenewCredential renewed -> credentials.renew(renewed, roster);
       case Entry.RevokeCredential(String name) -> credentials.revoke(name, roster);
       case Entry.CredentialsDelivered told -> credentials.debts().settle(told.offices());
       case Entry.AcceptLoss accept -> acceptLoss(accept);

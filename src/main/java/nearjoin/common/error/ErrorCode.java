@@ -13,6 +13,8 @@ public enum ErrorCode {
   NOT_LEADER,
   /** A newer run, attempt or leader has replaced the one that asked. */
   SUPERSEDED,
+  /** The write could undo another, and has no fencing token. */
+  FENCING_TOKEN_REQUIRED,
   /** The two ends do not share one token order. */
   ORDER_MISMATCH,
   /** Working state that can be recomputed is gone. */

@@ -11,11 +11,12 @@ import nearjoin.common.error.NearjoinException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The holder of a secret. The last two parts are left out of JSON when absent, since a file's
+ * The holder of a secret. The last three parts are left out of JSON when absent, since a file's
  * checksum covers its JSON form.
  *
  * @param office a writer's or clerk's office; null for the other roles
  * @param offices those to which an auditor is limited; null for all
+ * @param statedTerms null for {@link Terms#UNSTATED}, so that older nodes can hold the credential
  */
 public record Credential(
     @JsonProperty("name") String name,
@@ -24,8 +25,10 @@ public record Credential(
     @JsonProperty("offices") @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable List<String> offices,
     @JsonProperty("expiresAtMillis") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable Long expiresAtMillis) {
+        @Nullable Long expiresAtMillis,
+    @JsonProperty("terms") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Terms statedTerms) {
   public Credential {
+    statedTerms = Terms.UNSTATED.equals(statedTerms) ? null : statedTerms;
     checkName(name);
     if (role.belongsToAnOffice() != (office != null)) {
       throw refusal("A writer's or clerk's credential names one office, and no other does.");
@@ -36,7 +39,7 @@ public record Credential(
   }
 
   public Credential(String name, Role role, @Nullable String office) {
-    this(name, role, office, null, null);
+    this(name, role, office, null, null, null);
   }
 
   /** Takes the offices as the role needs them: one of its own, or a list as a limit. */
@@ -48,7 +51,39 @@ public record Credential(
         role,
         own ? offices.getFirst() : null,
         own || offices.isEmpty() ? null : offices,
-        expiresAtMillis);
+        expiresAtMillis,
+        null);
+  }
+
+  public Credential with(Terms terms) {
+    return new Credential(name, role, office, offices, expiresAtMillis, terms);
+  }
+
+  Credential expiringAt(@Nullable Long millis) {
+    return new Credential(name, role, office, offices, millis, statedTerms);
+  }
+
+  public Terms terms() {
+    return Objects.requireNonNullElse(statedTerms, Terms.UNSTATED);
+  }
+
+  public boolean writesPlainly() {
+    return role.writesRecords() && terms().plainWrites();
+  }
+
+  public boolean mayRenewItself() {
+    return role == Role.WRITER && terms().renewsItself();
+  }
+
+  /** When a credential that may renew itself should. A short-lived one does at half its life. */
+  public Optional<Instant> renewalDue() {
+    long lead = Math.min(Renewal.LEAD.toMillis(), terms().lifetimeMillis() / 2);
+    return expiry().filter(_ -> mayRenewItself()).map(end -> end.minusMillis(lead));
+  }
+
+  /** Whether the two differ at most by a renewal or a change of terms. */
+  public boolean hasHolderOf(Credential other) {
+    return name.equals(other.name) && role == other.role && scope().equals(other.scope());
   }
 
   public static String checkName(String name) {
@@ -68,7 +103,7 @@ public record Credential(
     return Optional.ofNullable(expiresAtMillis).map(Instant::ofEpochMilli);
   }
 
-  private static NearjoinException refusal(String message) {
+  static NearjoinException refusal(String message) {
     return new NearjoinException(ErrorCode.BAD_INPUT, message);
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import nearjoin.common.codec.Hashes;
 import nearjoin.common.disk.PrivateFiles;
 import nearjoin.common.error.ErrorCode;
@@ -20,11 +21,17 @@ import nearjoin.common.json.Json;
  * the next request.
  */
 public final class CredentialFile implements Credentials {
-  private static final int VERSION = 1;
+  /** Version 2 has terms and former secrets. A file without any stays open to older nodes. */
+  private static final int VERSION = 2;
 
   private record Content(int version, List<HashedCredential> entries, String checksum) {
     static Content of(List<HashedCredential> entries) {
-      return new Content(VERSION, entries, Hashes.sha256Hex(Json.bytes(entries)));
+      int version = entries.stream().anyMatch(HashedCredential::needsThirdVersion) ? VERSION : 1;
+      return new Content(version, entries, checksumOf(entries));
+    }
+
+    static String checksumOf(List<HashedCredential> entries) {
+      return Hashes.sha256Hex(Json.bytes(entries));
     }
   }
 
@@ -51,11 +58,27 @@ public final class CredentialFile implements Credentials {
   }
 
   public static void revoke(Path file, String name) throws IOException {
+    replace(file, name, _ -> List.of());
+  }
+
+  public static void change(Path file, String name, Terms.Change change) throws IOException {
+    replace(file, name, entry -> List.of(entry.with(change)));
+  }
+
+  public static void renew(Path file, String name, Renewal renewal) throws IOException {
+    replace(file, name, entry -> List.of(entry.renewed(renewal)));
+  }
+
+  private static void replace(
+      Path file, String name, Function<HashedCredential, List<HashedCredential>> by)
+      throws IOException {
     List<HashedCredential> entries = new ArrayList<>(read(file));
-    if (!entries.removeIf(entry -> entry.credential().name().equals(name))) {
+    int at = entries.stream().map(entry -> entry.credential().name()).toList().indexOf(name);
+    if (at < 0) {
       throw new NearjoinException(
           ErrorCode.NOT_FOUND, file + " has no credential named " + name + ".");
     }
+    entries.addAll(at, by.apply(entries.remove(at)));
     write(file, entries);
   }
 
@@ -93,7 +116,7 @@ public final class CredentialFile implements Credentials {
   }
 
   /** None while there is a {@link #problem}. */
-  List<HashedCredential> readable() {
+  public List<HashedCredential> readable() {
     try {
       return current();
     } catch (IOException | NearjoinException _) {
@@ -119,7 +142,9 @@ public final class CredentialFile implements Credentials {
             ErrorCode.UNSUPPORTED_VERSION, file + " was written by a newer nearjoin.");
       }
       Content content = Json.MAPPER.treeToValue(tree, Content.class);
-      if (content == null || !content.equals(Content.of(content.entries))) {
+      if (content == null
+          || !Content.checksumOf(content.entries).equals(content.checksum)
+          || content.entries == null) {
         throw damaged(file);
       }
       return content.entries;

@@ -2,18 +2,98 @@ package nearjoin.config.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import nearjoin.common.codec.Hashes;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
+import org.jspecify.annotations.Nullable;
 
-/** A credential as nodes keep it: with the hash of its secret. */
+/**
+ * A credential as nodes keep it: with the hash of its secret.
+ *
+ * @param formerSecrets those that renewals have replaced, which work until they expire. They stay
+ *     under the one name, so that its revocation ends them all
+ */
 public record HashedCredential(
-    @JsonProperty("credential") Credential credential, @JsonProperty("sha256") String sha256) {
+    @JsonProperty("credential") Credential credential,
+    @JsonProperty("sha256") String sha256,
+    @JsonProperty("formerSecrets") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable List<FormerSecret> formerSecrets) {
   private static final int SECRET_BYTES = 32;
+  private static final int MAX_FORMER_SECRETS = 4;
+
+  public record FormerSecret(
+      @JsonProperty("sha256") String sha256,
+      @JsonProperty("expiresAtMillis") long expiresAtMillis) {}
+
+  public HashedCredential(Credential credential, String sha256) {
+    this(credential, sha256, null);
+  }
+
+  /** Whether it has anything that a node before cluster version 3 would drop. */
+  public boolean needsThirdVersion() {
+    return credential.statedTerms() != null || formerSecrets != null;
+  }
+
+  /** Each secret as a credential of its own. A former one has its own expiry, and cannot renew. */
+  public List<HashedCredential> secrets() {
+    if (formerSecrets == null) {
+      return List.of(this);
+    }
+    Terms terms = credential.terms();
+    Credential former =
+        credential.with(new Terms(terms.plainWrites(), false, terms.lifetimeMillis()));
+    return Stream.concat(
+            Stream.of(new HashedCredential(credential, sha256)),
+            formerSecrets.stream()
+                .map(it -> new HashedCredential(former.expiringAt(it.expiresAtMillis), it.sha256)))
+        .toList();
+  }
+
+  public boolean hasSecret(String hash) {
+    return secrets().stream().anyMatch(it -> it.sha256.equals(hash));
+  }
+
+  public HashedCredential with(Terms.Change change) {
+    Terms terms = credential.terms().with(credential.role(), change);
+    return new HashedCredential(credential.with(terms), sha256, formerSecrets);
+  }
+
+  /** The name, role and offices stay. One that never expires gets an end only if one is asked. */
+  public HashedCredential renewed(Renewal renewal) {
+    long now = renewal.atMillis();
+    List<FormerSecret> former = new ArrayList<>();
+    for (HashedCredential secret : secrets()) {
+      long end = Objects.requireNonNullElse(secret.credential.expiresAtMillis(), Long.MAX_VALUE);
+      if (end > now && renewal.overlapMillis() > 0) {
+        former.add(new FormerSecret(secret.sha256, Math.min(end, now + renewal.overlapMillis())));
+      }
+    }
+    if (former.size() > MAX_FORMER_SECRETS) {
+      throw new NearjoinException(
+          ErrorCode.OVER_LIMIT,
+          "%s has %d earlier secrets that still work. An admin ends them by a renewal with --overlap 0s."
+              .formatted(credential.name(), MAX_FORMER_SECRETS));
+    }
+    Terms terms = credential.terms();
+    long lifetime = Objects.requireNonNullElse(renewal.lifetimeMillis(), terms.lifetimeMillis());
+    boolean endless = credential.expiresAtMillis() == null && renewal.lifetimeMillis() == null;
+    return new HashedCredential(
+        credential
+            .with(new Terms(terms.plainWrites(), terms.renewsItself(), lifetime))
+            .expiringAt(endless ? null : now + lifetime),
+        renewal.sha256(),
+        former.isEmpty() ? null : List.copyOf(former));
+  }
 
   public static String newSecret() {
     byte[] random = new byte[SECRET_BYTES];
@@ -31,8 +111,10 @@ public record HashedCredential(
     byte[] shown = hash(secret).getBytes(UTF_8);
     Credential holder = null;
     for (HashedCredential entry : known) {
-      if (MessageDigest.isEqual(shown, entry.sha256.getBytes(UTF_8))) {
-        holder = entry.credential;
+      for (HashedCredential one : entry.secrets()) {
+        if (MessageDigest.isEqual(shown, one.sha256.getBytes(UTF_8))) {
+          holder = one.credential;
+        }
       }
     }
     return Optional.ofNullable(holder);

@@ -19,6 +19,10 @@ public enum Role {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  public boolean writesRecords() {
+    return this == WRITER || this == ADMIN;
+  }
+
   public boolean belongsToAnOffice() {
     return this == WRITER || this == CLERK;
   }

@@ -61,6 +61,11 @@ final class PlanOptions {
   String protocol = Protocol.SIGNATURES.toString();
 
   @Option(
+      names = "--plain-writes",
+      description = "Let its credential replace and delete records without a fencing token.")
+  boolean plainWrites;
+
+  @Option(
       names = "--link",
       paramLabel = "RATE[/DELAY[/JITTER]]",
       description = "Shape each node's link, such as 10mbit/40ms.")
@@ -139,6 +144,7 @@ final class PlanOptions {
     return plan.settings(
             new MatchSettings(Threshold.parse(threshold), tokeniser, fields, Values.parse(values)))
         .protocol(Protocol.parse(protocol))
+        .plainWrites(plainWrites)
         .link(link == null ? null : Link.parse(link))
         .headLink(headLink == null ? null : Rate.parse(headLink))
         .officeLinks(links)

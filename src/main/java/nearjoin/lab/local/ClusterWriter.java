@@ -19,6 +19,7 @@ import nearjoin.config.NodeConfig;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
 import nearjoin.net.pki.Authority;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.transport.Address;
@@ -50,7 +51,9 @@ final class ClusterWriter {
     Authority.create(layout.authority());
     founding.write(layout.founding());
     Files.createFile(layout.unfounded());
-    Credential admin = new Credential("admin", Role.ADMIN, null);
+    Terms terms =
+        Terms.of(Role.ADMIN, Terms.DEFAULT_LIFETIME, new Terms.Change(plan.plainWrites(), null));
+    Credential admin = new Credential("admin", Role.ADMIN, null).with(terms);
     PrivateFiles.write(layout.token(), CredentialFile.add(layout.credentials(), admin) + "\n");
     ClusterWriter writer = new ClusterWriter(layout);
     manifest.nodes().parallelStream()

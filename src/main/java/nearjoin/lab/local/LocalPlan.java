@@ -39,6 +39,7 @@ public final class LocalPlan {
   private Map<String, Link> officeLinks = Map.of();
   private List<String> javaOptions = List.of();
   private Heaps heaps = new Heaps(null, null, null);
+  private boolean plainWrites;
   private @Nullable Link link;
   private @Nullable Rate headRate;
   private @Nullable Integer basePort;
@@ -86,6 +87,11 @@ public final class LocalPlan {
 
   public LocalPlan settings(MatchSettings settings) {
     this.settings = settings;
+    return this;
+  }
+
+  public LocalPlan plainWrites(boolean plainWrites) {
+    this.plainWrites = plainWrites;
     return this;
   }
 
@@ -148,6 +154,10 @@ public final class LocalPlan {
 
   Protocol protocol() {
     return protocol;
+  }
+
+  boolean plainWrites() {
+    return plainWrites;
   }
 
   MatchSettings matchSettings() {

@@ -106,9 +106,11 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
 
   private boolean stillHolds(Credential inviter, @Nullable String hash) {
     return holders().stream()
-            .anyMatch(
-                it -> it.credential().equals(inviter) && (hash == null || hash.equals(it.sha256())))
-        && inviter.expiry().filter(Instant.now()::isAfter).isEmpty();
+        .filter(it -> hash == null ? it.credential().equals(inviter) : hash.equals(it.sha256()))
+        .map(HashedCredential::credential)
+        .anyMatch(
+            now ->
+                now.hasHolderOf(inviter) && now.expiry().filter(Instant.now()::isAfter).isEmpty());
   }
 
   private static boolean isAt(Member member, @Nullable Member place) {
@@ -119,7 +121,7 @@ record TokenCheck(Authority authority, Node node, Credentials credentials) {
 
   private List<HashedCredential> holders() {
     try {
-      return credentials.all();
+      return credentials.all().stream().flatMap(it -> it.secrets().stream()).toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -24,6 +24,7 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.BootstrapConfig;
 import nearjoin.config.NodeConfig;
 import nearjoin.config.access.CredentialFile;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.net.pki.KeyFiles;
 import nearjoin.net.pki.RenewableIdentity;
 import nearjoin.net.transport.Peers;
@@ -85,6 +86,7 @@ public final class Node implements AutoCloseable {
   private final Peering peering;
   private final TrailKeeper trail;
   private volatile Supplier<Optional<String>> accessProblem = Optional::empty;
+  private volatile Supplier<List<HashedCredential>> fileCredentials = List::of;
 
   /** The transport stays the caller's to close. */
   public Node(NodeContext context) {
@@ -136,6 +138,7 @@ public final class Node implements AutoCloseable {
         new ClusterCredentials(
             context,
             roster,
+            voters,
             voterRole,
             credentialCopy,
             own(new CredentialDelivery(context, roster, voterRole)));
@@ -183,6 +186,7 @@ public final class Node implements AutoCloseable {
                   JoinFactory.of(config)));
       node.own(transport);
       CredentialFile file = new CredentialFile(config.credentials());
+      node.fileCredentials = file::readable;
       node.accessProblem = () -> file.problem().or(() -> node.whyNotSigning(config));
       for (KeyFiles shown :
           Stream.of(config.identity(), config.https()).filter(Objects::nonNull).toList()) {
@@ -206,6 +210,11 @@ public final class Node implements AutoCloseable {
 
   public Control control() {
     return control;
+  }
+
+  /** Those that this node accepts besides the cluster's. */
+  public List<HashedCredential> fileCredentials() {
+    return fileCredentials.get();
   }
 
   public ClusterCredentials credentials() {
@@ -359,6 +368,7 @@ public final class Node implements AutoCloseable {
         machine,
         voterRole.current().map(Voter::overview).orElse(null),
         credentialCopy.tag(),
+        credentialCopy.notices(fileCredentials.get()),
         strays.warnings());
   }
 }

@@ -282,7 +282,7 @@ paths:
   /v1/offices/{office}/records:
     post:
       summary: Write many records, one a line
-      description: Stops at the first bad line. The error then has `line`, and the fields of Saved.
+      description: Stops at the first line that is bad or needs a fencing token. The error then has `line`, and the fields of Saved.
       x-access: WRITE_RECORDS
       parameters:
         - $ref: "#/components/parameters/office"
@@ -890,6 +890,22 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Credential"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/me/renewal:
+    post:
+      summary: Replace a writer's own secret, by the SHA-256 of a random one that it has made and saved
+      description: The secret that is shown must be the newest. It goes on working until its expiry, for at most 60 days. Any node that knows it serves this, while the voters have a quorum.
+      x-access: ANY_ROLE
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [sha256], properties: {sha256: {type: string}}}
+      responses:
+        "200":
+          description: It is logged. Any caller but a writer gets 403.
+          content:
+            application/json:
+              schema: {type: object, properties: {renewed: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/credentials:
     get:
       summary: List the cluster's credentials
@@ -911,13 +927,29 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}}}
+            schema: {type: object, required: [role, sha256], properties: {role: {enum: [writer, clerk, monitor, auditor, admin]}, sha256: {type: string}, offices: {type: array, items: {type: string}}, lifetime_seconds: {type: integer, default: 31536000}, plain_writes: {type: boolean, default: false}, renews_itself: {type: boolean, default: true}}}
       responses:
         "200":
-          description: It is logged.
+          description: It is logged. Until the cluster version is 3, it has plain writes and renews itself, and a request that says otherwise is refused.
           content:
             application/json:
-              schema: {type: object, properties: {not_told: {type: array, items: {type: string}}}}
+              schema: {$ref: "#/components/schemas/ChangedCredential"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      summary: Change a credential's terms
+      x-access: ADMIN
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {plain_writes: {type: boolean}, renews_itself: {type: boolean}}}
+      responses:
+        "200":
+          description: It is logged. A repeat tells the offices again.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangedCredential"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Revoke a credential
@@ -930,6 +962,23 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {not_told: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials/{name}/renewal:
+    post:
+      summary: Give a credential a new secret and expiry, by the SHA-256 of a random secret that the caller has made
+      x-access: ADMIN
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [sha256], properties: {sha256: {type: string}, lifetime_seconds: {type: integer, description: "Default: as long as its last secret was made for."}, overlap_seconds: {type: integer, default: 5184000, description: "How long earlier secrets still work, but not past their expiry."}}}
+      responses:
+        "200":
+          description: It is logged.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangedCredential"}
         default: {$ref: "#/components/responses/Error"}
   /v1/trail:
     get:
@@ -1457,7 +1506,7 @@ components:
       in: header
       description: The client's name for this call, the same in each attempt.
       schema: {type: string, maxLength: 128}
-    fencingToken: {name: fencing_token, in: query, description: "From /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
+    fencingToken: {name: fencing_token, in: query, description: "Needed to replace, delete or revive a record, unless the credential has plain writes. From a 428 or from /fencing-tokens. After SUPERSEDED, take a new one.", schema: {type: string}}
     writeAfter: {name: after, in: query, description: Leave alone each record whose version has a higher sequence number., schema: {type: integer}}
     mark: {name: mark, in: query, description: "Write nothing unless the office's history holds this position.", schema: {type: string}}
     writeSource: {name: source, in: query, description: "A name, or NAME@ORIGIN with six hexadecimal digits. What is put becomes this source's own, even if it is unchanged. Other sources' records are left alone.", schema: {type: string}}
@@ -1475,6 +1524,7 @@ components:
             type: object
             properties:
               saved_lines: {type: integer, description: "A bulk request's, with the other fields of Saved."}
+              fencing_token: {type: string, description: "With status 428: repeat the write with this token."}
               line: {type: integer, description: The line of a bulk request that was refused.}
               error:
                 type: object
@@ -1585,6 +1635,10 @@ components:
         data_bytes: {type: integer, description: Of the nodes that are up.}
         budget_bytes: {type: integer, description: A tenth of data_bytes.}
         cluster_version: {type: integer, description: The highest that every member has reached.}
+        credentials:
+          type: array
+          description: Those that have plain writes, or that expire within 30 days or have expired.
+          items: {type: object, properties: {name: {type: string}, expires_at: {type: [string, "null"], format: date-time, description: Null unless it is that near.}, plain_writes: {type: boolean}, in_file_at: {type: array, items: {type: string}, description: "The nodes whose own files hold it. Empty for one of the cluster's."}}}
         next_steps: {type: array, items: {type: string}}
         nodes:
           type: array
@@ -1659,6 +1713,14 @@ components:
         role: {enum: [writer, clerk, monitor, auditor, admin]}
         offices: {type: array, items: {type: string}, description: Empty means no limit.}
         expires_at: {type: [string, "null"], format: date-time}
+        plain_writes: {type: boolean, description: Whether it may overwrite records without a fencing token.}
+        renews_itself: {type: boolean}
+        renew_in_seconds: {type: [integer, "null"], description: "Only from /v1/me: 0 if its renewal is due, and null if this secret cannot renew itself."}
+    ChangedCredential:
+      type: object
+      properties:
+        credential: {$ref: "#/components/schemas/Credential"}
+        not_told: {type: array, items: {type: string}}
     Page:
       type: object
       properties:

@@ -37,7 +37,7 @@ class LateChangeTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
-    LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(3));
+    LocalCluster cluster = LocalCluster.create(folder, LocalPlan.of(3).plainWrites(true));
     access = ClusterAccess.read(folder);
     for (String office : cluster.offices()) {
       NodeConfig config = NodeConfig.read(cluster.configFile(office));

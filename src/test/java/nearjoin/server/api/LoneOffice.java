@@ -30,6 +30,7 @@ import nearjoin.common.identity.Stamps;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.CredentialFile;
 import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
 import nearjoin.records.sources.SourceRegister;
 import nearjoin.records.store.RecordStore;
 import nearjoin.server.api.http.Access;
@@ -69,7 +70,9 @@ public final class LoneOffice implements AutoCloseable {
       throws IOException {
     Path folder = Files.createTempDirectory(parent, name);
     Path credentials = folder.resolve("credentials.json");
-    String secret = CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, name));
+    Terms terms = Terms.of(Role.WRITER, Terms.DEFAULT_LIFETIME, new Terms.Change(null, null));
+    String secret =
+        CredentialFile.add(credentials, new Credential("clerk", Role.WRITER, name).with(terms));
     secretFile = Files.writeString(folder.resolve("secret"), secret);
     stamp = Stamps.of(name);
     storeFolder = folder.resolve("store");
@@ -194,8 +197,13 @@ public final class LoneOffice implements AutoCloseable {
     CredentialFile.revoke(secretFile.resolveSibling("credentials.json"), "clerk");
   }
 
+  public void allowPlainWrites() throws IOException {
+    CredentialFile.change(
+        secretFile.resolveSibling("credentials.json"), "clerk", new Terms.Change(true, null));
+  }
+
   /** The last write that the voters would have been told of. */
-  long reported() {
+  public long reported() {
     return reported;
   }
 

@@ -72,7 +72,7 @@ class ChangingUsersTest extends PageScenario {
   }
 
   private void backShowsNothingOfTheLastUser() throws Exception {
-    String limited = cluster.add(new Credential("dora", Role.AUDITOR, null, List.of("d"), null));
+    String limited = cluster.add(Credential.of("dora", Role.AUDITOR, List.of("d"), null));
     browser.activate("#tab-charts");
     browser.find(".charts");
     browser.click("#user button");

@@ -8,10 +8,15 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import nearjoin.common.error.ErrorCode;
+import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
 import nearjoin.server.api.http.Access;
 import nearjoin.server.api.http.Request;
 import nearjoin.server.api.http.Response;
@@ -19,14 +24,23 @@ import nearjoin.server.api.http.Router;
 import nearjoin.server.node.credentials.ClusterCredentials;
 import org.jspecify.annotations.Nullable;
 
-/** Adding, listing and revoking the cluster's credentials. A secret itself is never sent here. */
+/** The cluster's credentials. Only the hash of a new secret is sent here, never the secret. */
 public final class CredentialEndpoints {
   private static final String PATH = "/v1/credentials";
-  private static final Duration DEFAULT_LIFETIME = Duration.ofDays(365);
   private static final Duration LONGEST_LIFETIME = Duration.ofDays(3650);
 
   private record Addition(
-      String role, String sha256, @Nullable List<String> offices, @Nullable Long lifetimeSeconds) {}
+      String role,
+      String sha256,
+      @Nullable List<String> offices,
+      @Nullable Long lifetimeSeconds,
+      @Nullable Boolean plainWrites,
+      @Nullable Boolean renewsItself) {}
+
+  private record NextSecret(
+      String sha256, @Nullable Long lifetimeSeconds, @Nullable Long overlapSeconds) {}
+
+  private record OwnNextSecret(String sha256) {}
 
   private final ClusterCredentials credentials;
 
@@ -35,13 +49,28 @@ public final class CredentialEndpoints {
   }
 
   public void addTo(Router router) {
-    router.get("/v1/me", Access.ANY_ROLE, request -> Response.json(json(request.caller())));
+    router.get("/v1/me", Access.ANY_ROLE, CredentialEndpoints::me);
+    router.post("/v1/me/renewal", Access.ANY_ROLE, this::renewOwn);
     router.get(PATH, Access.ADMIN, _ -> list());
     router.put(PATH + "/{name}", Access.ADMIN, this::add);
+    router.patch(PATH + "/{name}", Access.ADMIN, this::change);
+    router.post(PATH + "/{name}/renewal", Access.ADMIN, this::renew);
     router.delete(
         PATH + "/{name}",
         Access.ADMIN,
-        request -> changed(credentials.revoke(request.path("name"))));
+        request -> Response.json(Map.of("not_told", credentials.revoke(request.path("name")))));
+  }
+
+  /** The wait is by this node's clock, which also decides the expiry. */
+  private static Response me(Request request) {
+    boolean logged = request.permit().loggedHash().isPresent();
+    Optional<Instant> due = request.caller().renewalDue().filter(_ -> logged);
+    return Response.json(
+        json(request.caller())
+            .put("renews_itself", logged && request.caller().mayRenewItself())
+            .put(
+                "renew_in_seconds",
+                due.map(at -> Math.max(0, Instant.now().until(at).toSeconds())).orElse(null)));
   }
 
   private Response list() throws InterruptedException {
@@ -51,25 +80,83 @@ public final class CredentialEndpoints {
 
   private Response add(Request request) throws IOException, InterruptedException {
     Addition addition = request.json(Addition.class);
-    long seconds =
-        Objects.requireNonNullElse(addition.lifetimeSeconds, DEFAULT_LIFETIME.toSeconds());
-    if (seconds < 1 || seconds > LONGEST_LIFETIME.toSeconds()) {
-      throw Request.badInput(
-          "A credential lasts from a second to " + LONGEST_LIFETIME.toDays() + " days.");
-    } else if (!addition.sha256.matches("[0-9a-f]{64}")) {
-      throw Request.badInput("'sha256' is the secret's hash, as 64 small hexadecimal digits.");
-    }
+    Duration lifetime =
+        Objects.requireNonNullElse(lifetime(addition.lifetimeSeconds), Terms.DEFAULT_LIFETIME);
+    Role role = Request.choice("role", addition.role, Role.values());
+    Terms terms =
+        Terms.of(role, lifetime, new Terms.Change(addition.plainWrites, addition.renewsItself));
     Credential credential =
         Credential.of(
             request.path("name"),
-            Request.choice("role", addition.role, Role.values()),
+            role,
             Objects.requireNonNullElse(addition.offices, List.of()),
-            Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS).toEpochMilli());
-    return changed(credentials.add(new HashedCredential(credential, addition.sha256)));
+            now().plus(lifetime).toEpochMilli());
+    String hash = hash(addition.sha256);
+    // An upgrade may take days, and must not keep an admin from replacing a stolen credential. So
+    // the defaults wait for its end, as the answer shows. A limit that is asked for is refused.
+    boolean limited =
+        Boolean.FALSE.equals(addition.plainWrites) || Boolean.FALSE.equals(addition.renewsItself);
+    Credential added = limited || credentials.holdsTerms() ? credential.with(terms) : credential;
+    return changed(added.name(), credentials.add(new HashedCredential(added, hash)));
   }
 
-  private static Response changed(List<String> notTold) {
-    return Response.json(Map.of("not_told", notTold));
+  private Response change(Request request) throws IOException, InterruptedException {
+    String name = request.path("name");
+    return changed(name, credentials.change(name, request.json(Terms.Change.class)));
+  }
+
+  private Response renew(Request request) throws IOException, InterruptedException {
+    NextSecret next = request.json(NextSecret.class);
+    Duration overlap = next.overlapSeconds == null ? null : Duration.ofSeconds(next.overlapSeconds);
+    if (overlap != null && (overlap.isNegative() || overlap.compareTo(LONGEST_LIFETIME) > 0)) {
+      throw Request.badInput("An overlap lasts from 0 to " + LONGEST_LIFETIME.toDays() + " days.");
+    }
+    String name = request.path("name");
+    Renewal renewal = Renewal.of(hash(next.sha256), now(), lifetime(next.lifetimeSeconds), overlap);
+    return changed(name, credentials.renew(name, renewal));
+  }
+
+  private Response renewOwn(Request request) throws IOException, InterruptedException {
+    Credential caller = request.caller();
+    Optional<String> shown = request.permit().loggedHash();
+    if (caller.role() != Role.WRITER || shown.isEmpty()) {
+      throw new NearjoinException(
+          ErrorCode.NOT_ALLOWED,
+          "Only a writer renews its own credential, and not one in a node's file. Ask an admin.");
+    }
+    String next = hash(request.json(OwnNextSecret.class).sha256);
+    return request
+        .trail()
+        .notingChange(
+            caller.name(),
+            Json.object().put("sha256", next),
+            () -> {
+              credentials.renewOwn(caller.name(), shown.get(), next);
+              return Response.json(Map.of("renewed", caller.name()));
+            });
+  }
+
+  private static @Nullable Duration lifetime(@Nullable Long seconds) {
+    if (seconds != null && (seconds < 1 || seconds > LONGEST_LIFETIME.toSeconds())) {
+      throw Request.badInput(
+          "A credential lasts from a second to " + LONGEST_LIFETIME.toDays() + " days.");
+    }
+    return seconds == null ? null : Duration.ofSeconds(seconds);
+  }
+
+  private static String hash(String sha256) {
+    if (!sha256.matches("[0-9a-f]{64}")) {
+      throw Request.badInput("'sha256' is the secret's hash, as 64 small hexadecimal digits.");
+    }
+    return sha256;
+  }
+
+  private static Instant now() {
+    return Instant.now().truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private Response changed(String name, List<String> notTold) {
+    return Response.json(Map.of("credential", json(credentials.named(name)), "not_told", notTold));
   }
 
   private static ObjectNode json(Credential credential) {
@@ -77,6 +164,8 @@ public final class CredentialEndpoints {
         .put("name", credential.name())
         .put("role", credential.role().label())
         .putPOJO("offices", credential.scope())
-        .putPOJO("expires_at", credential.expiry().orElse(null));
+        .putPOJO("expires_at", credential.expiry().orElse(null))
+        .put("plain_writes", credential.writesPlainly())
+        .put("renews_itself", credential.mayRenewItself());
   }
 }

@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import nearjoin.cluster.coordinator.Progress;
 import nearjoin.cluster.coordinator.Progress.Awaited;
 import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.RunReport;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
 import nearjoin.net.transport.Traffic;
 import nearjoin.records.store.Position;
 import nearjoin.server.api.http.Access;
@@ -29,11 +33,11 @@ public final class MetricsEndpoints {
   }
 
   public void addTo(Router router) {
-    router.get("/metrics", Access.ANY_ROLE, _ -> ofNode());
+    router.get("/metrics", Access.ANY_ROLE, request -> ofNode(request.caller()));
     router.get("/metrics/runs", Access.MONITOR, _ -> ofRuns());
   }
 
-  private Response ofNode() {
+  private Response ofNode(Credential caller) {
     Position position = node.store().position();
     Map<String, Traffic.Bytes> traffic = node.traffic().byPhase();
     Runtime runtime = Runtime.getRuntime();
@@ -57,10 +61,36 @@ public final class MetricsEndpoints {
             "1 if a pass has failed since.",
             node.sources().sources(),
             source -> source.failing() ? 1 : 0)
+        .gaugeBy(
+            "credential_expiry_timestamp_seconds",
+            "When the credential expires.",
+            "credential",
+            List.copyOf(credentialEnds(caller).entrySet()),
+            Map.Entry::getKey,
+            end -> end.getValue() / 1000)
         .counterByPhase("sent_bytes_total", "Sent to other nodes.", traffic, Traffic.Bytes::sent)
         .counterByPhase(
             "received_bytes_total", "Received from other nodes.", traffic, Traffic.Bytes::received)
         .toResponse();
+  }
+
+  /**
+   * By name. Only voters show those of no office, which every node holds. A writer or clerk sees
+   * only its own office's.
+   */
+  private Map<String, Long> credentialEnds(Credential caller) {
+    boolean votes = node.runLog().isPresent();
+    Map<String, Long> ends = new TreeMap<>();
+    Stream.concat(
+            node.fileCredentials().stream(),
+            node.credentials().all().stream()
+                .filter(it -> votes || node.office().equals(it.credential().office())))
+        .map(HashedCredential::credential)
+        .filter(it -> caller.office() == null || caller.office().equals(it.office()))
+        .forEach(
+            it ->
+                it.expiry().ifPresent(end -> ends.merge(it.name(), end.toEpochMilli(), Math::min)));
+    return ends;
   }
 
   private static MetricsText ofMachine(MachineHealth vitals) {

@@ -31,7 +31,10 @@ final class MetricsText {
     return this;
   }
 
-  /** Labels are names of offices, sources, disks or releases, none of which needs escapes. */
+  /**
+   * Labels are names of offices, sources, credentials, disks or releases, none of which needs
+   * escapes.
+   */
   <T> MetricsText gaugeBy(
       String name,
       String help,

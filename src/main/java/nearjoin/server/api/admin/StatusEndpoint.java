@@ -2,6 +2,7 @@ package nearjoin.server.api.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,11 +16,12 @@ import nearjoin.server.api.http.Router;
 import nearjoin.server.api.results.RunJson;
 import nearjoin.server.node.Control;
 import nearjoin.server.node.status.ClusterStatus;
+import nearjoin.server.node.status.NoticedCredential;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the whole cluster, with what an operator should do about it. */
 public final class StatusEndpoint {
-  private static final int NAMED_OFFICES = 5;
+  private static final int MOST_NAMES = 5;
 
   /** A run may move this share of the data. */
   private static final int BUDGET_PERCENT = 10;
@@ -47,6 +49,7 @@ public final class StatusEndpoint {
     return json.put("data_bytes", dataBytes)
         .put("budget_bytes", dataBytes * BUDGET_PERCENT / 100)
         .put("cluster_version", status.clusterVersion())
+        .putPOJO("credentials", status.credentials())
         .putPOJO("next_steps", nextSteps(status))
         .putPOJO("nodes", status.nodes());
   }
@@ -88,6 +91,7 @@ public final class StatusEndpoint {
               + String.join(" and ", releases)
               + ". Upgrade the rest; nights go on meanwhile.");
     }
+    addCredentialSteps(status.credentials(), steps);
     RunReport newest = status.newestRun();
     if (newest != null && newest.state() == RunReport.State.FAILED) {
       steps.add("Run " + newest.run() + " failed. Once its cause is gone, `nearjoin run` again.");
@@ -104,14 +108,48 @@ public final class StatusEndpoint {
     return steps;
   }
 
+  private static void addCredentialSteps(List<NoticedCredential> credentials, List<String> steps) {
+    firstFew(
+            credentials.stream()
+                .filter(it -> it.expiresAt() != null)
+                .sorted(Comparator.comparing(it -> Objects.requireNonNull(it.expiresAt())))
+                .map(it -> describe(it) + " at " + it.expiresAt())
+                .toList())
+        .ifPresent(
+            names ->
+                steps.add(
+                    "Credentials expire: "
+                        + names
+                        + ". Run `nearjoin credential renew` for each, or revoke it."));
+    firstFew(
+            credentials.stream()
+                .filter(NoticedCredential::plainWrites)
+                .map(StatusEndpoint::describe)
+                .toList())
+        .ifPresent(
+            names ->
+                steps.add(
+                    "A late write may undo a later one under the credentials with plain writes: "
+                        + names
+                        + ". Once their programs take fencing tokens, run `nearjoin credential change [FILE] NAME --no-plain-writes`."));
+  }
+
+  private static String describe(NoticedCredential credential) {
+    return credential.name()
+        + firstFew(credential.inFileAt()).map(at -> " (in the file of " + at + ")").orElse("");
+  }
+
   private static Optional<String> named(
       ClusterStatus status, Predicate<ClusterStatus.NodeStatus> wanted) {
-    List<String> offices =
-        status.nodes().stream().filter(wanted).map(ClusterStatus.NodeStatus::office).toList();
-    int shown = Math.min(offices.size(), NAMED_OFFICES);
-    String more = shown < offices.size() ? " and " + (offices.size() - shown) + " more" : "";
+    return firstFew(
+        status.nodes().stream().filter(wanted).map(ClusterStatus.NodeStatus::office).toList());
+  }
+
+  private static Optional<String> firstFew(List<String> names) {
+    int shown = Math.min(names.size(), MOST_NAMES);
+    String more = shown < names.size() ? " and " + (names.size() - shown) + " more" : "";
     return shown == 0
         ? Optional.empty()
-        : Optional.of(String.join(", ", offices.subList(0, shown)) + more);
+        : Optional.of(String.join(", ", names.subList(0, shown)) + more);
   }
 }

@@ -42,10 +42,19 @@ public final class Permit {
     return holder;
   }
 
+  /** By what is known now, which may be newer than the {@link #holder}. */
+  public boolean writesPlainly() {
+    return known().filter(Credential::writesPlainly).isPresent();
+  }
+
   /** Why the credential no longer holds, by what this node knows. It asks nobody. */
   Optional<String> whyEnded() {
+    return whyEnded(known());
+  }
+
+  private Optional<Credential> known() {
     try {
-      return whyEnded(credentials.knownHolderOf(secret));
+      return credentials.knownHolderOf(secret);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -59,7 +68,7 @@ public final class Permit {
   }
 
   /** By which the run log knows the credential, unless it is from this node's own file. */
-  Optional<String> loggedHash() {
+  public Optional<String> loggedHash() {
     return Optional.of(secret).filter(credentials::isLogged).map(HashedCredential::hash);
   }
 
@@ -119,11 +128,10 @@ public final class Permit {
   }
 
   private Optional<String> whyEnded(Optional<Credential> now) {
-    if (!now.equals(Optional.of(holder))) {
+    if (now.filter(holder::hasHolderOf).isEmpty()) {
       return Optional.of("The credential %s has been revoked.".formatted(holder.name()));
     }
-    return holder
-        .expiry()
+    return now.flatMap(Credential::expiry)
         .filter(Instant.now()::isAfter)
         .map(end -> "The credential %s expired at %s.".formatted(holder.name(), end));
   }

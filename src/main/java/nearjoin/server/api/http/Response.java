@@ -81,6 +81,7 @@ public record Response(
       case NOT_FOUND -> 404;
       case SUPERSEDED -> 409;
       case OVER_LIMIT -> 413;
+      case FENCING_TOKEN_REQUIRED -> 428;
       case UNREACHABLE, NOT_READY, NOT_LEADER -> 503;
       case DISK_FAILED -> 507;
       default -> 500;

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.common.json.Json;
 import nearjoin.records.store.Change;
@@ -28,8 +29,15 @@ final class BulkWrite {
 
   /** Where the lines go. */
   interface Saver {
-    /** {@code last} says that no more of the request will be read. */
+    /**
+     * Stops before a change that needs a fencing token, and so may return fewer receipts.
+     *
+     * @param last whether no more of the request will be read
+     */
     List<Receipt> save(List<Change> changes, boolean last) throws InterruptedException;
+
+    /** The answer after such a stop. {@code message} adds to its reason. */
+    Response demandToken(UnaryOperator<String> message, ObjectNode details);
 
     /** The {@link Mark} after all that is saved, for a client that sent one. */
     default Optional<String> mark() {
@@ -59,16 +67,15 @@ final class BulkWrite {
       LineBatch batch = LineBatch.read(lines, parse);
       while (!batch.last()) {
         LineBatch full = batch;
-        Future<?> saving =
-            background.submit(
-                () -> {
-                  save(full);
-                  return null;
-                });
+        Future<Boolean> saving = background.submit(() -> save(full));
         batch = LineBatch.read(lines, parse);
-        saving.get();
+        if (!saving.get()) {
+          return demandToken();
+        }
       }
-      save(batch);
+      if (!save(batch)) {
+        return demandToken();
+      }
       return batch.badLine() == null ? Response.json(outcome()) : refusal(batch.badLine());
     } catch (NearjoinException e) {
       return failure(e);
@@ -80,7 +87,8 @@ final class BulkWrite {
     }
   }
 
-  private void save(LineBatch batch) throws InterruptedException {
+  /** Returns false if it stopped at a line that needs a fencing token. */
+  private boolean save(LineBatch batch) throws InterruptedException {
     if (!batch.changes().isEmpty()) {
       List<Receipt> receipts = saver.save(batch.changes(), batch.last());
       for (int i = 0; i < receipts.size(); i++) {
@@ -91,14 +99,26 @@ final class BulkWrite {
         changed += receipt.changed() ? 1 : 0;
         sequence = Math.max(sequence, receipt.sequence());
       }
+      if (receipts.size() < batch.changes().size()) {
+        linesSaved += batch.linesBefore().get(receipts.size());
+        return false;
+      }
     }
     linesSaved += batch.lines();
+    return true;
+  }
+
+  private Response demandToken() {
+    return saver.demandToken(this::atNextLine, outcome().put("line", linesSaved + 1));
   }
 
   private Response refusal(NearjoinException badLine) {
-    long line = linesSaved + 1;
-    String message = "Line %d: %s %s".formatted(line, badLine.getMessage(), saved());
-    return Response.error(badLine.code(), message, outcome().put("line", line));
+    String message = atNextLine(String.valueOf(badLine.getMessage()));
+    return Response.error(badLine.code(), message, outcome().put("line", linesSaved + 1));
+  }
+
+  private String atNextLine(String reason) {
+    return "Line %d: %s %s".formatted(linesSaved + 1, reason, saved());
   }
 
   private Response failure(NearjoinException cause) {

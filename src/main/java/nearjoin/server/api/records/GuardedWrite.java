@@ -1,5 +1,6 @@
 package nearjoin.server.api.records;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -22,6 +24,7 @@ import nearjoin.records.store.Receipt;
 import nearjoin.records.store.RecordStore;
 import nearjoin.records.store.WriteGuard;
 import nearjoin.server.api.http.Request;
+import nearjoin.server.api.http.Response;
 
 /** One request's way into the store, under the conditions that the request states. */
 final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
@@ -35,6 +38,10 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
   private final RecordStore store;
   private final SourceRegister sources;
   private final OptionalLong token;
+
+  /** Whether it may overwrite without a token, so that only its connection can show it is late. */
+  private final boolean plain;
+
   private final long after;
   private final long source;
   private final RetryFence.Attempt attempt;
@@ -53,6 +60,7 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     store = gate.get();
     this.sources = sources;
     token = request.number("fencing_token").map(OptionalLong::of).orElse(OptionalLong.empty());
+    plain = token.isEmpty() && request.permit().writesPlainly();
     after = request.number("after").orElse(Long.MAX_VALUE);
     source = request.query("source").map(SourceTag::of).orElse(WriteGuard.NO_SOURCE);
     request.query("mark").ifPresent(mark -> Mark.requireIn(store, mark));
@@ -61,10 +69,10 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
 
   /**
    * A bulk write's body. The end of an abandoned connection is behind all that its client sent, so
-   * without a token, that much is read before any of it is saved.
+   * for a plain write, that much is read before any of it is saved.
    */
   InputStream body() throws IOException {
-    if (token.isPresent()) {
+    if (!plain) {
       return request.body();
     }
     StallWatch body = new StallWatch(request.body());
@@ -75,22 +83,21 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
     return bodyIsRead ? held : new SequenceInputStream(held, body);
   }
 
-  /** Without a token, a closed connection is the only sign that the client has given up. */
   @Override
   public List<Receipt> save(List<Change> changes, boolean last) throws InterruptedException {
     // Since the last batch, the office may have been retired, or its writer revoked.
     var _ = gate.get();
     request.permit().require();
-    boolean watched = (last || bodyIsRead) && token.isEmpty();
+    boolean watched = (last || bodyIsRead) && plain;
     Optional<Arrival> arrival =
-        token.isPresent()
-            ? Optional.empty()
-            : Optional.of(request.arrivalOf(last && !begun).stalledAt(stalled.get()));
+        plain
+            ? Optional.of(request.arrivalOf(last && !begun).stalledAt(stalled.get()))
+            : Optional.empty();
     begun = true;
     WriteGuard guard =
         new WriteGuard(
             token,
-            false,
+            token.isEmpty() && !plain,
             arrival,
             () -> watched && request.clientHasLeft(),
             after,
@@ -103,6 +110,18 @@ final class GuardedWrite implements BulkWrite.Saver, AutoCloseable {
       throw new NearjoinException(ErrorCode.RECORDS_LOST, Mark.HISTORY_IS_GONE);
     }
     return receipts;
+  }
+
+  /** A client that has given up cannot use the token, so only a write that is wanted goes on. */
+  @Override
+  public Response demandToken(UnaryOperator<String> message, ObjectNode details) {
+    String fresh = Long.toString(store.fencingToken());
+    return Response.error(
+        ErrorCode.FENCING_TOKEN_REQUIRED,
+        message.apply(
+            "Replacing, deleting or reviving a record takes a fencing token. Repeat the call with the query parameter fencing_token=%s."
+                .formatted(fresh)),
+        details.put("fencing_token", fresh));
   }
 
   @Override

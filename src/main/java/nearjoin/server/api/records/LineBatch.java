@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some lines of a bulk write, parsed.
  *
+ * @param linesBefore for each change, how many lines of the batch come before it
  * @param lines how many lines the changes stand for, blank ones included
  * @param badLine what is wrong with the line after them
  * @param last whether the request ends here, at its end or at a bad line
  */
 record LineBatch(
-    List<Change> changes, int lines, @Nullable NearjoinException badLine, boolean last) {
+    List<Change> changes,
+    List<Integer> linesBefore,
+    int lines,
+    @Nullable NearjoinException badLine,
+    boolean last) {
   private static final int MAX_BYTES = 256 << 10;
   private static final int MAX_LINES = 2048;
 
@@ -35,15 +40,17 @@ record LineBatch(
     }
     List<Parsed> results = lines.parallelStream().map(line -> parseLine(line, parse)).toList();
     List<Change> changes = new ArrayList<>();
+    List<Integer> linesBefore = new ArrayList<>();
     for (int i = 0; i < results.size(); i++) {
       Parsed line = results.get(i);
       if (line.fault != null) {
-        return new LineBatch(changes, i, line.fault, true);
+        return new LineBatch(changes, linesBefore, i, line.fault, true);
       } else if (line.change != null) {
         changes.add(line.change);
+        linesBefore.add(i);
       }
     }
-    return new LineBatch(changes, lines.size(), tooLong, last);
+    return new LineBatch(changes, linesBefore, lines.size(), tooLong, last);
   }
 
   /** Returns whether more lines may follow. */

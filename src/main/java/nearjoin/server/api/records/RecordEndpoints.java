@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
@@ -216,7 +217,11 @@ public final class RecordEndpoints {
   private Response single(Request request, Change change) throws InterruptedException {
     Receipt receipt;
     try (GuardedWrite write = new GuardedWrite(request, () -> storeFor(request), sources, fence)) {
-      receipt = write.save(List.of(change), true).getFirst();
+      List<Receipt> receipts = write.save(List.of(change), true);
+      if (receipts.isEmpty()) {
+        return write.demandToken(UnaryOperator.identity(), Json.object());
+      }
+      receipt = receipts.getFirst();
     }
     if (receipt.left()) {
       throw new NearjoinException(

@@ -14,6 +14,7 @@ import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunReport;
 import nearjoin.cluster.log.Settings;
+import nearjoin.config.access.CredentialNotice;
 import nearjoin.records.store.Branch;
 import nearjoin.records.store.BranchPosition;
 import nearjoin.records.store.Position;
@@ -107,7 +108,17 @@ public final class NodeCalls {
       @JsonProperty("vitals") MachineHealth vitals,
       @JsonProperty("overview") @Nullable Overview overview,
       @JsonProperty("credentials") @Nullable Integer credentials,
+      @JsonProperty("credentialNotices") @Nullable CredentialNotices credentialNotices,
       @JsonProperty("strays") @Nullable Map<String, String> strays) {}
+
+  /**
+   * What an operator should hear of the credentials that one node knows.
+   *
+   * @param ofCluster null unless the node is a voter that has caught up
+   */
+  public record CredentialNotices(
+      @JsonProperty("inFile") List<CredentialNotice> inFile,
+      @JsonProperty("ofCluster") @Nullable List<CredentialNotice> ofCluster) {}
 
   /**
    * The runs as one voter sees them, unconfirmed.

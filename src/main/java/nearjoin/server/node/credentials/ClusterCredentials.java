@@ -2,16 +2,19 @@ package nearjoin.server.node.credentials;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import nearjoin.cluster.log.Call;
 import nearjoin.cluster.log.ControlCodec;
 import nearjoin.cluster.log.CredentialTable;
 import nearjoin.cluster.log.Entry;
 import nearjoin.cluster.log.LogState;
+import nearjoin.cluster.log.Release;
 import nearjoin.cluster.log.Roster;
 import nearjoin.cluster.log.RunLog;
 import nearjoin.cluster.log.Standing;
@@ -20,9 +23,12 @@ import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
 import nearjoin.config.access.Credentials;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
 import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
 import nearjoin.server.node.context.AuthorizingTransport;
 import nearjoin.server.node.context.NodeContext;
+import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.KnownRoster;
 import nearjoin.server.node.voter.Voter;
 import nearjoin.server.node.voter.VoterLifecycle;
@@ -36,6 +42,8 @@ public final class ClusterCredentials implements Credentials {
   private static final Duration WAIT_IN_STATUS = Duration.ofSeconds(2);
 
   private final NodeContext context;
+  private final KnownRoster roster;
+  private final AnyVoter voters;
   private final VoterLifecycle voter;
   private final CredentialCopy copy;
   private final CredentialDelivery delivery;
@@ -43,15 +51,30 @@ public final class ClusterCredentials implements Credentials {
   public ClusterCredentials(
       NodeContext context,
       KnownRoster roster,
+      AnyVoter voters,
       VoterLifecycle voter,
       CredentialCopy copy,
       CredentialDelivery delivery) {
     this.context = context;
+    this.roster = roster;
+    this.voters = voters;
     this.voter = voter;
     this.copy = copy;
     this.delivery = delivery;
     CredentialCalls.FETCH.serve(
         new AuthorizingTransport(context.transport(), roster::requireMember), this::share);
+    CredentialCalls.RENEW_OWN.serve(
+        new AuthorizingTransport(context.transport(), roster::requireMember),
+        (_, asked) -> {
+          Renewal renewal =
+              Renewal.of(
+                  asked.next(),
+                  context.clock().instant().truncatedTo(ChronoUnit.SECONDS),
+                  null,
+                  null);
+          logRenewal(new Entry.RenewCredential(asked.name(), asked.shown(), renewal));
+          return Call.Nothing.NOTHING;
+        });
     CredentialCalls.CHANGED.serve(
         new AuthorizingTransport(context.transport(), roster::requireVoter),
         (_, nothing) -> {
@@ -101,7 +124,7 @@ public final class ClusterCredentials implements Credentials {
     List<HashedCredential> all = confirmed();
     requireRoom(all, added);
     for (HashedCredential held : all) {
-      if (held.sha256().equals(added.sha256()) && !held.credential().name().equals(asked.name())) {
+      if (held.hasSecret(added.sha256()) && !held.credential().name().equals(asked.name())) {
         throw new NearjoinException(
             ErrorCode.BAD_INPUT, held.credential().name() + " has that secret. Make another.");
       }
@@ -113,15 +136,59 @@ public final class ClusterCredentials implements Credentials {
     if (kept.isPresent() && !isRepeat(asked, kept.get())) {
       throw new NearjoinException(
           ErrorCode.BAD_INPUT,
-          "The cluster already has a credential named %s, with another role, other offices or another expiry. Revoke it first."
+          "The cluster already has a credential named %s, with another role, other offices, other terms or another expiry. Revoke it first."
               .formatted(asked.name()));
     }
     // Any other is fetched when it is first shown, which spares a call to every office.
-    Roster roster = log().read(LogState::roster);
+    Roster logged = log().read(LogState::roster);
     return announce(
         asked.office() != null || asked.role() == Role.ADMIN
-            ? CredentialTable.holdersOf(asked, roster)
-            : roster.voters());
+            ? CredentialTable.holdersOf(asked, logged)
+            : logged.voters());
+  }
+
+  /** Whether every node can hold a credential's {@link Terms}. Confirmed with a quorum. */
+  public boolean holdsTerms() throws InterruptedException {
+    return log().readConfirmed(state -> state.roster().clusterVersion() >= Release.THIRD_VERSION);
+  }
+
+  /** As this voter's log has it now. */
+  public Credential named(String name) {
+    return log().read(state -> state.credentials().require(name)).credential();
+  }
+
+  /** Returns the offices that could not be told. A repeat tells them again. */
+  public List<String> change(String name, Terms.Change change) throws InterruptedException {
+    log().submit(new Entry.ChangeCredential(name, change));
+    return announceChangeOf(name);
+  }
+
+  /** For an admin. Returns the offices that could not be told. */
+  public List<String> renew(String name, Renewal renewal) throws InterruptedException {
+    logRenewal(new Entry.RenewCredential(name, null, renewal));
+    return announceChangeOf(name);
+  }
+
+  /** For a writer, at any node. Returns once this node knows the next secret, also if cut off. */
+  public void renewOwn(String name, String shownHash, String nextHash) throws InterruptedException {
+    if (roster.get().clusterVersion() < Release.THIRD_VERSION) {
+      throw new NearjoinException(
+          ErrorCode.UNSUPPORTED_VERSION, "A renewal needs this release on every node first.");
+    }
+    voters.ask(CredentialCalls.RENEW_OWN, new CredentialCalls.RenewOwn(name, shownHash, nextHash));
+    copy.update();
+  }
+
+  private void logRenewal(Entry.RenewCredential entry) throws InterruptedException {
+    List<HashedCredential> all = confirmed();
+    Credential renewed = named(entry.name());
+    // A further credential takes more room than a further secret.
+    requireRoom(all, new HashedCredential(renewed, entry.renewal().sha256()));
+    log().submit(entry);
+  }
+
+  private List<String> announceChangeOf(String name) throws InterruptedException {
+    return announce(CredentialTable.holdersOf(named(name), log().read(LogState::roster)));
   }
 
   /** Returns the offices that could not be told. A repeat tells them again. */
@@ -140,11 +207,11 @@ public final class ClusterCredentials implements Credentials {
       log().submit(new Entry.RevokeCredential(alias));
     }
     log().submit(new Entry.RevokeCredential(name));
-    Roster roster = log().read(LogState::roster);
+    Roster logged = log().read(LogState::roster);
     return announce(
         named.isPresent() && aliases.isEmpty()
-            ? CredentialTable.holdersOf(named.get().credential(), roster)
-            : roster.members().keySet());
+            ? CredentialTable.holdersOf(named.get().credential(), logged)
+            : logged.members().keySet());
   }
 
   /**
@@ -193,6 +260,9 @@ public final class ClusterCredentials implements Credentials {
     Duration shift = Duration.between(kept.expiry().orElse(Instant.MAX), end).abs();
     Duration lifetime = Duration.between(context.clock().instant(), end).abs();
     return asked.role() == kept.role()
+        && (kept.statedTerms() == null
+            || (asked.writesPlainly() == kept.writesPlainly()
+                && asked.mayRenewItself() == kept.mayRenewItself()))
         && Set.copyOf(asked.scope()).equals(Set.copyOf(kept.scope()))
         && shift.compareTo(LONGEST_REPEAT) <= 0
         && shift.compareTo(lifetime.dividedBy(10)) <= 0;

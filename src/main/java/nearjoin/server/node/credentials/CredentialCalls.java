@@ -17,7 +17,17 @@ final class CredentialCalls {
   static final Call<Call.Nothing, Call.Nothing> CHANGED =
       new Call<>(59, PHASE, Call.Nothing.class, Call.Nothing.class);
 
+  /** From a writer's office to a voter, from cluster version 3. */
+  static final Call<RenewOwn, Call.Nothing> RENEW_OWN =
+      new Call<>(160, PHASE, RenewOwn.class, Call.Nothing.class);
+
   private CredentialCalls() {}
+
+  /** The hashes of the secret that the writer showed, and of its next one. */
+  record RenewOwn(
+      @JsonProperty("name") String name,
+      @JsonProperty("shown") String shown,
+      @JsonProperty("next") String next) {}
 
   record Fetch(@JsonProperty("knownDigest") String knownDigest) {}
 

@@ -15,7 +15,9 @@ import nearjoin.cluster.log.RunLog;
 import nearjoin.common.error.ErrorCode;
 import nearjoin.common.error.NearjoinException;
 import nearjoin.config.access.Credential;
+import nearjoin.config.access.CredentialNotice;
 import nearjoin.config.access.HashedCredential;
+import nearjoin.server.node.context.NodeCalls;
 import nearjoin.server.node.context.NodeContext;
 import nearjoin.server.node.membership.AnyVoter;
 import nearjoin.server.node.membership.KnownRoster;
@@ -101,6 +103,13 @@ public final class CredentialCopy {
 
   List<HashedCredential> current() {
     return caughtUpLog().map(CredentialCopy::allIn).orElseGet(saved::get);
+  }
+
+  public NodeCalls.CredentialNotices notices(List<HashedCredential> inFile) {
+    Instant now = context.clock().instant();
+    return new NodeCalls.CredentialNotices(
+        CredentialNotice.among(inFile, now),
+        caughtUpLog().map(log -> CredentialNotice.among(allIn(log), now)).orElse(null));
   }
 
   public int tag() {

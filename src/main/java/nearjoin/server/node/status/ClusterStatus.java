@@ -25,6 +25,7 @@ public record ClusterStatus(
     @Nullable RunReport newestRun,
     @Nullable Progress progress,
     long bytesSoFar,
+    List<NoticedCredential> credentials,
     int clusterVersion) {
 
   /**

@@ -104,6 +104,7 @@ public record StatusRound(Roster roster, int foundingVoters, Replies<Health> hea
         overview.newestRun(),
         overview.progress(),
         overview.progress() == null ? 0 : sentIn(overview.progress().run()),
+        NoticedCredential.in(health.answers()),
         roster.clusterVersion());
   }
 

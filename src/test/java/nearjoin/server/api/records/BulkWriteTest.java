@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import nearjoin.common.error.ErrorCode;
@@ -17,6 +19,7 @@ import nearjoin.common.json.Json;
 import nearjoin.records.store.Change;
 import nearjoin.records.store.Receipt;
 import nearjoin.records.tokens.ValidRecord;
+import nearjoin.server.api.http.Response;
 import org.junit.jupiter.api.Test;
 
 class BulkWriteTest {
@@ -59,14 +62,26 @@ class BulkWriteTest {
   private JsonNode write(String body) throws Exception {
     InputStream in = new ByteArrayInputStream(body.getBytes(UTF_8));
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    new BulkWrite(in, line -> Change.put(ValidRecord.parse(line)), this::save, 0)
+    new BulkWrite(in, line -> Change.put(ValidRecord.parse(line)), new Saver(), 0)
         .run()
         .body()
         .writeTo(answer);
     return Json.MAPPER.readTree(answer.toByteArray());
   }
 
-  private List<Receipt> save(List<Change> changes, boolean last) {
+  private final class Saver implements BulkWrite.Saver {
+    @Override
+    public List<Receipt> save(List<Change> changes, boolean last) {
+      return saveAll(changes);
+    }
+
+    @Override
+    public Response demandToken(UnaryOperator<String> message, ObjectNode details) {
+      throw new AssertionError("Every change got its receipt.");
+    }
+  }
+
+  private List<Receipt> saveAll(List<Change> changes) {
     if (batchesUntilDiskFails-- == 0) {
       throw new NearjoinException(ErrorCode.DISK_FAILED, "The disk is full.");
     }

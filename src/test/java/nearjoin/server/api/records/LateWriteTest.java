@@ -24,7 +24,6 @@ import nearjoin.client.ClusterClient;
 import nearjoin.client.Guard;
 import nearjoin.client.OfficeClient;
 import nearjoin.client.Target;
-import nearjoin.issues.ExpectedToFail;
 import nearjoin.server.api.LoneOffice;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +33,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write that comes late, or rests on an old look at the office, undoes no other. */
+/**
+ * A write that comes late, or rests on an old look at the office, undoes no other, as far as the
+ * node can see that under plain writes.
+ */
 class LateWriteTest {
   private static final Target RECORD = Target.of("offices", "north", "records", "7");
 
@@ -45,6 +47,7 @@ class LateWriteTest {
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
     north = new LoneOffice(folder, "north");
+    north.allowPlainWrites();
     client = north.client();
     office = client.office("north");
   }
@@ -216,18 +219,6 @@ class LateWriteTest {
       assertThat(answerTo(pooled, put("{}", "close"))).contains("200 OK");
     }
     assertThat(north.records()).containsEntry("7", "{}");
-  }
-
-  /** The node sees just what it sees in the test above, so no node can pass both. */
-  @ExpectedToFail(bug = 16)
-  @Test
-  void aWriteWithoutATokenThatIsHeldUpWholeUndoesNothing() throws Exception {
-    try (Socket proxy = usedConnection()) {
-      byte[] givenUp = put("{}", "close");
-      office.put("7", bytes("{\"text\":\"corrected\"}"));
-      var _ = answerTo(proxy, givenUp);
-    }
-    assertThat(north.records()).containsEntry("7", "{\"text\":\"corrected\"}");
   }
 
   @Test

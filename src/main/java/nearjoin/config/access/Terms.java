@@ -1,0 +1,45 @@
+package nearjoin.config.access;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a credential's role leaves open.
+ *
+ * @param plainWrites whether it may replace, delete and revive records without a fencing token
+ * @param renewsItself whether a writer may replace its own secret, and so put off its expiry
+ * @param lifetimeMillis how long a renewal lasts
+ */
+public record Terms(
+    @JsonProperty("plainWrites") boolean plainWrites,
+    @JsonProperty("renewsItself") boolean renewsItself,
+    @JsonProperty("lifetimeMillis") long lifetimeMillis) {
+  public static final Duration DEFAULT_LIFETIME = Duration.ofDays(365);
+
+  /** Those of a credential that states none, as all do that were made before cluster version 3. */
+  public static final Terms UNSTATED = new Terms(true, true, DEFAULT_LIFETIME.toMillis());
+
+  /** A null leaves that term as it is. */
+  public record Change(
+      @JsonProperty("plainWrites") @Nullable Boolean plainWrites,
+      @JsonProperty("renewsItself") @Nullable Boolean renewsItself) {}
+
+  /** For a new credential, which takes fencing tokens unless the wishes say otherwise. */
+  public static Terms of(Role role, Duration lifetime, Change wishes) {
+    return new Terms(!role.writesRecords(), true, lifetime.toMillis()).with(role, wishes);
+  }
+
+  Terms with(Role role, Change change) {
+    if (change.plainWrites != null && !role.writesRecords()) {
+      throw Credential.refusal("Only a writer or an admin writes records, plainly or not.");
+    } else if (change.renewsItself != null && role != Role.WRITER) {
+      throw Credential.refusal("Only a writer's credential can renew itself.");
+    }
+    return new Terms(
+        Objects.requireNonNullElse(change.plainWrites, plainWrites),
+        Objects.requireNonNullElse(change.renewsItself, renewsItself),
+        lifetimeMillis);
+  }
+}

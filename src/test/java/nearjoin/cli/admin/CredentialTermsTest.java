@@ -1,0 +1,244 @@
+package nearjoin.cli.admin;
+
+import static nearjoin.cli.InProcessCluster.NORTH;
+import static nearjoin.cli.InProcessCluster.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.DriverManager;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import nearjoin.cli.Cli;
+import nearjoin.cli.InProcessCluster;
+import nearjoin.cli.command.ExitCode;
+import nearjoin.config.ClusterAccess;
+import nearjoin.config.NodeConfig;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Role;
+import nearjoin.lab.local.LocalCluster;
+import nearjoin.server.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** North is the one voter, so south goes by its copy of the credentials. */
+class CredentialTermsTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static InProcessCluster cluster;
+  private static Path folder;
+
+  @BeforeAll
+  static void start(@TempDir Path temporary) throws Exception {
+    folder = temporary;
+    cluster = new InProcessCluster(folder);
+    TestCluster.await(
+        "the cluster version has risen",
+        () -> cluster.run("status", "--json").json().path("cluster_version").asInt() >= 3);
+  }
+
+  @AfterAll
+  static void stop() {
+    HTTP.close();
+    cluster.close();
+  }
+
+  @Test
+  void plainWritesAreNamedUntilTheyAreLifted() throws Exception {
+    writer("new");
+    writer("old", "--plain-writes");
+    assertThat(overwrite(secret("new"))).isEqualTo(428);
+    assertThat(overwrite(ClusterAccess.read(folder).readToken())).isEqualTo(428);
+    assertThat(overwrite(secret("old"))).isEqualTo(200);
+    assertThat(cluster.run("status", "--check").succeeded().out()).contains("plain writes: old.");
+
+    cluster.run("credential", "change", "old", "--no-plain-writes").succeeded();
+    assertThat(overwrite(secret("old"))).isEqualTo(428);
+    assertThat(cluster.run("status").out()).doesNotContain("plain writes");
+    assertThat(cluster.run("credential", "add", "ada", "--role=auditor", "--plain-writes").err())
+        .contains("Only a writer or an admin");
+  }
+
+  @Test
+  void anExpiryIsWarnedOfUntilARenewal() throws Exception {
+    writer("soon", "--expires=29d");
+    Cli.Outcome status = cluster.run("status", "--check");
+    assertThat(status.exitCode()).isEqualTo(ExitCode.CHECK_FAILED);
+    assertThat(status.out()).contains("Credentials expire: soon at 20");
+    for (String office : List.of(NORTH, SOUTH)) {
+      assertThat(call(office, ClusterAccess.read(folder).readToken(), "GET /metrics", "").body())
+          .containsPattern("credential_expiry_timestamp_seconds\\{credential=\"soon\"} \\d{10}\n");
+    }
+
+    String next =
+        cluster.run("credential", "renew", "soon", "--expires=31d").succeeded().out().strip();
+    cluster.run("status", "--check").succeeded();
+    assertThat(me(secret("soon"))).isEqualTo(200);
+    assertThat(overwrite(next)).isEqualTo(428);
+
+    String last =
+        cluster.run("credential", "renew", "soon", "--overlap=0s").succeeded().out().strip();
+    assertThat(List.of(me(secret("soon")), me(next), me(last))).containsExactly(401, 401, 200);
+  }
+
+  @Test
+  void aCredentialInAFileIsWarnedOfAndRenewedToo() throws Exception {
+    Path file = NodeConfig.read(LocalCluster.open(folder).configFile(SOUTH)).credentials();
+    String first =
+        Cli.run("credential", "add", file, "root", "--role=admin", "--expires=1h").out().strip();
+    assertThat(cluster.run("status", "--check").out()).contains("expire: root (in the file of");
+
+    String next = Cli.run("credential", "renew", file, "root", "--expires=90d").out().strip();
+    cluster.run("status", "--check").succeeded();
+    assertThat(List.of(me(first), me(next))).containsExactly(200, 200);
+  }
+
+  @Test
+  void aWriterRenewsItselfAtItsOwnOfficeAndARevocationEndsBothSecrets() throws Exception {
+    writer("feed");
+    String first = secret("feed");
+    Files.setPosixFilePermissions(file("feed"), PosixFilePermissions.fromString("rw-r-----"));
+    renewOwn("feed").succeeded();
+    assertThat(secret("feed")).isEqualTo(first);
+
+    renewOwn("feed", "--now").succeeded();
+    assertThat(List.of(me(first), me(secret("feed")))).containsExactly(200, 200);
+    assertThat(secret("feed")).isNotEqualTo(first);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file("feed"))))
+        .isEqualTo("rw-r-----");
+    assertThat(renew(first)).isEqualTo(403);
+    assertThat(cluster.run("trail", "--by=feed").out()).contains("POST /v1/me/renewal");
+
+    cluster.run("credential", "revoke", "feed").succeeded();
+    assertThat(List.of(me(first), renew(secret("feed")))).containsExactly(401, 401);
+    assertThat(cluster.run("credential", "renew", "feed").exitCode()).isEqualTo(ExitCode.NOT_FOUND);
+  }
+
+  @Test
+  void nobodyElseRenewsItself() throws Exception {
+    writer("fixed", "--no-self-renewal");
+    cluster.credential("boss", "--role=admin");
+    assertThat(List.of(renew(secret("fixed")), renew(secret("boss")))).containsExactly(403, 403);
+    assertThat(renewOwn("fixed", "--now").err()).contains("credential renew fixed");
+  }
+
+  @Test
+  void aRenewalWhoseAnswerWasLostIsTakenUp() throws Exception {
+    writer("lost");
+    String next = HashedCredential.newSecret();
+    Path waiting =
+        folder.resolve(
+            "lost.secret.next-%.12s-%.12s"
+                .formatted(HashedCredential.hash(secret("lost")), HashedCredential.hash(next)));
+    Files.writeString(waiting, next);
+    assertThat(List.of(renew(secret("lost"), next), renew(secret("lost"), next)))
+        .containsExactly(200, 200);
+
+    renewOwn("lost").succeeded();
+    assertThat(secret("lost")).isEqualTo(next);
+    assertThat(waiting).doesNotExist();
+  }
+
+  @Test
+  void syncRenewsItsCredentialWhenItIsDue() throws Exception {
+    ClusterAccess access = ClusterAccess.read(folder);
+    String due = HashedCredential.newSecret();
+    Credential yearOld =
+        Credential.of(
+            "due", Role.WRITER, List.of(SOUTH), Instant.now().plusSeconds(3600).toEpochMilli());
+    cluster
+        .node(NORTH)
+        .credentials()
+        .add(new HashedCredential(yearOld, HashedCredential.hash(due)));
+    Files.writeString(file("due"), due);
+    String database = "jdbc:sqlite:" + folder.resolve("registry.db");
+    try (var connection = DriverManager.getConnection(database);
+        var statement = connection.createStatement()) {
+      statement.executeUpdate(
+          "create table deeds (id primary key, owner); insert into deeds values (1, 'Ada')");
+    }
+
+    Cli.Outcome pass =
+        Cli.run(
+            "sync",
+            "--office",
+            SOUTH,
+            "--database",
+            database,
+            "--table=deeds",
+            "--id-prefix=deed/",
+            "--url",
+            access.offices().get(SOUTH),
+            "--credential-file",
+            file("due"));
+    assertThat(pass.succeeded().err()).contains("Renewed the credential");
+    assertThat(secret("due")).isNotEqualTo(due);
+    assertThat(cluster.run("status").out()).doesNotContain("Credentials expire");
+    cluster.run("credential", "revoke", "due").succeeded();
+  }
+
+  private static void writer(String name, String... options) throws IOException {
+    cluster.credential(
+        name,
+        Stream.concat(Stream.of("--role=writer", "--office=" + SOUTH), Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private static Cli.Outcome renewOwn(String name, String... options) {
+    URI south = ClusterAccess.read(folder).offices().get(SOUTH);
+    return Cli.run(
+        Stream.concat(
+                Stream.of(
+                    "credential", "renew-own", "--url=" + south, "--credential-file=" + file(name)),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private static Path file(String name) {
+    return folder.resolve(name + ".secret");
+  }
+
+  private static String secret(String name) throws IOException {
+    return Files.readString(file(name)).strip();
+  }
+
+  private static int overwrite(String secret) throws Exception {
+    String put = "PUT /v1/offices/%s/records/%s".formatted(SOUTH, UUID.randomUUID());
+    assertThat(call(SOUTH, secret, put, "{}").statusCode()).isEqualTo(200);
+    return call(SOUTH, secret, put, "{\"a\":1}").statusCode();
+  }
+
+  private static int me(String secret) throws Exception {
+    return call(SOUTH, secret, "GET /v1/me", "").statusCode();
+  }
+
+  private static int renew(String secret) throws Exception {
+    return renew(secret, HashedCredential.newSecret());
+  }
+
+  private static int renew(String secret, String next) throws Exception {
+    String body = "{\"sha256\":\"%s\"}".formatted(HashedCredential.hash(next));
+    return call(SOUTH, secret, "POST /v1/me/renewal", body).statusCode();
+  }
+
+  private static HttpResponse<String> call(String office, String secret, String call, String body)
+      throws Exception {
+    String[] words = call.split(" ", 2);
+    return HTTP.send(
+        HttpRequest.newBuilder(ClusterAccess.read(folder).offices().get(office).resolve(words[1]))
+            .header("Authorization", "Bearer " + secret)
+            .method(words[0], HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}

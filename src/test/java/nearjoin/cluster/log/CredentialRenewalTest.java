@@ -1,0 +1,80 @@
+package nearjoin.cluster.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import nearjoin.common.json.Json;
+import nearjoin.config.access.Credential;
+import nearjoin.config.access.HashedCredential;
+import nearjoin.config.access.Renewal;
+import nearjoin.config.access.Role;
+import nearjoin.config.access.Terms;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the run log makes of a renewal, whatever the node that took it believed. */
+class CredentialRenewalTest {
+  private static final long END = 1_000;
+  private static final Credential FEED = Credential.of("feed", Role.WRITER, List.of("a"), END);
+
+  private final CredentialTable table = new CredentialTable();
+  private final Roster roster = new LogState().roster();
+
+  @BeforeEach
+  void add() {
+    table.add(new HashedCredential(FEED, "first"));
+  }
+
+  @Test
+  void aLateRenewalNeitherUndoesARevocationNorTakesOverTheNextHolderOfTheName() {
+    table.revoke("feed", roster);
+    assertThatThrownBy(() -> renew("first", "second", 0)).hasMessageContaining("no credential");
+    table.add(new HashedCredential(FEED, "another"));
+    assertThatThrownBy(() -> renew("first", "second", 0)).hasMessageContaining("newest secret");
+    assertThat(table.all()).containsExactly(new HashedCredential(FEED, "another"));
+  }
+
+  @Test
+  void onlyAnAdminRenewsOneThatHasExpired() {
+    assertThatThrownBy(() -> renew("first", "second", END + 1)).hasMessageContaining("expiry");
+    renew(null, "second", END + 1);
+    assertThat(table.require("feed").secrets())
+        .singleElement()
+        .satisfies(it -> assertThat(it.credential().hasHolderOf(FEED)).isTrue());
+  }
+
+  @Test
+  void aSecretThatIsInUseIsRefused() {
+    table.add(new HashedCredential(new Credential("root", Role.ADMIN, null), "admin's"));
+    assertThatThrownBy(() -> renew("first", "admin's", 0)).hasMessageContaining("in use");
+  }
+
+  @Test
+  void earlierSecretsGainNoTimeAndAreBounded() {
+    for (int i = 0; i < 4; i++) {
+      renew(null, "next " + i, 0);
+    }
+    assertThat(table.require("feed").secrets().getLast().credential().expiresAtMillis())
+        .isEqualTo(END);
+    assertThatThrownBy(() -> renew(null, "fifth", 0)).hasMessageContaining("--overlap 0s");
+  }
+
+  @Test
+  void olderVotersAreSentNothingThatTheyWouldDrop() {
+    HashedCredential plain = new HashedCredential(FEED.with(Terms.UNSTATED), "hash");
+    assertThat(new String(Json.bytes(plain), StandardCharsets.UTF_8))
+        .doesNotContain("terms", "former");
+    assertThat(new Entry.AddCredential(plain).sinceVersion()).isLessThan(Release.THIRD_VERSION);
+    assertThat(new Entry.AddCredential(plain.with(new Terms.Change(false, null))).sinceVersion())
+        .isEqualTo(Release.THIRD_VERSION);
+  }
+
+  private void renew(@Nullable String askedBy, String next, long atMillis) {
+    Renewal renewal = Renewal.of(next, Instant.ofEpochMilli(atMillis), null, null);
+    table.renew(new Entry.RenewCredential("feed", askedBy, renewal), roster);
+  }
+}
