@@ -27,7 +27,7 @@ import picocli.CommandLine.Model.OptionSpec;
 final class SourcesFile {
   /** A source adds to these lists. Replacing them could save a column that must stay out. */
   private static final Set<String> ADDING_KEYS =
-      Set.of("exclude", "null", "strip_zeros", "date_columns");
+      Set.of("exclude", "null", "strip_zeros", "date_columns", "booleans");
 
   private SourcesFile() {}
 

@@ -128,6 +128,20 @@ class SyncSqliteTest extends SyncContract {
   }
 
   @Test
+  void aSourceAddsToTheBooleansAtTheTop() throws Exception {
+    Path config =
+        Files.writeString(
+            home.resolve("sync.json"),
+            """
+            {"database": "jdbc:sqlite:%s", "booleans": ["sold"], "sources": [
+              {"query": "SELECT 1 AS id, 't' AS sold, 'f' AS let, 't' AS unit", "booleans": "let"}]}"""
+                .formatted(file()));
+    atOffice("sync", "--office", "north", "--config", config).succeeded();
+    assertThat(office.records().get("1").replace("\"", ""))
+        .isEqualTo("{sold:true,let:false,unit:t}");
+  }
+
+  @Test
   void aRoundIsOneJsonValueAndItsFirstFailureDecidesTheExitCode() throws Exception {
     execute("ALTER TABLE deeds ADD \"a,b\" DEFAULT 5");
     Path config =
